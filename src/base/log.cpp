@@ -10,12 +10,16 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "base/standard_streams.h"
+
 namespace alate {
 namespace {
 
 constexpr std::array<std::string_view, 3> kLevelNames = {"info", "warning", "error"};
 
 std::atomic<LogLevel> minimum_level = LogLevel::kError;
+/// Until then a record starts no thread, because the OS process may yet fork.
+std::atomic<bool> is_configured = false;
 std::mutex log_mutex;
 
 /// Never destroyed, because other threads may log while the process exits.
@@ -40,6 +44,7 @@ void configure_logging(std::string_view node_name, LogLevel level) {
     }
   }
   minimum_level = level;
+  is_configured = true;
   const std::lock_guard lock(log_mutex);
   get_node_name() = node_name;
 }
@@ -50,11 +55,12 @@ void write_log_record(LogLevel level, std::string_view event, LogFields fields) 
   clock_gettime(CLOCK_REALTIME, &now);
   std::string line = fmt::format("time={:%FT%T}.{:03}Z level={}", fmt::gmtime(now.tv_sec),
                                  now.tv_nsec / 1'000'000, kLevelNames[static_cast<size_t>(level)]);
-  const std::lock_guard lock(log_mutex);
-  if (!get_node_name().empty()) append_field(line, "node", get_node_name());
+  if (const std::lock_guard lock(log_mutex); !get_node_name().empty())
+    append_field(line, "node", get_node_name());
   append_field(line, "event", event);
   for (const LogField& field : fields) append_field(line, field.name, field.value);
   line += '\n';
+  if (is_configured) return write_log_line(line);
   std::fwrite(line.data(), 1, line.size(), stderr);
 }
 

@@ -7,6 +7,7 @@
 #include "cli/progress_bar.h"
 #include "compiler/builtin_library.h"
 #include "node/components/admin_component.h"
+#include "node/components/output_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 
@@ -31,7 +32,10 @@ Evaluator::Evaluator(Node& server, std::vector<std::string> command_line)
   spawn_main_process();
 }
 
-Evaluator::~Evaluator() { node_.stop(); }
+Evaluator::~Evaluator() {
+  if (node_.get_options().is_client) node_.get_component<OutputComponent>().flush_servers();
+  node_.stop();
+}
 
 void Evaluator::spawn_main_process() {
   const NodeId client = node_.get_options().is_client ? node_.get_id() : kNoNode;

@@ -9,6 +9,7 @@
 #include "etcd/store_directory.h"
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
+#include "node/components/output_component.h"
 #include "node/components/signal_component.h"
 #include "node/event_loop.h"
 #include "node/heartbeat_responder.h"
@@ -139,6 +140,7 @@ void Node::stop() {
   get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
   announce_exit();
+  get_component<OutputComponent>().flush_local_files();
 }
 
 void Node::announce_exit() {

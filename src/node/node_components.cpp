@@ -6,6 +6,7 @@
 #include "node/components/job_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
+#include "node/components/output_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/startup_component.h"
 #include "node/components/statistics_component.h"
@@ -31,6 +32,7 @@ void add_node_components(Node& node) {
   node.add_component<TransferComponent>();
   node.add_component<ProxyComponent>();
   node.add_component<CellMigrationComponent>();
+  node.add_component<OutputComponent>();
 
   // Processes.
   node.add_component<FenceComponent>();

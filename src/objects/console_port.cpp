@@ -2,15 +2,49 @@
 
 namespace alate {
 
+void ConsoleBatch::append_write(ByteView text, int64_t writer, int64_t ordinal) {
+  ByteWriter output(encoding_);
+  const bool is_numbered = writer != next_writer_ || ordinal != next_ordinal_;
+  output.write_varint(text.size() << 1 | is_numbered);
+  if (is_numbered) {
+    output.write_fixed(writer);
+    output.write_varint(ordinal);
+  }
+  output.write_raw(text);
+  text_size_ += text.size();
+  next_writer_ = writer;
+  next_ordinal_ = ordinal + 1;
+}
+
+void ConsoleBatch::visit_writes(ByteView encoding, const Visitor& visit) {
+  int64_t writer = 0;
+  uint64_t ordinal = 0;
+  for (ByteReader input(encoding); !input.is_at_end(); ++ordinal) {
+    const uint64_t header = input.read_varint();
+    if ((header & 1) != 0) {
+      writer = input.read_fixed<int64_t>();
+      ordinal = input.read_varint();
+    }
+    if (ordinal >= INT64_MAX) throw DecodeError("the ordinal of a console write is too large");
+    visit(input.read_raw(header >> 1), writer, static_cast<int64_t>(ordinal));
+  }
+}
+
+bool ConsolePort::try_write_once(ByteView text, int64_t writer, int64_t ordinal, bool may_wait) {
+  const std::lock_guard lock(mutex_);
+  if (!prepare_append() && may_wait) return false;
+  if (record_write(writer, ordinal)) write_text(text);
+  return true;
+}
+
 std::optional<Value> ConsolePort::transfer(const OperationContext& context,
                                            const Operation& operation) {
-  if (operation.kind != OperationKind::kWriteOnce || !operation.second.is_pair()) {
-    return OutputPort::transfer(context, operation);
-  }
-  if (record_write(get_car(operation.second).get_fixnum(),
-                   get_cdr(operation.second).get_fixnum())) {
-    write_text(get_operand_bytes(operation.first));
-  }
+  if (operation.kind != OperationKind::kWriteOnce) return OutputPort::transfer(context, operation);
+  if (!prepare_append()) return std::nullopt;
+  ConsoleBatch::visit_writes(get_operand_bytes(operation.first),
+                             [this](ByteView text, int64_t writer, int64_t ordinal) {
+                               if (record_write(writer, ordinal)) write_text(text);
+                             });
   return kUnspecified;
 }
 

@@ -6,26 +6,46 @@
 
 namespace alate {
 
+/// Numbered writes for one OperationKind::kWriteOnce.
+class ConsoleBatch {
+ public:
+  using Visitor = std::function<void(ByteView text, int64_t writer, int64_t ordinal)>;
+
+  void append_write(ByteView text, int64_t writer, int64_t ordinal);
+  size_t get_size() const { return encoding_.size(); }
+  size_t get_text_size() const { return text_size_; }
+  Operation make_operation(Heap& heap) const {
+    return {OperationKind::kWriteOnce, heap.make_bytevector(encoding_)};
+  }
+  /// `encoding` is the operand of such an operation. Throws DecodeError.
+  static void visit_writes(ByteView encoding, const Visitor& visit);
+
+ private:
+  Bytes encoding_;
+  size_t text_size_ = 0;
+  // A write with this writer and ordinal omits both.
+  int64_t next_writer_ = 0;
+  int64_t next_ordinal_ = 0;
+};
+
 /// A text port for people to read: a terminal, a node's log or a job's log.
 ///
 /// Writing to it is not an outside effect, so a task that has done so may be rerun. The output
 /// still appears once: OperationKind::kWriteOnce numbers each writer's writes, a rerun has the same
 /// numbers, and the port ignores those that it has seen.
-class ConsolePort final : public OutputPort {
+class ConsolePort : public OutputPort {
  public:
-  /// Called under the port's lock, and possibly under the NodeLock, which it must not take. Empty
-  /// text asks for a flush.
+  /// Called under the port's lock, and possibly under the NodeLock, which it must not take. It must
+  /// not block.
   using Sink = std::function<void(std::string_view text)>;
 
   explicit ConsolePort(Sink sink, std::string_view name = "console",
                        std::optional<uint64_t> permanent_serial = std::nullopt)
       : OutputPort(kOutput | kConsole, name, permanent_serial), sink_(std::move(sink)) {}
 
-  /// The operation for write number `ordinal` of `writer`.
-  static Operation make_write(Heap& heap, ByteView text, int64_t writer, int64_t ordinal) {
-    return {OperationKind::kWriteOnce, heap.make_bytevector(text),
-            heap.make_pair(Value::from_fixnum(writer), Value::from_fixnum(ordinal))};
-  }
+  /// Applies write number `ordinal` of `writer` unless the port has seen it. Returns as
+  /// try_write_bytes does.
+  bool try_write_once(ByteView text, int64_t writer, int64_t ordinal, bool may_wait);
 
   /// Returns whether the last write did not end its line, which the caller then does.
   bool take_unfinished_line() { return has_unfinished_line_.exchange(false); }
@@ -34,7 +54,6 @@ class ConsolePort final : public OutputPort {
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;
   void append(const Heap& /*heap*/, ByteView bytes) override { write_text(bytes); }
-  void flush() override { sink_({}); }
   void write_text(ByteView text);
   /// Returns whether the write is new.
   bool record_write(int64_t writer, int64_t ordinal);

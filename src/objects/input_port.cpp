@@ -5,8 +5,6 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "data/unicode.h"
 #include "value/error.h"
 #include "value/utf8.h"
@@ -18,9 +16,9 @@ constexpr size_t kReadSize = size_t{64} << 10;
 
 DatumParser datum_parser = nullptr;
 
-bool wait_until_readable(int descriptor, int timeout_ms) {
+bool is_readable(int descriptor) {
   pollfd request = {.fd = descriptor, .events = POLLIN};
-  return poll(&request, 1, timeout_ms) > 0;
+  return poll(&request, 1, 0) > 0;
 }
 
 /// The size of the first `count` characters of `utf8`, or nothing if it has fewer complete ones.
@@ -87,7 +85,7 @@ std::optional<Value> InputPort::transfer(const OperationContext& context,
   for (bool is_at_end = descriptor_ < 0;; is_at_end = !fill_buffer(context.heap)) {
     if (const auto result = read_buffered(context.heap, operation, is_at_end)) return result;
     if (is_at_end) return kEof;
-    if (!wait_until_readable(descriptor_, 0)) {
+    if (!is_readable(descriptor_)) {
       return operation.kind == OperationKind::kIsReady ? std::optional(kFalse) : std::nullopt;
     }
   }
@@ -211,17 +209,7 @@ Bytes InputPort::exchange_unread(Bytes text, bool skips_blank_line) {
 
 void InputPort::call_when_ready(std::function<void()>&& callback) {
   const std::lock_guard lock(mutex_);
-  ready_callbacks_.push_back(std::move(callback));
-  if (ready_callbacks_.size() > 1) return;
-  std::thread([this, descriptor = descriptor_, pinned = Pinned(*this)] {
-    // The timeout lets waiting processes notice that the port was closed.
-    constexpr int kTimeoutMs = 1000;
-    wait_until_readable(descriptor, kTimeoutMs);
-    std::unique_lock lock(mutex_);
-    const auto callbacks = std::exchange(ready_callbacks_, {});
-    lock.unlock();
-    for (const auto& callback : callbacks) callback();
-  }).detach();
+  call_when_polled(descriptor_, POLLIN, std::move(callback));
 }
 
 }  // namespace alate

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "objects/port.h"
 
 namespace alate {
@@ -60,7 +58,6 @@ class InputPort final : public Port {
   bool may_have_byte_order_mark_ = false;
   bool skips_blank_line_ = false;
   bool folds_case_ = false;
-  std::vector<std::function<void()>> ready_callbacks_;
 };
 
 /// Parses the first datum of `text` and removes it from `text`. Returns kEof if there is none and

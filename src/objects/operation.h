@@ -21,7 +21,7 @@ enum class OperationKind : uint8_t {
   kIsOpen,
   kClose,
   kWriteBytes,  ///< (bytevector)
-  kWriteOnce,   ///< (bytevector, (writer . ordinal)); see ConsolePort.
+  kWriteOnce,   ///< (bytevector); see ConsoleBatch.
   kFlush,
   kGetOutput,
   kIsReady,

@@ -6,10 +6,12 @@
 
 namespace alate {
 
-void OutputPort::write_bytes(const Heap& heap, ByteView bytes) {
+bool OutputPort::try_write_bytes(const Heap& heap, ByteView bytes, bool may_wait) {
   const std::lock_guard lock(mutex_);
   require_open();
+  if (!prepare_append() && may_wait) return false;
   append(heap, bytes);
+  return true;
 }
 
 ByteView OutputPort::get_operand_bytes(Value operand) {
@@ -21,9 +23,10 @@ std::optional<Value> OutputPort::transfer(const OperationContext& context,
                                           const Operation& operation) {
   require_open();
   if (operation.kind == OperationKind::kWriteBytes) {
+    if (!prepare_append()) return std::nullopt;
     append(context.heap, get_operand_bytes(operation.first));
   } else if (operation.kind == OperationKind::kFlush) {
-    flush();
+    if (!try_flush()) return std::nullopt;
   } else {
     throw_unsupported_operation();
   }
@@ -59,36 +62,6 @@ void MemoryOutputPort::append(const Heap& heap, ByteView bytes) {
   }
   output_.append(bytes);
   set_buffer_size(output_.capacity());
-}
-
-FileOutputPort& FileOutputPort::open(const std::string& path, bool is_binary) {
-  std::FILE* file = std::fopen(path.c_str(), "we");
-  if (file == nullptr) throw_file_error("create", path);
-  count_external_allocation(kFileDescriptorCost);
-  return *new FileOutputPort(file, path, is_binary);
-}
-
-FileOutputPort::~FileOutputPort() {
-  if (file_ != nullptr) std::fclose(file_);
-}
-
-bool FileOutputPort::append_single_byte(char byte) {
-  if (!is_open()) return false;
-  if (putc_unlocked(byte, file_) == EOF) throw_system_error("write to");
-  return true;
-}
-
-void FileOutputPort::append(const Heap&, ByteView bytes) {
-  if (fwrite_unlocked(bytes.data(), 1, bytes.size(), file_) != bytes.size())
-    throw_system_error("write to");
-}
-
-void FileOutputPort::flush() {
-  if (std::fflush(file_) != 0) throw_system_error("write to");
-}
-
-void FileOutputPort::close() {
-  if (std::fclose(std::exchange(file_, nullptr)) != 0) throw_system_error("write to");
 }
 
 }  // namespace alate

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <cstdio>
-
 #include "objects/port.h"
 
 namespace alate {
 
 class OutputPort : public Port {
  public:
-  /// The same as OperationKind::kWriteBytes. `heap` supplies the writer's memory limit.
-  void write_bytes(const Heap& heap, ByteView bytes);
-  /// Returns false if `byte` needs write_bytes. Takes no lock, so the port must be a PrivatePort or
-  /// locked by the caller.
+  /// The same as OperationKind::kWriteBytes. `heap` supplies the writer's memory limit. If the
+  /// reader is behind and `may_wait`, it writes nothing and returns false; see call_when_ready.
+  bool try_write_bytes(const Heap& heap, ByteView bytes, bool may_wait);
+  /// Returns false if `byte` needs try_write_bytes. Takes no lock, so the port must be a
+  /// PrivatePort or locked by the caller.
   virtual bool append_single_byte(char /*byte*/) { return false; }
 
  protected:
@@ -19,8 +18,11 @@ class OutputPort : public Port {
 
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;
+  /// Returns false if a writer should wait for the reader.
+  virtual bool prepare_append() { return true; }
   virtual void append(const Heap& heap, ByteView bytes) = 0;
-  virtual void flush() {}
+  /// Returns false if it must be repeated once the reader has made room.
+  virtual bool try_flush() { return true; }
 
   /// The content of an operand that must be a bytevector.
   static ByteView get_operand_bytes(Value operand);
@@ -46,26 +48,6 @@ class MemoryOutputPort final : public OutputPort {
   void append(const Heap& heap, ByteView bytes) override;
 
   Bytes output_;
-};
-
-/// Writes to a file, which is also flushed when the port is collected or the OS process exits.
-class FileOutputPort final : public OutputPort {
- public:
-  /// Creates or truncates `path`. Throws a file error.
-  static FileOutputPort& open(const std::string& path, bool is_binary);
-  ~FileOutputPort() override;
-
-  bool append_single_byte(char byte) override;
-
- private:
-  FileOutputPort(std::FILE* file, std::string_view path, bool is_binary)
-      : OutputPort(kOutput | (is_binary ? kBinary : 0), path), file_(file) {}
-
-  void append(const Heap& heap, ByteView bytes) override;
-  void flush() override;
-  void close() override;
-
-  std::FILE* file_;
 };
 
 }  // namespace alate

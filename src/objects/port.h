@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cerrno>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "base/adaptive_mutex.h"
 #include "objects/bound_object.h"
@@ -36,6 +38,8 @@ class Port : public BoundObject {
   /// Handles every operation but kIsOpen and kClose.
   virtual std::optional<Value> transfer(const OperationContext& context,
                                         const Operation& operation) = 0;
+  /// Returns false if `close` must wait; see call_when_ready.
+  virtual bool prepare_close() { return true; }
   /// Called at most once.
   virtual void close() {}
 
@@ -49,6 +53,9 @@ class Port : public BoundObject {
   void require_open() const;
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;
+  /// Adds `callback` to those that another thread calls once `descriptor` has one of the poll
+  /// `events`, or after a second, so that they notice if the port has been closed. Needs `mutex_`.
+  void call_when_polled(int descriptor, int16_t events, std::function<void()>&& callback);
 
   AdaptiveMutex mutex_;
 
@@ -56,9 +63,12 @@ class Port : public BoundObject {
   bool is_open_ = true;
   std::atomic<size_t> buffer_size_ = 0;
   std::shared_ptr<void> reservation_;
+  std::vector<std::function<void()>> ready_callbacks_;
 };
 
-/// Throws a file error for `errno`, such as "cannot open PATH: No such file or directory".
-[[noreturn]] void throw_file_error(std::string_view action, std::string_view path);
+/// The message for the errno `error`, such as "cannot open PATH: No such file or directory".
+std::string describe_file_error(std::string_view action, std::string_view path, int error);
+[[noreturn]] void throw_file_error(std::string_view action, std::string_view path,
+                                   int error = errno);
 
 }  // namespace alate

@@ -2,8 +2,7 @@
 
 #include <unistd.h>
 
-#include <thread>
-
+#include "base/standard_streams.h"
 #include "objects/console_port.h"
 #include "objects/input_port.h"
 #include "value/identity.h"
@@ -13,39 +12,28 @@ namespace {
 
 constexpr std::string_view kNames[] = {"stdin", "stdout", "stderr"};
 
-/// Flushes stdout shortly, so that a burst of writes costs one system call.
-void schedule_flush() {
-  static std::atomic<int> is_pending = 0;
-  static std::once_flag thread_flag;
-  if (is_pending.exchange(1) != 0) return;
-  is_pending.notify_one();
-  std::call_once(thread_flag, [] {
-    std::thread([] {
-      for (;;) {
-        is_pending.wait(0);
-        std::this_thread::sleep_for(std::chrono::milliseconds(1));
-        is_pending = 0;
-        std::fflush(stdout);
-      }
-    }).detach();
-  });
-}
+class StandardOutputPort final : public ConsolePort {
+ public:
+  StandardOutputPort(int descriptor, size_t index)
+      : ConsolePort(
+            [descriptor](std::string_view text) {
+              if (const int error = enqueue_output(descriptor, text); error != 0)
+                throw_file_error("write to", "stdout", error);
+            },
+            kNames[index], kFirstPermanentSerial + index) {}
 
-void write_standard_output(std::string_view text) {
-  const bool succeeded = text.empty()
-                             ? std::fflush(stdout) == 0
-                             : std::fwrite(text.data(), 1, text.size(), stdout) == text.size();
-  if (!succeeded || std::ferror(stdout) != 0) {
-    if (succeeded) errno = EPIPE;  // The delayed flush failed.
-    throw_file_error("write to", "stdout");
+  void call_when_ready(std::function<void()>&& callback) override {
+    call_when_output_written(std::move(callback));
   }
-  if (!text.empty()) schedule_flush();
-}
 
-void write_standard_error(std::string_view text) {
-  std::fflush(stdout);
-  if (!text.empty()) std::fwrite(text.data(), 1, text.size(), stderr);
-}
+ private:
+  bool prepare_append() override { return !is_output_queue_full(); }
+  bool try_flush() override {
+    if (const int error = get_output_failure(); error != 0 && get_name() == kNames[1])
+      throw_file_error("write to", "stdout", error);
+    return true;
+  }
+};
 
 BoundObject* make_permanent(BoundObject* port) {
   port->pin();
@@ -66,8 +54,8 @@ BoundObject& get_standard_port(StandardStream stream, NodeId node) {
   }
   static BoundObject* const ports[] = {
       make_permanent(new InputPort(STDIN_FILENO, kNames[0], false, kFirstPermanentSerial)),
-      make_permanent(new ConsolePort(write_standard_output, kNames[1], kFirstPermanentSerial + 1)),
-      make_permanent(new ConsolePort(write_standard_error, kNames[2], kFirstPermanentSerial + 2)),
+      make_permanent(new StandardOutputPort(STDOUT_FILENO, 1)),
+      make_permanent(new StandardOutputPort(STDERR_FILENO, 2)),
   };
   return *ports[index];
 }

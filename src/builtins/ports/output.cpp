@@ -2,6 +2,7 @@
 #include "builtins/ports/port_arguments.h"
 #include "data/printer.h"
 #include "objects/output_port.h"
+#include "process/messaging/request.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -63,6 +64,12 @@ Value flush_port(CallContext& call, PortArgument port) {
   BoundObject& object = get_output_port(call, port, PortMode::kAny);
   // A console flushes by itself, and its being unreachable must not raise.
   if (object.is_proxy() && object.has_flag(BoundObject::kConsole)) return kUnspecified;
+  if (object.has_flag(BoundObject::kConsole) && can_wait_for_reader()) {
+    const auto start = [&](RequestToken token) {
+      object.call_when_ready([token] { token.complete(); });
+    };
+    if (!await_request(start, {.is_restartable = true})) return call.suspend();
+  }
   return perform_operation(call, object, {OperationKind::kFlush});
 }
 

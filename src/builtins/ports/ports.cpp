@@ -6,10 +6,12 @@
 
 #include "builtins/ports/port_arguments.h"
 #include "data/unicode.h"
+#include "objects/file_output_port.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
 #include "objects/private_port.h"
 #include "process/accounting/file_quota.h"
+#include "process/messaging/request.h"
 #include "process/scheduler.h"
 #include "vm/invoke_builtin.h"
 
@@ -68,23 +70,26 @@ const std::string& check_path(const std::string& path) {
   return path;
 }
 
-template <typename FilePort>
-Port& open_file_port(const std::string& path, bool is_binary) {
-  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
-  Port& port = FilePort::open(check_path(path), is_binary);
-  port.set_reservation(std::move(reservation));
-  return port;
-}
-
 template <bool kIsBinary>
 Value open_input_file(const std::string& path) {
-  return adopt_object(open_file_port<InputPort>(path, kIsBinary));
+  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
+  Port& port = InputPort::open(check_path(path), kIsBinary);
+  port.set_reservation(std::move(reservation));
+  return adopt_object(port);
 }
 
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission()) return call.suspend();
-  return open_file_port<FileOutputPort>(path, kIsBinary).get_value();
+  if (has_started_request() && !take_answer()) return call.suspend();
+  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
+  if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary)) {
+    port->set_reservation(std::move(reservation));
+    return port->get_value();
+  }
+  constexpr std::chrono::milliseconds kReaderPollInterval{20};
+  begin_request({.timeout = kReaderPollInterval});
+  return take_answer() ? call.yield_and_retry() : call.suspend();
 }
 
 bool has_file(const std::string& path) { return access(check_path(path).c_str(), F_OK) == 0; }

@@ -10,6 +10,7 @@
 #include "node/components/name_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/cell_migration_component.h"
+#include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
@@ -141,6 +142,7 @@ void DrainComponent::continue_drain() {
   auto& names = node_.get_component<NameComponent>();
   names.continue_drain(daemon_destination_, listed_daemon_count_ > 0, status_.remaining);
   status_.notices = names.describe_conflicts();
+  node_.get_component<ProxyComponent>().get_console_relay().continue_drain(status_.remaining);
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
     service.continue_drain(service.can_move_state() ? status_.remaining : immovable);

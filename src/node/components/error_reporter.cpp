@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <cstdio>
-
 #include "base/log.h"
+#include "base/standard_streams.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/standard_ports.h"
 
@@ -58,7 +57,7 @@ void ErrorReporter::write_report(const OwnerId& owner, std::string_view event,
   if (owner.client == kNoNode)
     return log_error(event, {{"user", owner.user}, {"job", owner.job}, {"report", report}});
   const std::string text = report + "\n";
-  if (owner.client == node_.get_id()) return static_cast<void>(std::fputs(text.c_str(), stderr));
+  if (owner.client == node_.get_id()) return write_log_line(text);
   const NodeLock lock;
   if (node_.get_endpoint().is_congested(owner.client)) return;
   const auto writer = static_cast<int64_t>(node_.get_endpoint().generate_random());

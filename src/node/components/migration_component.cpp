@@ -12,6 +12,7 @@
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
+#include "node/proxy/proxy_component.h"
 #include "process/accounting/memory_charge.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
@@ -71,6 +72,8 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
   Bytes registrations;
   ByteWriter writer(registrations);
   writer.write_bytes(names_.encode_names(pid));
+  get_node().get_component<ProxyComponent>().get_console_relay().write_backlog_positions(writer,
+                                                                                         pid);
   groups_.write_groups(writer, pid);
   const bool is_draining = get_node().get_membership().get_self().is_draining;
   alate::snapshot_process(
@@ -163,6 +166,8 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
     get_task_component().add_permitted_process(owner);
   }
   alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
+  get_node().get_component<ProxyComponent>().get_console_relay().restore_backlog_positions(
+      registrations, pid);
   groups_.restore_groups(registrations, pid);
   names_.restore_names(names, pid);
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bytecode/named_procedure.h"
+#include "cluster/routing/undelivered_messages.h"
 #include "codec/sums/partial_sum.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
@@ -256,8 +257,9 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
     executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
                                std::move(charge));
   };
-  // A client that has the result may exit, so the output that was buffered for it goes first.
+  // The output that was buffered for a client precedes the result.
   post_to_node([caller = owner.get_id().task.node, complete = std::move(complete)]() mutable {
+    if (!is_client_node(get_node().get_membership(), caller)) return complete();
     get_node().get_component<ProxyComponent>().get_console_relay().call_when_flushed(
         caller, std::move(complete));
   });

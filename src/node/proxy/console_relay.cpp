@@ -2,97 +2,226 @@
 
 #include <fmt/format.h>
 
-#include "cluster/proxy/references.h"
+#include "cluster/routing/undelivered_messages.h"
+#include "cluster/wire_format.h"
 #include "node/node.h"
 #include "node/proxy/batch.h"
 #include "node/proxy/messages.h"
-#include "objects/console_port.h"
 #include "objects/standard_ports.h"
 
 namespace alate {
 namespace {
 
-constexpr size_t kMaxBacklogSize = size_t{4} << 20;
+using Status = ProxyReply::Status;
+
+constexpr std::string_view kAwaitMethod = "console.await";
+constexpr size_t kMaxTextSize = size_t{4} << 20;
+/// Only writes of a few bytes that alternate between processes or ports reach this first.
+constexpr size_t kMaxMemorySize = size_t{64} << 20;
+/// The home applies a request of this size without a background thread.
+constexpr size_t kMaxBatchSize = size_t{24} << 10;
 constexpr std::chrono::milliseconds kRetryInterval{250};
 
 NodeId get_home(const ConsoleWrite& write) { return get_handle(write.port).get_id().node; }
-size_t get_buffered_size(const ConsoleWrite& write) { return sizeof(write) + write.text.size(); }
 
 }  // namespace
 
-void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done) {
-  if (backlogs_.contains(get_home(write))) {
-    buffer_write(std::move(write));
-    return on_done();
-  }
-  send_write(write, [this, write, on_done = std::move(on_done)](bool is_written) {
-    if (!is_written) buffer_write(write);
-    on_done();
+ConsoleRelay::ConsoleRelay(Endpoint& endpoint, const Membership& membership,
+                           RequestService& requests, ProxyService& service)
+    : endpoint_(endpoint), membership_(membership), requests_(requests), service_(service) {
+  requests.register_method(std::string(kAwaitMethod), [this](ReplyAddress address, ByteView bytes) {
+    await_position(ByteReader(bytes).read_fixed<BacklogPosition>(),
+                   [this, address] { requests_.send_reply(address, {}); });
   });
+}
+
+void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done) {
+  if (backlogs_.contains(get_home(write))) return buffer_write(write, std::move(on_done));
+  const auto kept = std::make_shared<const ConsoleWrite>(std::move(write));
+  send_write(*kept, [this, kept, on_done = std::move(on_done)](Status status) {
+    status == Status::kApplied ? on_done() : buffer_write(*kept, on_done);
+  });
+}
+
+void ConsoleRelay::send_write(const ConsoleWrite& write, std::function<void(Status)> on_reply) {
+  ConsoleBatch batch;
+  batch.append_write(write.text, write.writer, write.ordinal);
+  send_batch(write.port, batch, std::move(on_reply));
+}
+
+void ConsoleRelay::send_batch(const BoundReference& port, const ConsoleBatch& batch,
+                              std::function<void(Status)> on_reply) {
+  const ScratchHeap scratch;
+  Heap& heap = scratch.get_heap();
+  const Operation operation = batch.make_operation(heap);
+  service_.send_request(
+      get_handle(port).get_id(), OperationBatch().encode_details(),
+      encode_operations(heap, {&operation, 1}),
+      [on_reply = std::move(on_reply)](const ProxyReply& reply) { on_reply(reply.status); });
+}
+
+void ConsoleRelay::buffer_write(const ConsoleWrite& write, std::function<void()> on_done) {
+  const NodeId home = get_home(write);
+  if (endpoint_.is_abandoned(home)) return on_done();
+  Backlog& backlog = obtain_backlog(home);
+  backlog.writer_pids.insert(write.pid);
+  if (!endpoint_.is_unreachable(home)) {
+    append_drop_notice(home, backlog);
+    append_write(backlog, write);
+    backlog.waiting_writers.emplace_back(backlog.entries.back().sequence, std::move(on_done));
+    return send_backlog(home);
+  }
+  if (backlog.dropped_size != 0 || backlog.text_size + write.text.size() > kMaxTextSize ||
+      backlog.memory_size > kMaxMemorySize) {
+    backlog.dropped_size += write.text.size();
+  } else {
+    append_write(backlog, write);
+  }
+  on_done();
+}
+
+ConsoleRelay::Backlog& ConsoleRelay::obtain_backlog(NodeId node) {
+  const auto [entry, is_new] = backlogs_.try_emplace(node);
+  if (is_new) {
+    endpoint_.watch_peer(node);
+    entry->second.timer = endpoint_.start_timer(kRetryInterval, [=, this] { check_backlog(node); });
+  }
+  return entry->second;
+}
+
+ConsoleRelay::Entry& ConsoleRelay::append_entry(Backlog& backlog) {
+  backlog.memory_size += sizeof(Entry);
+  return backlog.entries.emplace_back(Entry{.sequence = ++last_sequence_});
+}
+
+void ConsoleRelay::append_write(Backlog& backlog, const ConsoleWrite& write) {
+  auto& entries = backlog.entries;
+  if (entries.size() == (backlog.is_sending ? 1 : 0) || entries.back().port != write.port ||
+      entries.back().batch.get_size() + write.text.size() > kMaxBatchSize)
+    append_entry(backlog).port = write.port;
+  ConsoleBatch& batch = entries.back().batch;
+  backlog.memory_size -= batch.get_size();
+  batch.append_write(write.text, write.writer, write.ordinal);
+  backlog.memory_size += batch.get_size();
+  backlog.text_size += write.text.size();
+}
+
+void ConsoleRelay::append_drop_notice(NodeId node, Backlog& backlog) {
+  if (backlog.dropped_size == 0) return;
+  append_write(backlog,
+               {get_standard_port(StandardStream::kError, node).get_reference(),
+                fmt::format("alate: {} dropped {} bytes of output while this node was unreachable "
+                            "or short of memory\n",
+                            get_node().get_name(), std::exchange(backlog.dropped_size, 0)),
+                static_cast<int64_t>(endpoint_.generate_random())});
 }
 
 void ConsoleRelay::call_when_flushed(NodeId node, std::function<void()> on_done) {
   const auto backlog = backlogs_.find(node);
   if (backlog == backlogs_.end()) return on_done();
-  backlog->second.flush_callbacks.push_back(std::move(on_done));
+  if (!endpoint_.is_unreachable(node) || backlog->second.entries.empty())
+    append_drop_notice(node, backlog->second);
+  await_position({endpoint_.get_node_id(), node, last_sequence_}, std::move(on_done));
+  send_backlog(node);
 }
 
-void ConsoleRelay::remove_backlog(NodeId node) {
-  const auto backlog = backlogs_.extract(node);
-  for (const auto& callback : backlog.mapped().flush_callbacks) callback();
+void ConsoleRelay::await_position(const BacklogPosition& position, std::function<void()> on_done) {
+  const auto backlog = backlogs_.find(position.home);
+  if (backlog == backlogs_.end()) return on_done();
+  auto& entries = backlog->second.entries;
+  const auto later = std::ranges::upper_bound(entries, position.sequence, {}, &Entry::sequence);
+  if (later == entries.begin()) return on_done();
+  std::prev(later)->flush_callbacks.push_back(std::move(on_done));
 }
 
-void ConsoleRelay::send_write(const ConsoleWrite& write, std::function<void(bool)> callback) {
-  const ScratchHeap scratch;
-  Heap& heap = scratch.get_heap();
-  const Operation operation =
-      ConsolePort::make_write(heap, write.text, write.writer, write.ordinal);
-  service_.send_request(get_handle(write.port).get_id(), OperationBatch().encode_details(),
-                        encode_operations(heap, {&operation, 1}),
-                        [callback = std::move(callback)](const ProxyReply& reply) {
-                          callback(reply.status == ProxyReply::Status::kApplied);
-                        });
-}
-
-void ConsoleRelay::buffer_write(ConsoleWrite write) {
-  const auto [entry, is_new] = backlogs_.try_emplace(get_home(write));
-  Backlog& backlog = entry->second;
-  if (is_new) {
-    backlog.expiry = endpoint_.get_now() + ReferenceService::kHolderTimeout;
-    schedule_retry(entry->first);
+void ConsoleRelay::write_backlog_positions(ByteWriter& writer, GlobalId pid) const {
+  std::vector<BacklogPosition> positions;
+  for (const auto& [home, backlog] : backlogs_) {
+    if (backlog.writer_pids.contains(pid))
+      positions.push_back({endpoint_.get_node_id(), home, last_sequence_});
   }
-  if (backlog.size + get_buffered_size(write) > kMaxBacklogSize) {
-    backlog.dropped_size += write.text.size();
-  } else {
-    backlog.size += get_buffered_size(write);
-    backlog.writes.push_back(std::move(write));
+  write_fixed_list(writer, positions);
+}
+
+void ConsoleRelay::restore_backlog_positions(ByteReader& reader, GlobalId pid) {
+  for (const BacklogPosition& position : read_fixed_list<BacklogPosition>(reader)) {
+    Backlog& backlog = obtain_backlog(position.home);
+    backlog.writer_pids.insert(pid);
+    append_entry(backlog).predecessor = position;
+    send_backlog(position.home);
   }
 }
 
-void ConsoleRelay::schedule_retry(NodeId node) {
-  if (endpoint_.has_exited(node) || backlogs_[node].expiry <= endpoint_.get_now()) {
-    endpoint_.start_timer(kRetryInterval, [this, node] { remove_backlog(node); });
-  } else {
-    endpoint_.start_timer(kRetryInterval, [this, node] { send_backlog(node); });
+void ConsoleRelay::continue_drain(std::vector<std::string>& remaining) const {
+  for (const auto& [home, backlog] : backlogs_) {
+    if (is_client_node(membership_, home) && backlog.text_size + backlog.dropped_size != 0)
+      remaining.push_back("console output that " + membership_.get_name(home) +
+                          " has not received");
   }
+}
+
+void ConsoleRelay::check_backlog(NodeId node) {
+  if (endpoint_.is_abandoned(node)) return remove_backlog(node);
+  Backlog& backlog = backlogs_.at(node);
+  backlog.timer = endpoint_.start_timer(kRetryInterval, [=, this] { check_backlog(node); });
+  if (endpoint_.is_unreachable(node)) {
+    for (const auto& [sequence, on_done] : std::exchange(backlog.waiting_writers, {})) on_done();
+  }
+  send_backlog(node);
 }
 
 void ConsoleRelay::send_backlog(NodeId node) {
-  Backlog& backlog = backlogs_[node];
-  if (backlog.writes.empty() && backlog.dropped_size != 0) {
-    buffer_write(
-        {get_standard_port(StandardStream::kError, node).get_reference(),
-         fmt::format("alate: {} dropped {} bytes of output while this node was unreachable\n",
-                     get_node().get_name(), std::exchange(backlog.dropped_size, 0)),
-         static_cast<int64_t>(endpoint_.generate_random())});
+  const auto found = backlogs_.find(node);
+  if (found == backlogs_.end() || found->second.is_sending) return;
+  Backlog& backlog = found->second;
+  if (!endpoint_.is_unreachable(node)) append_drop_notice(node, backlog);
+  if (backlog.entries.empty()) {
+    if (backlog.dropped_size == 0) remove_backlog(node);
+    return;
   }
-  if (backlog.writes.empty()) return remove_backlog(node);
-  send_write(backlog.writes.front(), [this, node, &backlog](bool is_written) {
-    if (!is_written) return schedule_retry(node);
-    backlog.size -= get_buffered_size(backlog.writes.front());
-    backlog.writes.pop_front();
-    send_backlog(node);
-  });
+  backlog.is_sending = true;
+  const Entry& entry = backlog.entries.front();
+  const auto finish = std::bind_front(&ConsoleRelay::finish_entry, this, node, entry.sequence);
+  if (entry.port) return send_batch(entry.port, entry.batch, finish);
+  requests_.send_request(entry.predecessor.holder, kAwaitMethod, encode_fields(entry.predecessor),
+                         [finish](std::optional<ByteView>) { finish(Status::kApplied); });
+}
+
+void ConsoleRelay::finish_entry(NodeId node, uint64_t sequence, Status status) {
+  const auto found = backlogs_.find(node);
+  if (found == backlogs_.end()) return;
+  Backlog& backlog = found->second;
+  if (backlog.entries.empty() || backlog.entries.front().sequence != sequence) return;
+  // A reachable home refuses a request only if the port no longer exists.
+  if (status == Status::kUnknown ||
+      (status == Status::kNotApplied && endpoint_.is_unreachable(node))) {
+    backlog.is_sending = false;
+    return;
+  }
+  if (status == Status::kTooLarge)
+    backlog.dropped_size += backlog.entries.front().batch.get_text_size();
+  pop_entry(backlog);
+  backlog.is_sending = false;
+  send_backlog(node);
+}
+
+void ConsoleRelay::pop_entry(Backlog& backlog) {
+  const Entry entry = std::move(backlog.entries.front());
+  backlog.entries.pop_front();
+  backlog.text_size -= entry.batch.get_text_size();
+  backlog.memory_size -= sizeof(Entry) + entry.batch.get_size();
+  auto& writers = backlog.waiting_writers;
+  for (; !writers.empty() && writers.front().first <= entry.sequence; writers.pop_front())
+    writers.front().second();
+  // A callback may write to this backlog.
+  for (const auto& callback : entry.flush_callbacks) post_to_node(callback);
+}
+
+void ConsoleRelay::remove_backlog(NodeId node) {
+  Backlog backlog = std::move(backlogs_.extract(node).mapped());
+  endpoint_.cancel_timer(backlog.timer);
+  endpoint_.unwatch_peer(node);
+  while (!backlog.entries.empty()) pop_entry(backlog);
 }
 
 }  // namespace alate

@@ -16,6 +16,7 @@
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_charge.h"
 #include "process/scheduler.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
@@ -40,7 +41,7 @@ bool has_effect_permission(const BoundObject& object) {
 }
 
 /// Tells the client, once per variable, that a loop pays a round trip for each read.
-void report_read_loop(Heap& heap, const Proxy& variable) {
+void report_read_loop(const Proxy& variable) {
   const std::string text = fmt::format(
       "alate: the variable {0} is assigned with set!, so each read from another node is a round "
       "trip to its home. If it does not change, use define in place of set!, or read it once "
@@ -49,7 +50,7 @@ void report_read_loop(Heap& heap, const Proxy& variable) {
   const auto writer = static_cast<int64_t>(std::hash<std::string>()(text));
   BoundObject& port = get_console_port(StandardStream::kError);
   if (!port.is_proxy()) {
-    port.apply({heap, freeze_content}, ConsolePort::make_write(heap, text, writer, 0));
+    static_cast<ConsolePort&>(port).try_write_once(text, writer, 0, /*may_wait=*/false);
     return;
   }
   const NodeLock lock;
@@ -80,12 +81,23 @@ void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, Reques
   auto& combiners = proxy.get_state<CellCombiners>();
   CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
   if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable)
-    report_read_loop(heap, proxy);
+    report_read_loop(proxy);
   combiner.submit_operation(proxy, operation, token);
 }
 
 void wake_when_ready(BoundObject& object, RequestToken token) {
   object.call_when_ready([token] { token.complete(); });
+}
+
+/// Answers `token` with whether the write is finished, and need not be repeated.
+void send_console_write(ConsoleWrite write, RequestToken token) {
+  const std::string& job = get_current_owner().get_id().job;
+  const auto complete = [token](bool is_finished) { token.complete({.data = is_finished}); };
+  const NodeLock lock;
+  auto& proxies = get_node().get_component<ProxyComponent>();
+  if (!job.empty() && get_handle(write.port).get_id().serial < kFirstPermanentSerial)
+    return proxies.get_job_log_relay().write_text(write, job, complete);
+  proxies.get_console_relay().write_text(std::move(write), [complete] { complete(true); });
 }
 
 /// A daemon may keep the standard port of a server that it has left. Once that server is down, its
@@ -168,6 +180,8 @@ CellState read_cell_at_home(CallContext& call, BoundObject& original) {
   return answer ? convert_versioned_answer(call, *answer) : CellState{call.suspend()};
 }
 
+bool can_wait_for_reader() { return !Worker::get_current().get_process().is_in_critical_section(); }
+
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   BoundObject& port = redirect_log_port(original);
   Heap& heap = call.get_heap();
@@ -175,9 +189,13 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   if (!may_change(port)) return call.suspend();
   const bool is_console = port.has_flag(BoundObject::kConsole);
   if (is_console && !acquire_exclusive_run(Exclusivity::kOutput)) return call.suspend();
+  // A request that has started is a wait for the reader.
+  if (!port.is_proxy() && has_started_request()) return wait_until_ready(call, port);
+  const bool may_wait = can_wait_for_reader();
   if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
-    static_cast<OutputPort&>(port).write_bytes(heap, bytes);
-    return kUnspecified;
+    return static_cast<OutputPort&>(port).try_write_bytes(heap, bytes, may_wait)
+               ? kUnspecified
+               : wait_until_ready(call, port);
   }
   if (!is_console) {
     return perform_operation(call, port, {OperationKind::kWriteBytes, heap.make_bytevector(bytes)});
@@ -191,14 +209,18 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
     constexpr size_t kCopyCount = 4;  // In the relay, the request and the channel.
     set_request_state(std::make_shared<MemoryCharge>(get_current_owner().get_account(),
                                                      kCopyCount * bytes.size()));
-    const NodeLock lock;
-    get_node().get_component<ProxyComponent>().get_console_relay().write_text(
-        {port.get_reference(), Bytes(bytes), writer, ordinal}, [token] { token.complete(); });
+    send_console_write(
+        {port.get_reference(), Bytes(bytes), writer, ordinal, get_global_id(token.pid)}, token);
   };
   if (!port.is_proxy()) {
-    port.apply({heap, freeze_content}, ConsolePort::make_write(heap, bytes, writer, ordinal));
-  } else if (!await_request(start)) {
-    return call.suspend();
+    if (!static_cast<ConsolePort&>(port).try_write_once(bytes, writer, ordinal, may_wait))
+      return wait_until_ready(call, port);
+  } else {
+    // The port ignores a repetition, so the write can start again after a migration.
+    const std::optional<Answer> answer = await_request(start, {.is_restartable = true});
+    if (!answer) return call.suspend();
+    const bool* is_finished = std::any_cast<bool>(&answer->data);
+    if (is_finished == nullptr || !*is_finished) return call.yield_and_retry();
   }
   call.set_process_local(ordinal_key, Value::from_fixnum(ordinal + 1));
   return kUnspecified;

@@ -11,7 +11,8 @@ ProxyComponent::ProxyComponent(Node& node)
                get_bound_store(),
                [this](ProxyRequest&& request) { home_.handle_request(std::move(request)); }),
       home_(node.get_endpoint(), service_),
-      console_relay_(node.get_endpoint(), service_) {
+      console_relay_(node.get_endpoint(), node.get_membership(), node.get_requests(), service_),
+      job_log_relay_(node.get_endpoint(), console_relay_) {
   const ReferenceService& references = node.get_component<ReferenceComponent>().get_service();
   auto& statistics = node.get_component<StatisticsComponent>();
   statistics.add_statistic("proxy-requests-served",

@@ -3,6 +3,7 @@
 #include "node/node.h"
 #include "node/proxy/console_relay.h"
 #include "node/proxy/home.h"
+#include "node/proxy/job_log_relay.h"
 
 namespace alate {
 
@@ -15,11 +16,13 @@ class ProxyComponent {
   ProxyService& get_service() { return service_; }
   ProxyHome& get_home() { return home_; }
   ConsoleRelay& get_console_relay() { return console_relay_; }
+  JobLogRelay& get_job_log_relay() { return job_log_relay_; }
 
  private:
   ProxyService service_;
   ProxyHome home_;
   ConsoleRelay console_relay_;
+  JobLogRelay job_log_relay_;
 };
 
 inline ProxyService& get_proxy_service() {

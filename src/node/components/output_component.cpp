@@ -1,0 +1,72 @@
+#include "node/components/output_component.h"
+
+#include "base/log.h"
+#include "base/standard_streams.h"
+#include "cluster/membership/membership.h"
+#include "cluster/wire_format.h"
+#include "node/proxy/proxy_component.h"
+#include "objects/file_output_port.h"
+#include "process/runtime.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kFlushMethod = "output.flush";
+
+}  // namespace
+
+OutputComponent::OutputComponent(Node& node) : node_(node) {
+  node.get_requests().register_method(
+      std::string(kFlushMethod), std::bind_front(&OutputComponent::handle_flush_request, this));
+}
+
+/// Replies with a message for each file that has failed.
+void OutputComponent::handle_flush_request(ReplyAddress address, ByteView request) {
+  const bool includes_all_files = ByteReader(request).read_byte() != 0;
+  const MemorySharePtr share = get_runtime().owners.obtain_share(address.node);
+  const auto payer = includes_all_files ? std::nullopt : std::optional(share->get_payer());
+  const auto flush_files = [this, address, payer] {
+    Bytes reply;
+    ByteWriter writer(reply);
+    for (const std::string& message : FileOutputPort::flush_all_files(/*may_wait=*/false, payer))
+      writer.write_bytes(message);
+    const NodeLock lock;
+    node_.get_requests().send_reply(address, reply);
+  };
+  node_.get_component<ProxyComponent>().get_console_relay().call_when_flushed(
+      address.node, [this, address, payer, share, flush_files] {
+        if (!FileOutputPort::has_files(payer)) return node_.get_requests().send_reply(address, {});
+        get_runtime().background.submit_work(share.get(), flush_files);
+      });
+}
+
+void OutputComponent::flush_servers() {
+  const bool are_servers_temporary = node_.get_options().catalog_host == node_.get_id();
+  size_t pending_count = 0;
+  std::vector<std::pair<NodeId, Bytes>> replies;
+  for (const NodeLock lock; const Member* server : node_.get_membership().get_servers()) {
+    if (node_.get_membership().is_down(server->id)) continue;
+    ++pending_count;
+    node_.get_requests().send_request(server->id, kFlushMethod,
+                                      encode_fields(are_servers_temporary),
+                                      [&, node = server->id](std::optional<ByteView> reply) {
+                                        if (reply) replies.emplace_back(node, *reply);
+                                        --pending_count;
+                                      });
+  }
+  wait_until([&] { return pending_count == 0; }, Duration::max());
+  for (const auto& [node, reply] : replies) {
+    for (ByteReader reader(reply); !reader.is_at_end();)
+      report_lost_output(node_.get_node_name(node) + ": " + Bytes(reader.read_bytes()));
+  }
+}
+
+void OutputComponent::flush_local_files() {
+  const bool is_client = node_.get_options().is_client;
+  for (const std::string& message : FileOutputPort::flush_all_files(/*may_wait=*/is_client))
+    is_client ? report_lost_output(message)
+              : log_warning("file_output_lost", {{"reason", message}});
+  if (!is_client) ignore_output_errors();
+}
+
+}  // namespace alate

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "objects/output_port.h"
+
+namespace alate {
+
+/// Writes to a file through a buffer, which keeps the bytes that a failed flush has not written. It
+/// never blocks on a pipe. The buffer is also flushed when the port is collected.
+class FileOutputPort final : public OutputPort {
+ public:
+  /// Creates or truncates `path`. Returns null if that is a named pipe without a reader. Throws a
+  /// file error.
+  static FileOutputPort* try_open(const std::string& path, bool is_binary);
+  ~FileOutputPort() override;
+
+  /// Whether flush_all_files has any work for `payer`. It waits for no file.
+  static bool has_files(std::optional<PayerId> payer);
+  /// Flushes the open files of `payer`, or all, and waits for the readers of pipes if `may_wait`.
+  /// Returns a message for each of them that fails, and for each that failed when it was collected.
+  static std::vector<std::string> flush_all_files(bool may_wait,
+                                                  std::optional<PayerId> payer = std::nullopt);
+
+  bool append_single_byte(char byte) override;
+  void call_when_ready(std::function<void()>&& callback) override;
+
+ private:
+  FileOutputPort(int descriptor, std::string_view path, bool is_binary);
+
+  bool prepare_append() override;
+  void append(const Heap& heap, ByteView bytes) override;
+  bool try_flush() override;
+  bool prepare_close() override;
+  void close() override;
+
+  /// Returns zero, or the errno that leaves bytes in `buffer_`.
+  int write_buffer(bool may_wait = false);
+
+  int descriptor_;
+  Bytes buffer_;
+};
+
+}  // namespace alate
