@@ -26,9 +26,15 @@ class BoundHandle : public Retainable {
   virtual BoundReference get_successor() const { return nullptr; }
   /// Keeps `successor` alive for as long as this handle. Only the first call has an effect.
   virtual void set_successor(const BoundReference& /*successor*/) const {}
+  /// For a successor, the number of moves that have led to it. It orders the successors of a cell.
+  uint64_t get_move_count() const { return move_count_; }
+  void set_move_count(uint64_t move_count) const { move_count_ = move_count; }
 
  protected:
   ~BoundHandle() = default;
+
+ private:
+  mutable uint64_t move_count_ = 0;  // Guarded by the node's lock.
 };
 
 inline const BoundHandle& get_handle(const BoundReference& reference) {

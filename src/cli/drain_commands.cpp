@@ -23,6 +23,7 @@ struct DrainTarget {
   NodeId node;
   DrainStatus status{.remaining = {"no answer from the node"}};
   bool is_request_pending = false;
+  bool is_down = false;
 };
 using DrainTargets = std::vector<std::shared_ptr<DrainTarget>>;
 
@@ -39,20 +40,26 @@ DrainTargets find_targets(Node& node, const std::vector<std::string>& names) {
   return targets;
 }
 
-/// Asks again for each status that is not final. Returns whether all are.
+/// Returns whether one round of requests has found every status final, and otherwise starts the
+/// next round once this one has ended. An earlier final status may be stale, because work can
+/// arrive.
 bool poll_targets(Node& node, const DrainTargets& targets, bool is_draining) {
-  bool are_all_final = true;
+  if (std::ranges::any_of(targets, &DrainTarget::is_request_pending)) return false;
+  if (std::ranges::all_of(targets, &DrainStatus::is_final, &DrainTarget::status)) return true;
   for (const auto& target : targets) {
-    if (target->status.is_final()) continue;
-    are_all_final = false;
-    if (std::exchange(target->is_request_pending, true)) continue;
+    if (target->is_down) continue;
+    target->is_request_pending = true;
     node.get_component<DrainComponent>().request_drain(
-        target->node, is_draining, [target](const std::optional<DrainStatus>& status) {
+        target->node, is_draining, [&node, target](const std::optional<DrainStatus>& status) {
           target->is_request_pending = false;
-          target->status = status.value_or(DrainStatus{{"the node is down"}, true});
+          target->is_down = !status;
+          // The operator may stop a drained node while the command waits for others.
+          if (status || !target->status.remaining.empty() ||
+              !node.get_membership().is_down(target->node))
+            target->status = status.value_or(DrainStatus{{"the node is down"}, true});
         });
   }
-  return are_all_final;
+  return false;
 }
 
 int run_drain(const DrainOptions& options, bool is_draining) {

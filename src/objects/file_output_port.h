@@ -8,9 +8,13 @@
 namespace alate {
 
 /// Writes to a file through a buffer, which keeps the bytes that a failed flush has not written. It
-/// never blocks on a pipe. The buffer is also flushed when the port is collected.
+/// never blocks on a pipe. A thread flushes the buffer within a few milliseconds, so that a port
+/// that an error or a kill has left open does not later overwrite newer content of its file.
 class FileOutputPort final : public OutputPort {
  public:
+  /// The device and the inode of a regular file, or zeros.
+  using FileId = std::pair<uint64_t, uint64_t>;
+
   /// Creates or truncates `path`. Returns null if that is a named pipe without a reader. Throws a
   /// file error.
   static FileOutputPort* try_open(const std::string& path, bool is_binary);
@@ -35,11 +39,21 @@ class FileOutputPort final : public OutputPort {
   bool prepare_close() override;
   void close() override;
 
+  /// Calls `visit` on each port that `select` appends, under the lock of that port. `select` runs
+  /// under the lock of the registry.
+  static void visit_ports(const std::function<void(std::vector<FileOutputPort*>&)>& select,
+                          const std::function<void(FileOutputPort&)>& visit);
+  /// Flushes or discards what other ports have buffered for `path`, which is about to be truncated.
+  static void empty_buffers(const std::string& path);
+  static void run_flush_thread();
+  void schedule_flush();
   /// Returns zero, or the errno that leaves bytes in `buffer_`.
   int write_buffer(bool may_wait = false);
 
   int descriptor_;
+  const FileId file_id_;
   Bytes buffer_;
+  bool is_flush_scheduled_ = false;
 };
 
 }  // namespace alate

@@ -64,7 +64,7 @@ Value flush_port(CallContext& call, PortArgument port) {
   BoundObject& object = get_output_port(call, port, PortMode::kAny);
   // A console flushes by itself, and its being unreachable must not raise.
   if (object.is_proxy() && object.has_flag(BoundObject::kConsole)) return kUnspecified;
-  if (object.has_flag(BoundObject::kConsole) && can_wait_for_reader()) {
+  if (object.has_flag(BoundObject::kConsole) && can_suspend()) {
     const auto start = [&](RequestToken token) {
       object.call_when_ready([token] { token.complete(); });
     };

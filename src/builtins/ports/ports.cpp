@@ -11,8 +11,8 @@
 #include "objects/output_port.h"
 #include "objects/private_port.h"
 #include "process/accounting/file_quota.h"
-#include "process/messaging/request.h"
 #include "process/scheduler.h"
+#include "process/workers/worker.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -70,8 +70,23 @@ const std::string& check_path(const std::string& path) {
   return path;
 }
 
+/// Returns false if the caller must suspend. At the quota it waits for one collection, which closes
+/// the unreachable ports. It also ends a request that an earlier execution of the call has begun.
+bool await_file_descriptor() {
+  if (has_started_request()) return take_answer().has_value();
+  if (has_free_file_descriptor(get_current_owner().get_account()) || !can_suspend() ||
+      !get_runtime().request_census)
+    return true;
+  const auto start = [](RequestToken token) {
+    Worker::get_current().get_process().flags.needs_collection = true;
+    get_runtime().request_census([token] { token.complete(); });
+  };
+  return await_request(start, {.is_restartable = true}).has_value();
+}
+
 template <bool kIsBinary>
-Value open_input_file(const std::string& path) {
+Value open_input_file(CallContext& call, const std::string& path) {
+  if (!await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
   Port& port = InputPort::open(check_path(path), kIsBinary);
   port.set_reservation(std::move(reservation));
@@ -80,15 +95,14 @@ Value open_input_file(const std::string& path) {
 
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
-  if (!acquire_effect_permission()) return call.suspend();
-  if (has_started_request() && !take_answer()) return call.suspend();
+  if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
   if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary)) {
     port->set_reservation(std::move(reservation));
     return port->get_value();
   }
   constexpr std::chrono::milliseconds kReaderPollInterval{20};
-  begin_request({.timeout = kReaderPollInterval});
+  begin_request({.timeout = kReaderPollInterval, .is_restartable = true});
   return take_answer() ? call.yield_and_retry() : call.suspend();
 }
 

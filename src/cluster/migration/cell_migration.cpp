@@ -12,7 +12,7 @@ namespace alate {
 namespace {
 
 /// A kConfirmation has only the serial of a kNotice. The others end with a payload, which in a
-/// kNotice follows its serial and the NodeId of the holder.
+/// kNotice follows its serial and the NodeId of the holder, and in a kSnapshot the move counts.
 enum class FrameType : uint8_t { kSnapshot, kSuccessors, kNotice, kConfirmation };
 
 constexpr std::chrono::milliseconds kNoticeRetryDelay{100};
@@ -62,8 +62,15 @@ void CellMigration::send_snapshot(NodeId destination, CellSnapshot snapshot) {
   if (!is_enabled(Safeguard::kCellLock)) {
     for (const BoundReference& cell : departure_.cells) host_.unlock_cell(cell);
   }
-  transfer_.send_payload_frame(destination, ServiceId::kCellMigration,
-                               encode_fields(FrameType::kSnapshot), {&snapshot.payload, 1});
+  std::vector<uint64_t> move_counts;
+  move_counts.reserve(departure_.cells.size());
+  for (const BoundReference& cell : departure_.cells)
+    move_counts.push_back(get_handle(cell).get_move_count() + 1);
+  Bytes header = encode_fields(FrameType::kSnapshot);
+  ByteWriter writer(header);
+  write_fixed_list(writer, move_counts);
+  transfer_.send_payload_frame(destination, ServiceId::kCellMigration, std::move(header),
+                               {&snapshot.payload, 1});
 }
 
 void CellMigration::end_departure(const std::vector<BoundReference>& successors) {
@@ -71,8 +78,10 @@ void CellMigration::end_departure(const std::vector<BoundReference>& successors)
   endpoint_.unwatch_peer(destination);
   is_moving_ = false;
   if (successors.size() == cells.size()) {
-    for (size_t index = 0; index < cells.size(); ++index)
+    for (size_t index = 0; index < cells.size(); ++index) {
+      get_handle(successors[index]).set_move_count(get_handle(cells[index]).get_move_count() + 1);
       get_handle(cells[index]).set_successor(successors[index]);
+    }
     notify_holders();
   }
   for (const BoundReference& cell : cells) host_.unlock_cell(cell);
@@ -178,12 +187,17 @@ void CellMigration::handle_frame(NodeId source, ByteView frame) {
   if (type == FrameType::kNotice) return handle_notice(source, reader);
   if (type == FrameType::kConfirmation)
     return complete_notice(source, reader.read_varint(), /*is_confirmed=*/true);
+  const auto move_counts =
+      type == FrameType::kSnapshot ? read_fixed_list<uint64_t>(reader) : std::vector<uint64_t>();
   const Payload payload = transfer_.read_payload(reader, source);
   if (type == FrameType::kSnapshot) {
     Payload reply;
     if (!membership_.get_self().is_draining && !payload.dependencies.is_refused)
       reply.dependencies.references = host_.restore_cells(payload);
-    arrival_count_ += reply.dependencies.references.size();
+    const std::vector<BoundReference>& cells = reply.dependencies.references;
+    for (size_t index = 0; index < std::min(cells.size(), move_counts.size()); ++index)
+      get_handle(cells[index]).set_move_count(move_counts[index]);
+    arrival_count_ += cells.size();
     transfer_.send_payload_frame(source, ServiceId::kCellMigration,
                                  encode_fields(FrameType::kSuccessors), {&reply, 1});
   } else if (source == departure_.destination) {

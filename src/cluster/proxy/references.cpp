@@ -39,6 +39,7 @@ void ReferenceService::write_reference(ByteWriter& writer, NodeId destination,
   if (!successor || (!is_enabled(Safeguard::kSuccessorTransfer) && !handle.is_movable()))
     return writer.write_varint(add_grant(destination, reference));
   writer.write_varint(kSuccessorMarker);
+  writer.write_varint(get_handle(successor).get_move_count());
   write_reference(writer, destination, successor);
 }
 
@@ -51,16 +52,24 @@ BoundReference ReferenceService::read_reference(ByteReader& reader, NodeId sourc
     return reference;
   }
   const BoundReference successor = read_successor(reader, source);
-  if (get_handle(reference).get_successor()) return reference;
-  get_handle(reference).set_successor(successor);
-  const auto has_grant = [id](const auto& holder) { return holder.second.grants.contains(id); };
+  // This node may have missed the moves between its latest successor and `successor`.
+  const BoundReference known = get_handle(reference).get_successor();
+  if (known && get_handle(known).get_move_count() >= get_handle(successor).get_move_count())
+    return reference;
+  const BoundHandle& last = get_handle(known ? known : reference);
+  last.set_successor(successor);
+  const auto has_grant = [&](const auto& holder) {
+    return holder.second.grants.contains(last.get_id());
+  };
   if (std::ranges::any_of(holders_, has_grant)) successor_listener_();
   return reference;
 }
 
 BoundReference ReferenceService::read_successor(ByteReader& reader, NodeId source) {
+  const uint64_t move_count = reader.read_varint();
   const GlobalId id = read_id(reader);
   BoundReference successor = store_.intern_reference(id, reader.read_bytes());
+  get_handle(successor).set_move_count(move_count);
   handle_grant(source, id, reader.read_varint());
   return successor;
 }
@@ -300,6 +309,13 @@ bool ReferenceService::has_recently_exited_holder() const {
     const Holder& holder = entry.second;
     return holder.exit_time && endpoint_.get_now() < *holder.exit_time + kFailureTimeout &&
            std::ranges::any_of(holder.grants, is_movable);
+  });
+}
+
+bool ReferenceService::has_expiring_holder() const {
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    const std::optional<Instant>& exit_time = entry.second.exit_time;
+    return exit_time && endpoint_.get_now() < *exit_time + kExitGracePeriod + 2 * kCheckInterval;
   });
 }
 

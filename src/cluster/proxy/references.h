@@ -52,6 +52,8 @@ class ReferenceService final : public Service {
   /// Whether a holder of a movable cell has exited so recently that a node to which it forwarded
   /// the cell may not have registered yet.
   bool has_recently_exited_holder() const;
+  /// Whether the grants of a holder that has exited are about to end.
+  bool has_expiring_holder() const;
 
   // For CycleCollector.
   /// The object of each grant that this node has made as the home. Unlike list_exports, it adds no

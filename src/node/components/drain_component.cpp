@@ -147,7 +147,9 @@ void DrainComponent::continue_drain() {
   endpoint.for_each_service([&](Service& service) {
     service.continue_drain(service.can_move_state() ? status_.remaining : immovable);
   });
-  if (!status_.remaining.empty()) last_progress_time_ = endpoint.get_now();
+  if (!status_.remaining.empty() ||
+      node_.get_component<ReferenceComponent>().get_service().has_expiring_holder())
+    last_progress_time_ = endpoint.get_now();
   status_.remaining.insert(status_.remaining.end(), immovable.begin(), immovable.end());
   status_.is_blocked =
       destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;

@@ -180,7 +180,7 @@ CellState read_cell_at_home(CallContext& call, BoundObject& original) {
   return answer ? convert_versioned_answer(call, *answer) : CellState{call.suspend()};
 }
 
-bool can_wait_for_reader() { return !Worker::get_current().get_process().is_in_critical_section(); }
+bool can_suspend() { return !Worker::get_current().get_process().is_in_critical_section(); }
 
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   BoundObject& port = redirect_log_port(original);
@@ -191,7 +191,7 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   if (is_console && !acquire_exclusive_run(Exclusivity::kOutput)) return call.suspend();
   // A request that has started is a wait for the reader.
   if (!port.is_proxy() && has_started_request()) return wait_until_ready(call, port);
-  const bool may_wait = can_wait_for_reader();
+  const bool may_wait = can_suspend();
   if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
     return static_cast<OutputPort&>(port).try_write_bytes(heap, bytes, may_wait)
                ? kUnspecified

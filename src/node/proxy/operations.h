@@ -23,8 +23,8 @@ Value wait_until_ready(CallContext& call, BoundObject& object);
 
 /// Writes to an output port, as one operation.
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes);
-/// False in a critical section, where output is buffered without a limit instead.
-bool can_wait_for_reader();
+/// False in a critical section, where a port buffers its output without a limit instead.
+bool can_suspend();
 
 /// Applies `procedure` to the list `arguments` in a process at the home of the proxy `box`, and
 /// returns its result. What they reach is read-only there.

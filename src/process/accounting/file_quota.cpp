@@ -18,14 +18,17 @@ int64_t get_max_file_count() {
 
 }  // namespace
 
+bool has_free_file_descriptor(Account& account) {
+  return account.get_share().open_file_count < get_max_file_count() - total_file_count;
+}
+
 std::shared_ptr<void> reserve_file_descriptor(Account& account) {
   MemoryShare& share = account.get_share();
-  if (const int64_t count = share.open_file_count;
-      count >= get_max_file_count() - total_file_count) {
+  if (!has_free_file_descriptor(account)) {
     throw SchemeError(
         ErrorKind::kLimit,
         fmt::format("this client has {} open files, which is its share of the node's ulimit -n",
-                    count));
+                    share.open_file_count.load()));
   }
   ++share.open_file_count;
   ++total_file_count;
