@@ -148,6 +148,11 @@ void SignalReceiver::apply_moved_notice(const RoutedSignal& notice, Route route)
       context_.endpoint.inherit_unconfirmed_duration(route.node, kFailureTimeout);
   }
   context_.resolver.update_route(notice.sender, route);
+  // The new node would otherwise send the answer to the node on which the watcher was spawned.
+  if (notice.target.node != context_.self && route.node != context_.self &&
+      !context_.membership.is_down(route.node))
+    context_.resolver.send_route(route.node,
+                                 {notice.target, context_.routes.get_route(notice.target)});
 }
 
 bool SignalReceiver::apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
