@@ -144,6 +144,7 @@ class CellConversion {
       return make_operation(builder, assignment, assignment.operands, target);
     std::vector<Variable*> operands(assignment.operands.size());
     std::vector<Expression*> arguments;
+    arguments.reserve(operands.size());
     for (Variable*& operand : operands)
       arguments.push_back(builder.make_reference(operand = builder.make_variable("operand")));
     return builder.make_let(operands, assignment.operands,

@@ -91,6 +91,19 @@ def test_killing_an_update_releases_the_cell(cluster):
         (await adder)""") == "2"
 
 
+def test_a_remote_update_ends_with_the_node_of_its_caller(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define cell (await (async 'n0 (lambda () (box 1)))))
+        (define client (self))
+        (spawn 'n1 (lambda () (box-update! cell (lambda (content)
+                                                  (send client 'started)
+                                                  (let loop () (loop))))))
+        (recv)""")
+    cluster.kill_node("n1")
+    assert repl.evaluate("(box-add! cell 1)") == "2"
+
+
 def test_exports_are_released_after_the_last_holder(cluster):
     repl = cluster.start_repl()
     repl.evaluate("""
