@@ -17,7 +17,7 @@ class Fault:
     `kind` is kill, pause, partition, partial-partition (other paths remain), masked (it must have
     no visible effect), or drain (it may only move processes). A partition separates `nodes` from
     `peers`. The fault was possibly in effect from `start` to `end`, and certainly from
-    `active_start` to `active_end`.
+    `active_start` to `active_end`. `machines` are the labels of the servers among `nodes`.
     """
 
     kind: str
@@ -28,6 +28,8 @@ class Fault:
     active_start: float | None = None
     active_end: float | None = None
     name: str = ""
+    machines: list = field(default_factory=list)
+    voter_count: int = 3
 
     def __post_init__(self):
         self.active_start = self.active_start or self.start

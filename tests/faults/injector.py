@@ -14,6 +14,7 @@ from history import FAULT_FILE_NAME, Fault
 # Below, near and above the 3.5 s after which a channel fails.
 OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
 SHORT_DURATION_RANGE = (0.1, 1)
+MAX_VOTER_COUNT = 5
 
 
 def signal_processes(pids, signal_number):
@@ -99,6 +100,17 @@ class FaultInjector:
     def pause_router(self):
         return pause_processes(self._draw_router_pids(), [])
 
+    def pause_etcd(self):
+        return pause_processes(self._draw_machine().list_etcd_pids(), [])
+
+    @contextmanager
+    def drain_node(self):
+        """The processes move. The drain does not finish, since the history files stay open."""
+        machine, name = self._draw_node()
+        self._cluster.run_admin_command(machine, "drain", name, "--timeout=3")
+        yield [name], None
+        self._cluster.run_admin_command(machine, "undrain", name).check_returncode()
+
     @contextmanager
     def reset_connections(self):
         self._cluster.network.reset_connections(self._random.choice(list(self._nodes_by_host)))
@@ -120,6 +132,12 @@ class FaultInjector:
         other_hosts = [host for host in self._nodes_by_host if host not in hosts]
         return self._partition_hosts(hosts, other_hosts, is_one_way)
 
+    def split_servers(self):
+        """Separates one machine from the others, while the clients reach all of them."""
+        host = self._draw_machine().name
+        other_hosts = [machine.name for machine in self._cluster.machines if machine.name != host]
+        return self._partition_hosts([host], other_hosts, False)
+
     def partition_one_way(self):
         return self.partition_machine(is_one_way=True)
 
@@ -136,7 +154,10 @@ class FaultInjector:
             active_start = time.time()
             time.sleep(duration)
             active_end = time.time()
-        fault = Fault(kind, start, time.time(), nodes, peers, active_start, active_end, name)
+        machines = self._cluster.machines
+        fault = Fault(kind, start, time.time(), nodes, peers, active_start, active_end, name,
+                      [machine.name for machine in machines if {*machine.node_names} & {*nodes}],
+                      min(len(machines), MAX_VOTER_COUNT))
         with self._path.open("a") as file:
             print(json.dumps(dataclasses.asdict(fault)), file=file)
 
@@ -169,11 +190,14 @@ PROCESS_FAULT_TYPES = {
     "pause-client": ("pause", FaultInjector.pause_client, OUTAGE_DURATION_RANGES),
     "kill-router": ("masked", FaultInjector.kill_router, [SHORT_DURATION_RANGE]),
     "pause-router": ("masked", FaultInjector.pause_router, OUTAGE_DURATION_RANGES),
+    "pause-etcd": ("masked", FaultInjector.pause_etcd, OUTAGE_DURATION_RANGES),
+    "drain-node": ("drain", FaultInjector.drain_node, [SHORT_DURATION_RANGE]),
 }
 NETWORK_FAULT_TYPES = {
     "reset": ("masked", FaultInjector.reset_connections, [SHORT_DURATION_RANGE]),
     "partition": ("partition", FaultInjector.partition_machine, OUTAGE_DURATION_RANGES),
     "partition-one-way": ("partition", FaultInjector.partition_one_way, OUTAGE_DURATION_RANGES),
     "partition-pair": ("partial-partition", FaultInjector.partition_pair, OUTAGE_DURATION_RANGES),
+    "split-servers": ("partial-partition", FaultInjector.split_servers, OUTAGE_DURATION_RANGES),
 }
 FAULT_TYPES = PROCESS_FAULT_TYPES | NETWORK_FAULT_TYPES

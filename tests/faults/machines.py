@@ -1,6 +1,8 @@
 """A cluster of simulated machines, each with its own `alate cluster start` and router."""
 
+import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/testbed"))
@@ -13,7 +15,18 @@ class Machine(NodeGroup):
         self.node_names = [f"{name}n{index}" for index in range(node_count)]
         self.host, prefix = network.add_host(name)
         self.address = None
-        super().__init__([*prefix, executable], directory / name)
+        self.command = [*prefix, executable]
+        super().__init__(self.command, directory / name)
+
+    def list_etcd_pids(self):
+        pids = []
+        for pid in self.get_pids().values():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                pids += [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
+                         for child in path.read_text().split()
+                         if "etcd" in Path(f"/proc/{child}/comm").read_text()]
+        assert pids, f"{self.name} runs no etcd"
+        return pids
 
     def join_cluster(self, base_port, secret_file, join_addresses):
         self.address = f"{self.host}:{base_port}"
@@ -37,6 +50,10 @@ class SimulatedCluster:
         base_port = self._base_port + self.machines.index(machine) * len(machine.node_names)
         machine.join_cluster(base_port, self.secret_file,
                              [other.address for other in self.machines if other is not machine])
+
+    def run_admin_command(self, machine, *arguments):
+        return subprocess.run([*machine.command, *arguments, f"--connect={self.get_addresses()}",
+                               f"--secret-file={self.secret_file}"], capture_output=True)
 
     def get_addresses(self):
         return ",".join(machine.address for machine in self.machines)

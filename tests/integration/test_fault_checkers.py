@@ -292,9 +292,26 @@ def build_listing_before_drop(listing):
                               make_operation("stored-drop", 5, 6, True, key="k")))
 
 
-@add_cases(storage.check_catalog_delays, 5.5, 6.5)
-def build_failed_listing(end_time):
-    return History(make_actor("", make_operation("stored-list", 1, end_time, NOT_APPLIED)))
+@add_cases(storage.check_catalog_delays, ("stored-put", 5.5),
+           ("stored-list", 6.5), ("stored-put", 6.5), ("job-submit", 6.5))
+def build_failed_catalog_operation(arguments):
+    name, end_time = arguments
+    return History(make_actor("", make_operation(name, 1, end_time, NOT_APPLIED)))
+
+
+@add_cases(failures.check_task_availability, ("m1", 3), ("m0", 3), ("m1", 5))
+def build_job_that_failed_in_two_faults(arguments):
+    machine, voter_count = arguments
+    return History(make_actor("", make_operation("job", 1, 2, UNKNOWN)),
+                   [Fault("pause", 1, 9, [node], machines=[label], voter_count=voter_count)
+                    for node, label in [("b", "m0"), ("c", machine)]])
+
+
+@add_cases(failures.check_report_delays, 24, 40)
+def build_monitor_that_never_returned(kill_time):
+    invocation = make_event("invoke", 1, operation="monitor", peer="b")
+    return History(make_actor("", invocation, end_time=None),
+                   [Fault("kill", 21, 22, ["b"]), Fault("kill", kill_time, 50, ["a"])])
 
 
 @pytest.mark.parametrize("checker, build_history, valid, invalid", CASES)

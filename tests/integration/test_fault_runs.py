@@ -38,6 +38,12 @@ def test_partitions_break_no_guarantee(alate):
 
 
 @requires_namespaces
+def test_splits_drains_and_a_paused_etcd_break_no_guarantee(alate):
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", *TIMING_OPTIONS,
+                   "--faults", "split-servers", "drain-node", "pause-etcd")
+
+
+@requires_namespaces
 def test_reset_connections_lose_nothing_and_fire_no_monitor(alate):
     run_fault_test(alate, "--duration=6", "--fault-gap=0.2", "--recovery-time=0",
                    "--faults", "reset", "--workloads", "messages", "membership", "list-cell")

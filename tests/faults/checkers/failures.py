@@ -1,7 +1,5 @@
 """Compares the reported failures with the injected faults."""
 
-import itertools
-
 from history import SEND_OPERATIONS
 
 REPORT_TIMEOUT = 5
@@ -115,18 +113,28 @@ def measure_report_delays(history):
     """Yields (seconds, operation, fault) for each operation that had to report a fault."""
     for operation in history.operations:
         if (not operation.arguments.get("peer") or operation.actor.is_mobile
-                or operation.name == "await-loss" or operation.error == "incomplete"
+                or operation.name == "await-loss"
                 or not operation.error and operation.end - operation.start < REPORT_TIMEOUT):
             continue
-        for fault in history.find_faults(operation.start, operation.end):
+        # An operation that never returned was still waiting when its node was killed.
+        end = min([operation.end, *(fault.start for fault in history.find_faults(
+            operation.start, operation.end, "kill", operation.node))])
+        for fault in history.find_faults(operation.start, end):
             if deadline := find_report_deadline(history, operation, fault):
-                yield operation.end - deadline + REPORT_TIMEOUT, operation, fault
+                yield end - deadline + REPORT_TIMEOUT, operation, fault
 
 
 def check_report_delays(history):
     for delay, operation, fault in measure_report_delays(history):
         if delay > REPORT_TIMEOUT:
             yield f"no report for {delay:.2f} s of the {fault.kind} at {fault.start}: {operation}"
+
+
+def may_lack_quorum(faults):
+    """Whether half of the voters were affected at one time, or were still recovering."""
+    return any(2 * len({machine for other in faults for machine in other.machines
+                        if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)})
+               >= fault.voter_count for fault in faults)
 
 
 def check_task_availability(history):
@@ -138,9 +146,8 @@ def check_task_availability(history):
                   if fault.kind != "pause" or operation.node not in fault.nodes]
         if any(operation.node in fault.nodes for fault in faults):
             continue
-        if operation.name == "job" and any(first.overlaps_interval(second.start, second.end)
-                                           for first, second in itertools.combinations(faults, 2)):
-            continue  # Two faults at once may leave the catalog without a quorum.
+        if operation.name == "job" and may_lack_quorum(faults):
+            continue
         holders = operation.name == "dataset-map" and operation.arguments["holders"]
         if holders and all(any(fault.separates_nodes(operation.node, holder) for fault in faults)
                            for holder in holders):

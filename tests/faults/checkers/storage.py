@@ -35,8 +35,9 @@ def check_durability(history):
 
 
 def check_catalog_delays(history):
-    """A listing or a drop needs only the catalog, so it raises node-down in time or not at all."""
-    for operation in history.select_operations("stored-list", "stored-drop"):
+    """An operation on the catalog raises node-down in time or not at all."""
+    for operation in history.select_operations("stored-list", "stored-drop", "stored-put",
+                                               "stored-submit", "dataset-put", "job-submit"):
         if (operation.error == "node-down" and operation.end - operation.start > REPORT_TIMEOUT
                 and not history.find_faults(operation.start, operation.end, node=operation.node)):
             yield f"raised after more than {REPORT_TIMEOUT} s: {operation}"
