@@ -7,6 +7,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <csignal>
+#include <deque>
 #include <iostream>
 #include <mutex>
 #include <system_error>
@@ -42,6 +43,13 @@ class OutputQueue {
     std::unique_lock lock(mutex_);
     callbacks_.push_back(std::move(callback));
     wake_thread(std::move(lock));
+  }
+
+  void cancel_callbacks() {
+    const std::lock_guard callback_lock(callback_mutex_);
+    std::unique_lock lock(mutex_);
+    const auto cancelled = std::exchange(callbacks_, {});
+    lock.unlock();
   }
 
   void write_log_line(std::string_view line) {
@@ -135,10 +143,18 @@ class OutputQueue {
 
   /// Releases `lock`.
   void write_and_notify(std::unique_lock<std::mutex>& lock) {
-    const auto callbacks = std::exchange(callbacks_, {});
+    size_t due_count = callbacks_.size();
     lock.unlock();
     write_in_order(STDERR_FILENO, {});
-    for (const auto& callback : callbacks) callback();
+    const std::lock_guard callback_lock(callback_mutex_);
+    for (; due_count > 0; --due_count) {
+      lock.lock();
+      if (callbacks_.empty()) return lock.unlock();
+      const std::function<void()> callback = std::move(callbacks_.front());
+      callbacks_.pop_front();
+      lock.unlock();
+      callback();
+    }
   }
 
   void run_thread() {
@@ -153,12 +169,13 @@ class OutputQueue {
     }
   }
 
-  std::mutex write_mutex_;  // Held during the system calls. Precedes `mutex_`.
+  std::mutex write_mutex_;               // Held during the system calls. Precedes `mutex_`.
+  std::recursive_mutex callback_mutex_;  // Held during the callbacks. Precedes `mutex_`.
   std::mutex mutex_;
   std::condition_variable work_added_;
   std::condition_variable lines_written_;
   std::vector<Chunk> chunks_;
-  std::vector<std::function<void()>> callbacks_;
+  std::deque<std::function<void()>> callbacks_;
   uint64_t queued_line_count_ = 0;
   uint64_t written_line_count_ = 0;
   uint64_t overdue_line_number_ = 0;
@@ -231,6 +248,8 @@ bool is_output_queue_full() { return get_queue().is_full(); }
 void call_when_output_written(std::function<void()> callback) {
   get_queue().call_when_written(std::move(callback));
 }
+
+void cancel_output_callbacks() { get_queue().cancel_callbacks(); }
 
 void write_log_line(std::string_view line) { get_queue().write_log_line(line); }
 

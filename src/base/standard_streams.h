@@ -19,6 +19,8 @@ int enqueue_output(int descriptor, std::string_view text);
 bool is_output_queue_full();
 /// Calls `callback`, on any thread, once the text that is now queued has been written or lost.
 void call_when_output_written(std::function<void()> callback);
+/// Discards the callbacks that have not run, and waits for those that are running.
+void cancel_output_callbacks();
 /// Writes `line` to stderr, and blocks only briefly. Lines are dropped with a count if many wait.
 void write_log_line(std::string_view line);
 

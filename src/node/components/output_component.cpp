@@ -66,7 +66,9 @@ void OutputComponent::flush_local_files() {
   for (const std::string& message : FileOutputPort::flush_all_files(/*may_wait=*/is_client))
     is_client ? report_lost_output(message)
               : log_warning("file_output_lost", {{"reason", message}});
-  if (!is_client) ignore_output_errors();
+  // A wait for the reader must end before the node does, because callbacks of ports refer to it.
+  is_client ? flush_standard_streams() : ignore_output_errors();
+  cancel_output_callbacks();
 }
 
 }  // namespace alate
