@@ -5,6 +5,7 @@
 #include "codec/segments/freeze.h"
 #include "codec/stored/equality_digest.h"
 #include "codec/wire/wire.h"
+#include "data/equality.h"
 #include "data/lists.h"
 #include "node/profiling/sampler.h"
 #include "node/storage/storage_component.h"
@@ -48,27 +49,66 @@ DatasetStore::CallerCheck make_caller_check(RequestToken token) {
   };
 }
 
-Value put_dataset(CallContext& call, Value name, Value value, std::optional<Value> node_names) {
-  const std::string written_name = format_datum_name(name);
-  std::vector<NodeId> holders;
+struct PutRequest {
+  std::string name;
+  std::string user;
+  EqualityDigest digest;
   Payload payload;
-  ContentHash digest{};
+  std::vector<NodeId> holders;
+  DatasetStore::CallerCheck check_caller;
+};
+
+struct PutAnswer {
+  Completion completion;
+  /// After a conflict of ambiguous digests: the stored value, which may be `equal?` all the same.
+  std::optional<Payload> stored_value;
+};
+
+void start_put(PutRequest request, RequestToken token) {
+  const auto handle_completion = [request, token](const Completion& completion) mutable {
+    if (!completion || completion->kind != FailureKind::kInvalidName ||
+        !request.digest.is_ambiguous) {
+      token.complete({.data = PutAnswer{completion}});
+      return;
+    }
+    if (const auto former_hash = std::exchange(request.digest.former_hash, {})) {
+      request.digest.hash = *former_hash;
+      return start_put(request, token);
+    }
+    get_datasets().fetch_dataset(request.name, [=](const DatasetStore::FetchResult& result) {
+      PutAnswer answer{completion};
+      if (const auto* payload = std::get_if<Payload>(&result)) {
+        answer.stored_value = *payload;
+      } else if (std::get<Failure>(result).kind != FailureKind::kInvalidName) {
+        answer.completion = std::get<Failure>(result);
+      }
+      token.complete({.data = answer});
+    });
+  };
+  get_datasets().put_dataset(request.name, request.digest.hash, request.payload, request.user,
+                             request.holders, handle_completion, request.check_caller);
+}
+
+Value put_dataset(CallContext& call, Value name, Value value, std::optional<Value> node_names) {
+  Heap& heap = call.get_heap();
+  PutRequest request{format_datum_name(name), get_current_owner().get_id().user};
   if (!has_started_request()) {
     if (!acquire_exclusive_run(Exclusivity::kDatasetPut)) return call.suspend();
-    if (node_names) holders = resolve_holders(*node_names);
-    const Value frozen = freeze_value(call.get_heap(), value, SegmentKind::kDataset);
-    payload = encode_frozen(frozen);
-    digest = compute_equality_digest(frozen);
+    if (node_names) request.holders = resolve_holders(*node_names);
+    const Value frozen = freeze_value(heap, value, SegmentKind::kDataset);
+    request.payload = encode_frozen(frozen);
+    request.digest = compute_equality_digest(frozen);
   }
   std::optional<Answer> answer = await_request([&](RequestToken token) {
+    request.check_caller = make_caller_check(token);
     const NodeLock lock;
-    get_datasets().put_dataset(
-        written_name, digest, payload, get_current_owner().get_id().user, holders,
-        [token](const Completion& completion) { token.complete({.data = completion}); },
-        make_caller_check(token));
+    start_put(std::move(request), token);
   });
   if (!answer) return call.suspend();
-  return return_completion(call, std::any_cast<Completion>(answer->data));
+  const auto& [completion, stored_value] = std::any_cast<const PutAnswer&>(answer->data);
+  if (stored_value && is_equal(heap, value, decode_frozen(*stored_value, SegmentKind::kDataset)))
+    return kUnspecified;
+  return return_completion(call, completion);
 }
 
 /// The values that this thread has just fetched, which it may use again without the NodeLock. It

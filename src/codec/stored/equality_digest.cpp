@@ -83,9 +83,34 @@ void describe_code(ByteWriter& writer, const CodeDefinition& code, std::vector<V
   for (const Code* child : code.children) children.push_back(child->get_value());
 }
 
+/// Gives the NaNs of float vectors the same bits, unless `is_enabled` is false.
+struct NanCanonicalizer {
+  /// Returns the bytes of `object`, which are valid until the next call.
+  ByteView get_canonical_bytes(Value object) {
+    const ByteView bytes = get_raw_bytes(object);
+    return visit_float_vector(object, bytes, [&](auto floats) {
+      const auto elements = floats.get_elements();
+      if (!is_enabled ||
+          std::ranges::none_of(elements, [](auto number) { return std::isnan(number); }))
+        return bytes;
+      buffer.clear();
+      for (const auto number : elements) ByteWriter(buffer).write_fixed(canonicalize_nan(number));
+      has_found_nan = true;
+      has_changed_bits |= buffer != bytes;
+      return ByteView(buffer);
+    });
+  }
+
+  bool is_enabled = true;
+  bool has_found_nan = false;
+  bool has_changed_bits = false;
+  Bytes buffer;
+};
+
 /// Appends what `equal?` compares in `value` itself, and returns the values that it goes on to
 /// compare. They are in `storage` unless they are consecutive slots.
-std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Value>& storage) {
+std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Value>& storage,
+                                      NanCanonicalizer& nans) {
   ByteWriter writer(output);
   if (value.is_pair()) {
     writer.write_byte(static_cast<uint8_t>(Tag::kPair));
@@ -108,7 +133,7 @@ std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Va
     write_field<uint8_t>(writer, Tag::kObject,
                          type - std::begin(kStoredTypes) + header.has_flag(Header::kNegativeFlag));
     if (!header.has_slots()) {
-      const ByteView bytes = get_raw_bytes(value);
+      const ByteView bytes = nans.get_canonical_bytes(value);
       writer.write_varint(bytes.size());
       bytes.size() > kMaxDescriptionSize ? writer.write_fixed(compute_content_hash(bytes))
                                          : writer.write_raw(bytes);
@@ -131,6 +156,8 @@ std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Va
 /// Hashes the unfolding of an acyclic value, in time linear in the size of its graph.
 class TreeHasher {
  public:
+  explicit TreeHasher(NanCanonicalizer& nans) : nans_(nans) {}
+
   /// Returns nothing if `root` reaches a cycle.
   std::optional<ContentHash> compute_digest(Value root) {
     for (enter_value(root); !path_.empty();) {
@@ -171,7 +198,7 @@ class TreeHasher {
     }
     const size_t start_offset = output_.size();
     std::vector<Value> storage;
-    const std::span<const Value> children = describe_value(output_, value, storage);
+    const std::span<const Value> children = describe_value(output_, value, storage, nans_);
     if (!value.is_pointer()) return;
     path_.push_back(
         {value, children, start_offset,
@@ -212,6 +239,7 @@ class TreeHasher {
     write_field(writer, Tag::kDigest, digest);
   }
 
+  NanCanonicalizer& nans_;
   Bytes output_;
   std::deque<Frame> path_;
   boost::unordered_flat_map<Value, ContentHash> digests_;
@@ -220,6 +248,8 @@ class TreeHasher {
 /// Hashes a cyclic value as the smallest graph that has the same unfolding.
 class GraphHasher {
  public:
+  explicit GraphHasher(NanCanonicalizer& nans) : nans_(nans) {}
+
   ContentHash compute_digest(Value root) {
     for (size_t index = add_vertex(root); index < vertices_.size(); ++index)
       describe_vertex(vertices_[index]);
@@ -254,10 +284,11 @@ class GraphHasher {
     return entry->second;
   }
 
-  static void sort_entries_by_key(std::vector<Value>& keys_and_values) {
+  void sort_entries_by_key(std::vector<Value>& keys_and_values) {
     std::vector<std::tuple<std::optional<ContentHash>, Value, Value>> entries;
     for (size_t index = 0; index < keys_and_values.size(); index += 2) {
-      const std::optional<ContentHash> digest = TreeHasher().compute_digest(keys_and_values[index]);
+      const std::optional<ContentHash> digest =
+          TreeHasher(nans_).compute_digest(keys_and_values[index]);
       if (!digest) return;
       entries.emplace_back(digest, keys_and_values[index], keys_and_values[index + 1]);
     }
@@ -272,7 +303,8 @@ class GraphHasher {
     check_cancellation();
     check_temporary_size(vertices_.size() * 2 * sizeof(Vertex), "the graph of a cyclic dataset");
     std::vector<Value> storage;
-    const std::span<const Value> children = describe_value(vertex.label, vertex.value, storage);
+    const std::span<const Value> children =
+        describe_value(vertex.label, vertex.value, storage, nans_);
     if (HashTableRef::matches(vertex.value)) sort_entries_by_key(storage);
     ByteWriter writer(vertex.label);
     for (const Value child : children) {
@@ -308,15 +340,25 @@ class GraphHasher {
     return classes;
   }
 
+  NanCanonicalizer& nans_;
   std::deque<Vertex> vertices_;
   boost::unordered_flat_map<Value, size_t> indexes_;
 };
 
 }  // namespace
 
-ContentHash compute_equality_digest(Value value) {
-  const std::optional<ContentHash> digest = TreeHasher().compute_digest(value);
-  return digest ? *digest : GraphHasher().compute_digest(value);
+EqualityDigest compute_equality_digest(Value value) {
+  NanCanonicalizer nans;
+  bool is_cyclic = false;
+  const auto compute_hash = [&] {
+    const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value);
+    is_cyclic = !hash;
+    return hash ? *hash : GraphHasher(nans).compute_digest(value);
+  };
+  EqualityDigest digest{.hash = compute_hash(), .is_ambiguous = is_cyclic || nans.has_found_nan};
+  nans.is_enabled = false;
+  if (nans.has_changed_bits) digest.former_hash = compute_hash();
+  return digest;
 }
 
 }  // namespace alate

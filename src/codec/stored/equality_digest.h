@@ -1,15 +1,26 @@
 #pragma once
 
+#include <optional>
+
 #include "base/content_hash.h"
 #include "value/value.h"
 
 namespace alate {
 
-/// A hash that is the same on every node for values that are `equal?`, whatever structure they
-/// share, and otherwise differs. `value` must not reach a node-bound value.
-///
-/// Two cyclic values may be `equal?` and still differ here: if they need thousands of steps to tell
-/// their objects apart, or insert the cyclic keys of a hash table in different orders.
-ContentHash compute_equality_digest(Value value);
+struct EqualityDigest {
+  /// The same on every node for values that are `equal?`, whatever structure they share, and
+  /// otherwise different.
+  ContentHash hash;
+  /// What a store of an earlier release has for the same value, if that differs: it covers the
+  /// bits of the NaNs in float vectors.
+  std::optional<ContentHash> former_hash;
+  /// Whether a store may have yet another hash for an `equal?` value. That holds for one with such
+  /// NaNs, and for a cyclic one, whose hash is not canonical if it takes thousands of steps to tell
+  /// its objects apart, or if a hash table has cyclic keys.
+  bool is_ambiguous = false;
+};
+
+/// `value` must not reach a node-bound value.
+EqualityDigest compute_equality_digest(Value value);
 
 }  // namespace alate
