@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "objects/bound_object.h"
 
@@ -69,12 +70,21 @@ std::vector<bool> find_reachable(const std::vector<Entry>& entries,
 
 }  // namespace
 
-IdleGraph build_idle_graph(CollectionCycle& cycle, std::span<const NodeObject* const> exports) {
-  const std::vector<Entry> entries = list_unmarked_objects(exports);
+IdleGraph build_idle_graph(CollectionCycle& cycle, std::span<const NodeObject* const> exports,
+                           std::span<const Value> unmarked_roots) {
+  boost::unordered_flat_set<const NodeObject*> used_objects;
+  if (!exports.empty()) {
+    for (const Value root : unmarked_roots) used_objects.insert(&find_owner(root));
+  }
+  std::vector<const NodeObject*> roots(exports.begin(), exports.end());
+  roots.insert(roots.end(), used_objects.begin(), used_objects.end());
+  const std::vector<Entry> entries = list_unmarked_objects(roots);
   // A request that arrived meanwhile has marked its object, and any content that it replaced.
   cycle.trace_objects(SIZE_MAX);
   const std::vector<bool> is_in_use =
-      find_reachable(entries, &Entry::targets, &NodeObject::is_marked);
+      find_reachable(entries, &Entry::targets, [&](const NodeObject& object) {
+        return object.is_marked() || used_objects.contains(&object);
+      });
   const std::vector<bool> leads_to_proxy =
       find_reachable(entries, &Entry::sources, is_tracked_proxy);
 

@@ -233,7 +233,7 @@ bool NodeCollector::visit_fiber(const Fiber& fiber, Value mailbox_root, bool is_
 void NodeCollector::report_idle_graph(CollectionCycle& cycle,
                                       std::span<const NodeObject* const> exports) {
   const Duration start_cpu_time = get_thread_cpu_time();
-  IdleGraph graph = build_idle_graph(cycle, exports);
+  IdleGraph graph = build_idle_graph(cycle, exports, weak_keys_.get_shared_pointers());
   const NodeLock lock;
   get_node().get_component<ReferenceComponent>().get_cycle_collector().report_graph(
       std::move(graph));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -18,6 +19,8 @@ class WeakKeyAnalysis {
  public:
   /// Marks what `fiber` reaches other than through such values.
   void mark_fiber(const Fiber& fiber, Value mailbox_root);
+  /// Those of every marked fiber, some of which stay unmarked until finish_analysis.
+  std::span<const Value> get_shared_pointers() const { return shared_pointers_; }
   /// After all other roots are marked: publishes the unreachable keys, and marks the rest of each
   /// fiber.
   void finish_analysis(CollectionCycle& cycle);

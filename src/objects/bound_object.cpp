@@ -1,5 +1,8 @@
 #include "objects/bound_object.h"
 
+#include <mutex>
+#include <set>
+
 #include "objects/proxy.h"
 #include "objects/standard_ports.h"
 #include "value/error.h"
@@ -14,6 +17,16 @@ std::atomic<uint64_t> collected_count = 0;
 InternTable<GlobalId, BoundObject>& get_table() {
   static auto* table = new InternTable<GlobalId, BoundObject>;
   return *table;
+}
+
+struct MovedWeakKeys {
+  std::mutex mutex;
+  std::set<GlobalId> ids;
+};
+
+MovedWeakKeys& get_moved_weak_keys() {
+  static auto* keys = new MovedWeakKeys;
+  return *keys;
 }
 
 class NodeBoundStore final : public BoundStore {
@@ -98,6 +111,15 @@ void BoundObject::set_successor(const BoundReference& successor) const {
   mark_if_collecting(cell.get_value());
   BoundObject* expected = nullptr;
   successor_.compare_exchange_strong(expected, &cell);
+  if (!is_weak_key_) return;
+  const std::lock_guard lock(get_moved_weak_keys().mutex);
+  get_moved_weak_keys().ids.insert(id_);
+}
+
+bool BoundObject::try_register_weak_key() const {
+  get_reference();
+  is_weak_key_ = true;
+  return successor_.load() == nullptr;
 }
 
 std::optional<Value> BoundObject::apply(const OperationContext&, const Operation&) {
@@ -130,6 +152,11 @@ Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name) {
 BoundStore& get_bound_store() {
   static auto* store = new NodeBoundStore;
   return *store;
+}
+
+bool has_weak_key_moved(GlobalId id) {
+  const std::lock_guard lock(get_moved_weak_keys().mutex);
+  return get_moved_weak_keys().ids.contains(id);
 }
 
 uint64_t count_collected_bound_objects() { return collected_count; }

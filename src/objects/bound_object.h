@@ -54,6 +54,8 @@ class BoundObject : public NodeObject, public BoundHandle {
   BoundObject& resolve_moves() {
     return successor_.load(std::memory_order_acquire) == nullptr ? *this : find_last_successor();
   }
+  /// Makes has_weak_key_moved report a later move. Returns false if this cell has already moved.
+  bool try_register_weak_key() const;
   bool is_proxy() const { return is_proxy_; }
   bool has_flag(Flag flag) const { return (descriptor_[1] & flag) != 0; }
   /// The name of a variable or a file; otherwise empty.
@@ -101,6 +103,7 @@ class BoundObject : public NodeObject, public BoundHandle {
   Bytes descriptor_;
   bool is_proxy_;
   mutable std::atomic<bool> is_registered_;
+  mutable std::atomic<bool> is_weak_key_ = false;
   mutable std::atomic<uint32_t> last_use_mark_ = get_current_mark();
   mutable std::atomic<BoundObject*> successor_ = nullptr;
 };
@@ -114,6 +117,9 @@ const BoundObject* peek_bound_object(GlobalId id);
 /// Whether that entry exists, and has not been used since the cycle of the node
 /// collector with `collection_mark` began.
 bool is_bound_object_idle_since(GlobalId id, uint32_t collection_mark);
+/// Whether `id` is that of a cell of this node that moved while it was a key of a weak table. Its
+/// holders refer only to its successor, so it can return after this node has collected it.
+bool has_weak_key_moved(GlobalId id);
 /// The number of objects that have left get_bound_store().
 uint64_t count_collected_bound_objects();
 

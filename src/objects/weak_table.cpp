@@ -75,8 +75,13 @@ Bytes encode_weak_key(Value key) {
 bool try_track_weak_key(Value key) {
   if (is_symbol(key)) return try_register_weak_key(Symbol::from_value(key));
   if (!BoundObject::matches(key) || BoundObject::from_value(key).is_proxy()) return false;
-  BoundObject::from_value(key).get_reference();
-  return true;
+  return BoundObject::from_value(key).try_register_weak_key();
+}
+
+bool can_weak_key_return(ByteView encoded_key) {
+  ByteReader reader(encoded_key);
+  return reader.read_fixed<Value>() == kBoundKeyTag &&
+         has_weak_key_moved(reader.read_fixed<GlobalId>());
 }
 
 const NodeObject* peek_tracked_key(ByteView encoded_key) {
@@ -86,6 +91,7 @@ const NodeObject* peek_tracked_key(ByteView encoded_key) {
 }
 
 bool is_weak_key_alive(ByteView encoded_key) {
+  if (can_weak_key_return(encoded_key)) return true;
   const std::lock_guard lock(get_unreachable_keys().mutex);
   return peek_tracked_key(encoded_key) != nullptr &&
          !get_unreachable_keys().encoded_keys.contains(encoded_key);
@@ -118,7 +124,9 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
     case OperationKind::kLookUp: {
       const auto entry = entries_.find(encode_weak_key(operation.first));
       if (entry == entries_.end()) return kNull;
-      if (entry->second.key == kAbsent && is_proxy_value(operation.first)) return kNull;
+      if (entry->second.key == kAbsent && is_proxy_value(operation.first) &&
+          !can_weak_key_return(entry->first))
+        return kNull;
       mark_if_collecting(entry->second.value);
       return context.heap.make_pair(entry->second.value, kNull);
     }
@@ -169,7 +177,7 @@ void WeakTable::trace() const {
   size_t entry_bytes = 0;
   for (const auto& [bytes, entry] : entries_) {
     entry_bytes += get_entry_size(bytes);
-    if (entry.key != kAbsent) {
+    if (entry.key != kAbsent || can_weak_key_return(bytes)) {
       mark_if_collecting(entry.key);
       mark_if_collecting(entry.value);
     } else if (const NodeObject* key = peek_tracked_key(bytes);
