@@ -176,6 +176,7 @@ BlobStore::Admission TransferReceiver::admit_download(const ContentHash& hash, D
       store_.admit_blob(sender, download.manifest, host_.get_time() - download.start_time);
   if (admission == kAccept) download.assembler = store_.begin_blob(sender, hash, download.manifest);
   if (admission == kWait) {
+    resolve_dependencies(hash, download);  // The requested releases may end their pins.
     waiting_senders_.insert(sender);
     request_releases();
     host_.request_timeout(host_.get_time() + kAdmissionRetryInterval);
