@@ -5,6 +5,7 @@
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "codec/wire/code_blob.h"
+#include "data/bignum.h"
 #include "heap/condition.h"
 #include "math/random_generator.h"
 #include "objects/private_weak_table.h"
@@ -67,7 +68,7 @@ class ContentChecker {
       case ObjectType::kRatio:
         return is_valid_ratio(get_slot(object, 0), get_slot(object, 1));
       case ObjectType::kBignum:
-        return is_valid_bignum(object);
+        return is_valid_integer(object);
       case ObjectType::kString:
         std::ranges::for_each(StringRef(object).get_elements(), check_code_point);
         return true;
@@ -124,14 +125,23 @@ class ContentChecker {
   }
 
   static bool is_valid_ratio(Value numerator, Value denominator) {
-    if (!numerator.is_fixnum() && !has_type(numerator, ObjectType::kBignum)) return false;
-    if (denominator.is_fixnum()) return denominator.get_fixnum() > 1;
-    return has_type(denominator, ObjectType::kBignum) &&
-           !get_header(denominator).has_flag(Header::kNegativeFlag);
+    if (!is_valid_integer(numerator) || !is_valid_integer(denominator)) return false;
+    const IntegerView dividend(numerator);
+    const IntegerView divisor(denominator);
+    if (mpz_cmp_d(divisor, 1) <= 0) return false;
+    // Arithmetic refuses a GCD of this size too.
+    if (std::min(dividend.get_bit_count(), divisor.get_bit_count()) > kMaxGcdBits) return true;
+    ScratchInteger common_factor;
+    mpz_gcd(common_factor, dividend, divisor);
+    return mpz_cmp_d(common_factor, 1) == 0;
   }
 
-  static bool is_valid_bignum(Value bignum) {
-    return ArrayRef<ObjectType::kBignum, uint64_t>(bignum).get_elements().back() != 0;
+  /// A bignum has no leading zero limb, and is outside the range of a fixnum.
+  static bool is_valid_integer(Value integer) {
+    if (!has_type(integer, ObjectType::kBignum)) return integer.is_fixnum();
+    const auto limbs = ArrayRef<ObjectType::kBignum, uint64_t>(integer).get_elements();
+    const bool is_negative = get_header(integer).has_flag(Header::kNegativeFlag);
+    return limbs.back() > (limbs.size() == 1 ? uint64_t{Value::kMaxFixnum} + is_negative : 0);
   }
 
   const Value* base_;
