@@ -57,12 +57,18 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
 
   const Code& get_code() const { return Code::from_value(load_slot(kCodeSlot)); }
 
-  /// Records that the top-level variables of this environment have left the process, by setting
-  /// slot 0 of each of its bindings.
+  std::span<const Value> get_bindings() const {
+    const Value bindings = load_slot(kBindingsSlot);
+    return bindings.is_false() ? std::span<const Value>() : VectorRef(bindings).get_slots();
+  }
+  /// The slot of a binding that is #f until its content is sent. It is then #t, or a symbol that
+  /// describes a shared cell with a copy of the content.
+  static constexpr size_t kBindingSentSlot = 0;
+  /// Records that the top-level variables of this environment have left the process.
   void mark_bindings_sent() const {
-    if (load_slot(kBindingsSlot).is_false()) return;
-    for (const Value binding : VectorRef(load_slot(kBindingsSlot)).get_slots()) {
-      initialize_slot(binding, 0, kTrue);  // An immediate needs no write barrier.
+    for (const Value binding : get_bindings()) {
+      if (alate::load_slot(binding, kBindingSentSlot).is_false())
+        initialize_slot(binding, kBindingSentSlot, kTrue);  // An immediate needs no write barrier.
     }
   }
 };

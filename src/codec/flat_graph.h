@@ -41,6 +41,12 @@ inline void place_words(std::span<const Value> words, Value* destination) {
   }
 }
 
+inline bool contains_closure(const FlatGraph& graph) {
+  bool is_found = graph.root.is_closure();
+  scan_slots(graph.words, [&](Value slot) { is_found |= slot.is_closure(); });
+  return is_found;
+}
+
 /// The number of words in the pair or object that starts with `first_word`.
 inline size_t get_object_word_count(Value first_word) {
   return first_word.is_header() ? Header(first_word).get_word_count() : 2;

@@ -16,12 +16,31 @@ bool may_reach_open_segment(const GraphCopy& copy) {
          });
 }
 
-/// Repeats the copy of `value` with a ClosedSegment in place of each open one. Returns the root.
-Value copy_with_closed_segments(Heap& heap, GraphCopy& copy, Value value) {
+/// Those of the literals of the code in `copy` that its data may reach too, with their parts.
+LiteralSet find_kept_literals(const GraphCopy& copy, Value root) {
+  std::vector<Value> literals = list_code_literals({root, copy.get_words()});
+  if (literals.empty()) return {};
+  const bool has_large_segment = !copy.get_findings().large_segments.empty();
+  boost::unordered_flat_set<const SegmentInstance*> copied_segments;
+  for (const auto& [object, offset] : copy.get_segment_object_copies())
+    copied_segments.insert(SegmentInstance::find_containing(object));
+  LiteralSet parts;
+  for (const Value literal : literals) {
+    if (has_large_segment || copied_segments.contains(SegmentInstance::find_containing(literal)))
+      add_literal_parts(literal, parts);
+  }
+  const auto is_kept = [&](const auto& entry) { return parts.contains(entry.first); };
+  if (!has_large_segment && std::ranges::none_of(copy.get_segment_object_copies(), is_kept))
+    parts.clear();
+  return parts;
+}
+
+/// Repeats the copy of `value` with a SegmentPlan. Returns the root.
+Value copy_with_plan(Heap& heap, GraphCopy& copy, Value value, LiteralSet kept_literals) {
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
   copy.clear();
   std::ranges::for_each(segments, &SegmentInstance::examine);
-  const SegmentPlan plan(std::move(segments));
+  const SegmentPlan plan(std::move(segments), std::move(kept_literals));
   for (const auto& [referenced, excluded] : plan.get_conflicts()) {
     record_conflict(heap, *referenced, *excluded);
   }
@@ -65,7 +84,11 @@ Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
     refresh_snapshots(heap, stale, copy.get_epoch());
     copy_again(SIZE_MAX);
   }
-  if (may_reach_open_segment(copy)) root = copy_with_closed_segments(heap, copy, value);
+  if (const bool is_open = may_reach_open_segment(copy); is_open || copy.has_copied_literal()) {
+    LiteralSet kept_literals = find_kept_literals(copy, root);
+    if (is_open || !kept_literals.empty())
+      root = copy_with_plan(heap, copy, value, std::move(kept_literals));
+  }
   if (moves_large_graphs) record_send(heap, copy);
   return root;
 }

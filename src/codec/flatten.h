@@ -31,7 +31,7 @@ inline Value flatten_value(Heap& heap, GraphCopy& copy, Value value, bool moves_
   if (moves_large_graphs) copy.set_size_limit(kMinMovedSize);
   const Value root = copy.add_root(value);
   copy.restore_source();
-  if (!copy.has_findings() && !copy.has_exceeded_limit()) [[likely]] {
+  if (!copy.has_findings() && !copy.has_exceeded_limit() && !copy.has_copied_literal()) [[likely]] {
     return root;
   }
   return finish_flattening(heap, copy, value, root, moves_large_graphs);

@@ -7,6 +7,7 @@
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
 #include "codec/wire/code_blob.h"
+#include "data/arithmetic.h"
 #include "objects/private_port.h"
 
 namespace alate {
@@ -141,7 +142,7 @@ void GraphCopy::release_buffers() {
 
 void GraphCopy::clear() {
   release_buffers();
-  has_findings_ = has_used_tables_ = has_copied_environment_ = false;
+  has_findings_ = has_used_tables_ = has_copied_environment_ = has_copied_literal_ = false;
   referenced_kinds_ = {};
 }
 
@@ -225,7 +226,6 @@ Value GraphCopy::copy_closure(Value object) {
 Value GraphCopy::copy_environment(Value object) {
   const bool is_bound = !load_slot(object, EnvironmentRef::kBindingsSlot).is_false();
   if (policy_.keeps_private_state && is_bound) return keep_object(object);
-  if (policy_.omits_environments) return kFalse;
   if (policy_.uses_snapshots && load_slot(object, EnvironmentRef::kSnapshotSlot) != epoch_) {
     const Value snapshot = find_snapshot(object, epoch_);
     mark_if_collecting(snapshot);
@@ -246,6 +246,10 @@ Value GraphCopy::copy_environment(Value object) {
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
   const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
   if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
+  if (plan_ != nullptr && plan_->is_literal_kept(pointer)) {
+    mark_if_collecting(pointer);
+    return pointer;
+  }
   if (const auto replacement = plan_ ? plan_->find_replacement(*segment, pointer) : std::nullopt) {
     segment = SegmentInstance::find_containing(*replacement);
     if (buffers_.segment_visits.try_emplace(segment).second) {
@@ -264,6 +268,7 @@ Value GraphCopy::copy_environment(Value object) {
   if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number ||
       is_migrated_overlay) {
     has_used_tables_ = true;
+    has_copied_literal_ |= segment->get_kind() == SegmentKind::kLiteral && !is_number(pointer);
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
     if (is_migrated_overlay || !should_reference_part(*segment, pointer)) {

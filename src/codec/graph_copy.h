@@ -42,8 +42,6 @@ struct alignas(8) CopyPolicy {
   bool uses_snapshots = false;
   /// Whether the bindings and unshared cells are copied, as for migration.
   bool copies_process_state = false;
-  /// Whether each private environment is replaced by #f.
-  bool omits_environments = false;
   /// Whether each unshared cell and bound environment is replaced by a Marker with its index in
   /// Findings::kept_objects, for a copy that stays in the same heap.
   bool keeps_private_state = false;
@@ -106,6 +104,7 @@ class GraphCopy {
   /// The value in the flat graph of each object that was copied from a segment.
   const boost::unordered_flat_map<Value, Value>& get_segment_object_copies() const;
   SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
+  bool has_copied_literal() const { return has_copied_literal_; }
   bool has_copied_environment() const { return has_copied_environment_; }
   /// An estimate from above of how many kCellContent segments the copy reaches. Saturates.
   uint32_t get_cell_segment_count() const { return cell_segment_count_; }
@@ -145,6 +144,7 @@ class GraphCopy {
   bool has_findings_ = false;
   bool has_used_tables_ = false;
   bool has_copied_environment_ = false;
+  bool has_copied_literal_ = false;
   bool needs_restart_ = false;
   SegmentKindSet referenced_kinds_;
   uint32_t cell_segment_count_ = 0;

@@ -20,6 +20,11 @@ class BindingRef : public VectorRef {
   /// Whether another process may hold a copy of the current content.
   bool is_sent() const { return !load_slot(kIsSent).is_false(); }
 
+  /// A symbol that describes a shared cell in which the current content was stored, or else a
+  /// boolean.
+  Value get_storing_cell() const { return load_slot(kIsSent); }
+  void clear_storing_cell(Heap& heap) const { heap.store_slot(*this, kIsSent, kTrue); }
+
   /// The symbol that names the variable in the main scope, or #f.
   Value get_name() const { return load_slot(kName); }
   void set_name(Heap& heap, Value name) const { heap.store_slot(*this, kName, name); }
@@ -35,7 +40,7 @@ class BindingRef : public VectorRef {
   friend class BindingTable;
 
   enum Slot : uint8_t {
-    kIsSent,  ///< Set by EnvironmentRef::mark_bindings_sent.
+    kIsSent,  ///< See EnvironmentRef::kBindingSentSlot.
     kContent,
     kName,
     kDependents,      ///< A list of ephemerons from an environment to a slot index.

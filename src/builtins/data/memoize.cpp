@@ -1,5 +1,6 @@
 #include <bit>
 
+#include "codec/mutation_fingerprint.h"
 #include "data/hash_table.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
@@ -48,6 +49,9 @@ constexpr Builtin kMemoizeBuiltins[] = {
     {.signature = "(%get-memo-cache owner)",
      .summary = "Returns this process's hash table for `owner`, a pair whose car is a ref.",
      .entry = invoke_builtin<get_memo_cache>},
+    {"(%compute-fingerprint arguments)",
+     "Returns a value that changes when a part of the list `arguments` is modified.",
+     invoke_builtin<compute_mutation_fingerprint>},
     {"(%begin-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
     {"(%end-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
     {"(%stop-sharing-memos! argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},

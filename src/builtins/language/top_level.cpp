@@ -1,5 +1,7 @@
 #include "builtins/language/top_level.h"
 
+#include <fmt/format.h>
+
 #include <mutex>
 #include <unordered_map>
 
@@ -11,6 +13,7 @@
 #include "compiler/source_files.h"
 #include "data/equality.h"
 #include "data/lists.h"
+#include "node/proxy/operations.h"
 #include "objects/input_port.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -94,11 +97,23 @@ Value get_program_form(CallContext& call, Value program, size_t index) {
   return ProcessTopLevel(call).get_program_form(program, index);
 }
 
-void define_variable(CallContext& call, Value id, size_t index, Value value, bool is_assigned) {
+Value define_variable(CallContext& call, Value id, size_t index, Value value, bool is_assigned) {
   const ProcessTopLevel top_level(call);
-  if (id != top_level.get_id()) return;
+  if (id != top_level.get_id()) return kUnspecified;
+  const BindingRef binding = top_level.get_bindings().get_binding(call.get_heap(), index);
+  if (const Value cell = binding.get_storing_cell(); is_symbol(cell)) {
+    const Value name = binding.get_name();
+    const std::string warning = fmt::format(
+        "warning: a procedure that was stored in {} keeps the previous definition of {}, because "
+        "that cell is shared with other processes; store the procedure again\n",
+        get_symbol_name(cell), is_symbol(name) ? get_symbol_name(name) : "a library's variable");
+    if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
+      return kSignal;
+    binding.clear_storing_cell(call.get_heap());
+  }
   top_level.get_namespace().define_variable(call.get_heap(), top_level.get_bindings(), index, value,
                                             is_assigned);
+  return kUnspecified;
 }
 
 Value replace_top_level_closures(CallContext& call, Value replacements) {

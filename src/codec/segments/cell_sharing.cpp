@@ -77,24 +77,37 @@ std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMa
   return fmt::format("{}", fmt::join(names, " or "));
 }
 
-/// The objects whose other references are redirected to the read-only copy. That excludes whatever
-/// the contents reach only as top-level definitions, and the closures that read those, because the
-/// owner's procedures must keep seeing `define`.
-std::vector<Value> list_moved_objects(std::span<const Value> contents,
-                                      const GraphCopy::CellMap& shared_cells) {
-  GraphCopy copy({.omits_environments = true});
-  copy.set_cell_map(shared_cells);
-  for (const Value content : contents) copy.add_root(content);
+/// Whether the owner's other references to `object` are redirected to its read-only copy. Closures
+/// that read top-level variables are not, because the owner's procedures must keep seeing `define`.
+bool is_redirected(Value object) {
+  const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : object;
+  return is_in_shared_space(environment) || !EnvironmentRef::matches(environment);
+}
+
+std::vector<Value> list_source_objects(const GraphCopy& copy) {
   std::vector<Value> objects;
-  for (const auto& [source, first_word] : copy.get_copied_objects()) {
-    const Value object = Value::from_address(source, get_pointer_tag(first_word));
-    const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : kFalse;
-    if (environment.is_false() || is_in_shared_space(environment)) objects.push_back(object);
-  }
+  for (const auto& [source, first_word] : copy.get_copied_objects())
+    objects.push_back(Value::from_address(source, get_pointer_tag(first_word)));
   return objects;
 }
 
+void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view subject) {
+  for (const Value object : objects) {
+    if (!EnvironmentRef::matches(object)) continue;
+    for (const Value binding : EnvironmentRef(object).get_bindings())
+      heap.store_slot(binding, EnvironmentRef::kBindingSentSlot, intern_symbol(subject));
+  }
+}
+
 }  // namespace
+
+void mark_stored_bindings(Heap& heap, Value content, std::string_view subject) {
+  GraphCopy copy({});
+  copy.add_root(content);
+  const std::vector<Value> objects = list_source_objects(copy);
+  copy.restore_source();
+  mark_bindings(heap, objects, subject);
+}
 
 void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   const GraphCopy::CellMap shared_cells = create_shared_cells(heap, cells, root);
@@ -102,33 +115,38 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   for (const Value cell : cells) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
-  const std::vector<Value> moved_objects = list_moved_objects(contents, shared_cells);
 
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   GraphCopy::CellMap replacements = shared_cells;
   for (const Value content : contents) replacements[content] = copy.add_root(content);
-  std::vector<uint64_t> offsets;
-  offsets.reserve(moved_objects.size());
-  for (const Value object : moved_objects) {
-    offsets.push_back(GraphCopy::get_copy_offset(object.get_address()));
+  const std::vector<Value> objects = list_source_objects(copy);
+  std::vector<Value> offsets;
+  offsets.reserve(objects.size());
+  for (const Value object : objects) {
+    offsets.push_back(Value::from_bits(GraphCopy::get_copy_offset(object.get_address())));
   }
   copy.restore_source();
   if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
 
   const Value* base = nullptr;
   if (!copy.get_words().empty()) {
-    base = SegmentInstance::create(copy.get_words(), SegmentKind::kCellContent,
-                                   describe_cells(cells, shared_cells))
-               .get_base();
+    const std::string subject = describe_cells(cells, shared_cells);
+    auto& segment = SegmentInstance::create(copy.get_words(), SegmentKind::kCellContent, subject);
+    segment.has_identity = true;
+    base = segment.get_base();
+    mark_bindings(heap, objects, subject);
   }
   for (auto& [original, replacement] : replacements)
     replacement = resolve_offset(replacement, base);
   for (const Value cell : cells) initialize_shared_object(cell, replacements);
-  for (const auto& [cell, shared_cell] : shared_cells) heap.redirect_object(cell, shared_cell);
-  for (size_t index = 0; index < moved_objects.size(); ++index) {
-    heap.redirect_object(moved_objects[index], Value::from_address(base, offsets[index]));
+  // A redirection overwrites its object, so none is made until all objects have been examined.
+  std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (is_redirected(objects[index]))
+      moves.emplace_back(objects[index], resolve_offset(offsets[index], base));
   }
+  for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);
   throw CollectionRequest{.has_shared_cells = true};
 }
 

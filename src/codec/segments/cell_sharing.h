@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 
 #include "heap/heap.h"
 
@@ -11,5 +12,9 @@ namespace alate {
 /// those contents reach. Throws CollectionRequest, since it takes a collection to redirect the
 /// owner's references. A box is named after the variable through which `root` reaches it.
 [[noreturn]] void share_cells(Heap& heap, std::span<const Value> cells, Value root);
+
+/// Records in each top-level binding that `content` reaches that the shared cell `subject` has a
+/// copy of it. Constructs a GraphCopy.
+void mark_stored_bindings(Heap& heap, Value content, std::string_view subject);
 
 }  // namespace alate

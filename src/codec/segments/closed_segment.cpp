@@ -17,18 +17,6 @@ bool is_open_slot(const SegmentInstance& segment, Value slot) {
   return other != nullptr && !stays_read_only_when_sent(other->get_kind());
 }
 
-/// Whether the closed form of `segment` has a copy of an object that `other` also supplies.
-bool has_common_object(const SegmentInstance& segment, const SegmentInstance& other) {
-  const ClosedSegment* closed = segment.find_closed_segment();
-  if (closed == nullptr) return false;
-  if (closed->instance == &other || closed->copied_segments.contains(&other)) return true;
-  const ClosedSegment* other_closed = other.find_closed_segment();
-  return other_closed != nullptr && closed->copies.size() <= other_closed->copies.size() &&
-         std::ranges::any_of(closed->copies, [&](const auto& entry) {
-           return other_closed->copies.contains(entry.first);
-         });
-}
-
 }  // namespace
 
 std::unique_ptr<ClosedSegment> ClosedSegment::create(const SegmentInstance& segment) {
@@ -60,12 +48,50 @@ std::unique_ptr<ClosedSegment> ClosedSegment::create(const SegmentInstance& segm
     if (is_open_slot(instance, slot)) slot = closed->copies.at(slot);
     mark_if_collecting(slot);
   });
+  instance.has_identity = true;
   instance.is_in_traversal_order = false;
   instance.set_closed_segment(nullptr);
   return closed;
 }
 
-SegmentPlan::SegmentPlan(std::vector<const SegmentInstance*> segments) {
+const ClosedSegment* SegmentPlan::find_closed_segment(const SegmentInstance& segment) const {
+  return open_segments_.contains(&segment) ? nullptr : segment.find_closed_segment();
+}
+
+/// Whether the closed form of `segment` has a copy of an object that `other` also supplies.
+bool SegmentPlan::has_common_object(const SegmentInstance& segment,
+                                    const SegmentInstance& other) const {
+  const ClosedSegment* closed = find_closed_segment(segment);
+  if (closed == nullptr) return false;
+  if (closed->instance == &other || closed->copied_segments.contains(&other)) return true;
+  const ClosedSegment* other_closed = find_closed_segment(other);
+  return other_closed != nullptr && closed->copies.size() <= other_closed->copies.size() &&
+         std::ranges::any_of(closed->copies, [&](const auto& entry) {
+           return other_closed->copies.contains(entry.first);
+         });
+}
+
+/// Returns whether that has made `segment` open.
+bool SegmentPlan::try_keep_open(const SegmentInstance& segment) {
+  const ClosedSegment* closed = find_closed_segment(segment);
+  const auto is_literal = [](const auto* source) {
+    return source->get_kind() == SegmentKind::kLiteral;
+  };
+  const auto is_copied = [&](Value literal) { return closed->copies.contains(literal); };
+  if (closed == nullptr || std::ranges::none_of(kept_literals_, is_copied) ||
+      !std::ranges::all_of(closed->copied_segments, is_literal)) {
+    return false;
+  }
+  open_segments_.insert(&segment);
+  for (const auto& [literal, copy] : closed->copies) kept_literals_.insert(literal);
+  return true;
+}
+
+SegmentPlan::SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals)
+    : kept_literals_(std::move(kept_literals)) {
+  while (std::ranges::any_of(segments,
+                             [this](const auto* segment) { return try_keep_open(*segment); }))
+    continue;
   std::ranges::stable_sort(segments, std::greater(), &SegmentInstance::get_size);
   for (const SegmentInstance* segment : segments) {
     const auto larger = std::ranges::find_if(referenced_segments_, [&](const auto* other) {
@@ -82,7 +108,7 @@ SegmentPlan::SegmentPlan(std::vector<const SegmentInstance*> segments) {
 std::optional<Value> SegmentPlan::find_replacement(const SegmentInstance& segment,
                                                    Value pointer) const {
   for (const SegmentInstance* referenced : referenced_segments_) {
-    const ClosedSegment* closed = referenced->find_closed_segment();
+    const ClosedSegment* closed = find_closed_segment(*referenced);
     if (referenced == &segment) {
       return closed == nullptr ? pointer
                                : closed->instance->get_object(segment.get_offset(pointer));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "codec/segments/code_literals.h"
 #include "codec/segments/segment_instance.h"
 
 namespace alate {
@@ -25,11 +26,15 @@ struct ClosedSegment {
 
 /// How one send treats the large segments that it reaches, so that the receiver gets exactly one
 /// copy of each object. Of two segments that would both supply an object, the smaller is excluded:
-/// its objects are copied into the message.
+/// its objects are copied into the message. A segment that points to a kept literal is sent open,
+/// so its other literals are kept too.
 class SegmentPlan {
  public:
   /// Each of `segments` must have been examined: see SegmentInstance::examine.
-  explicit SegmentPlan(std::vector<const SegmentInstance*> segments);
+  /// `kept_literals` are referenced, not copied: see code_literals.h.
+  SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals);
+
+  bool is_literal_kept(Value pointer) const { return kept_literals_.contains(pointer); }
 
   /// The object of a referenced segment that stands for `pointer`, which points into `segment`.
   std::optional<Value> find_replacement(const SegmentInstance& segment, Value pointer) const;
@@ -41,6 +46,13 @@ class SegmentPlan {
   const std::vector<Conflict>& get_conflicts() const { return conflicts_; }
 
  private:
+  bool try_keep_open(const SegmentInstance& segment);
+  /// Null for a segment that is sent as it is.
+  const ClosedSegment* find_closed_segment(const SegmentInstance& segment) const;
+  bool has_common_object(const SegmentInstance& segment, const SegmentInstance& other) const;
+
+  LiteralSet kept_literals_;
+  boost::container::flat_set<const SegmentInstance*> open_segments_;
   std::vector<const SegmentInstance*> referenced_segments_;
   std::vector<Conflict> conflicts_;
 };

@@ -4,6 +4,7 @@
 
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
+#include "codec/segments/cell_sharing.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
 #include "data/arithmetic.h"
@@ -60,6 +61,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
   if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
 
   SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
+  segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent;
   segment.reached_cell_segment_count = cell_segment_count;
   const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
                                             segment.get_incomplete_words());
@@ -76,8 +78,13 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   FlatGraph graph{root, copy.get_words()};
   std::vector<Value> storage;
   if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, storage);
-  return freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
-                           copy.get_cell_segment_count());
+  const Value frozen = freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
+                                         copy.get_cell_segment_count());
+  if (kind == SegmentKind::kCellContent && contains_closure(graph)) {
+    copy.clear();
+    mark_stored_bindings(heap, value, subject);
+  }
+  return frozen;
 }
 
 bool is_frozen(Value value) {

@@ -121,6 +121,7 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
     copy.add_root(part);
   }
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
+  segment.has_identity = true;  // It may also become a frozen value or the content of a cell.
   segment.truncate(copy.get_words().size());
   auto resolution = start_concurrent_pass(segment.get_size(), [&] { segment.resolve_offsets(); });
   heap.get_segment_use().held_segments.insert(&segment);

@@ -9,6 +9,7 @@
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
+#include "value/identity.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -31,6 +32,11 @@ SecondaryTable& get_secondary_table() {
 }
 
 }  // namespace
+
+uint64_t SegmentInstance::generate_id() {
+  const GlobalId global_id = generate_global_id();
+  return mix_bits(global_id.node) + global_id.serial;
+}
 
 SegmentInstance& SegmentInstance::allocate(size_t word_count, SegmentKind kind) {
   return *new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
@@ -103,6 +109,13 @@ void SegmentInstance::check_write(Value object) const {
 }
 
 Value SegmentInstance::get_first_object() const { return get_object(get_pointer_tag(*get_base())); }
+
+bool SegmentInstance::has_closure() const {
+  if (const std::optional<bool> known = primary_->has_closure_) return *known;
+  const bool is_found = contains_closure({get_first_object(), primary_->get_words()});
+  primary_->has_closure_ = is_found;
+  return is_found;
+}
 
 std::string_view SegmentInstance::get_subject() const {
   const Value subject = subject_;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/time.h"
@@ -16,7 +17,7 @@ class SegmentBlob;
 
 /// The one implementation of Segment. Thread-safe.
 ///
-/// A hash names content, never identity, so a node may have several instances of the same content:
+/// A node may have several instances of the content that one hash names:
 /// one per kind in use, and one per mutable receipt that a single process keeps. The first is the
 /// primary, which the others keep alive and which owns the blob.
 class alignas(16) SegmentInstance final : public Segment {
@@ -69,6 +70,9 @@ class alignas(16) SegmentInstance final : public Segment {
   }
   Value get_first_object() const;
 
+  /// Whether the segment holds a closure or points to one. The first call scans it.
+  bool has_closure() const;
+
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
   /// For the primary: whether any instance of this content has had the kind kCellContent.
   bool has_been_cell_content() const {
@@ -96,6 +100,10 @@ class alignas(16) SegmentInstance final : public Segment {
   /// Stores and publishes `blob` unless another thread has stored one; returns the stored one.
   const SegmentBlob& attach_blob(std::unique_ptr<SegmentBlob> blob) const;
 
+  /// Differs from that of every other instance in the cluster, unless its creator has replaced it.
+  uint64_t id = generate_id();
+  /// Whether the hash covers `id`, so that no node takes equal segments for one object.
+  bool has_identity = false;
   /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
   uint32_t reached_cell_segment_count = 0;
   /// Whether the objects are in the order of a FlatGraph, which the compact encoding needs.
@@ -106,6 +114,7 @@ class alignas(16) SegmentInstance final : public Segment {
 
  private:
   SegmentInstance(size_t word_count, SegmentKind kind) : kind_(kind), word_count_(word_count) {}
+  static uint64_t generate_id();
   bool try_acquire() const {
     return is_writable_ && !is_acquired_.exchange(true, std::memory_order_acquire);
   }
@@ -118,6 +127,7 @@ class alignas(16) SegmentInstance final : public Segment {
   bool is_filled_later_ = false;
   bool is_writable_ = false;
   mutable std::atomic<bool> has_cell_instance_ = false;
+  mutable std::atomic<std::optional<bool>> has_closure_;
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;

@@ -184,6 +184,8 @@ class StoredReader {
     const std::vector<Value> children = read_reference_list();
     code.name = read_reference();
     code.file = read_reference();
+    // Code with neither a file nor these ranges is taken for that of a library procedure.
+    if (code.file.is_false()) code.library_calls.push_back({0, ""});
     return create_decoded_code(std::move(code), children);
   }
 
@@ -203,6 +205,8 @@ class StoredReader {
 
     SegmentInstance& segment = SegmentInstance::allocate(read_word_count(object_count), kind);
     segment.is_in_traversal_order = false;
+    segment.has_identity = kind == SegmentKind::kFrozen;
+    if (segment.has_identity) segment.id = definitions_.size();  // The same at each read.
     Value* const base = segment.get_incomplete_words().data();
     const size_t first_index = definitions_.size();
     next_index_ = first_index + 1;

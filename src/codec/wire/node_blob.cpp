@@ -53,11 +53,13 @@ void add_unencoded_dependencies(const NodeObject& owner, std::vector<const NodeO
 
 }  // namespace
 
-void NodeBlob::Content::compute_hashes() {
+void NodeBlob::Content::compute_hashes(const SegmentInstance* segment) {
   for (const BlobPtr& blob : dependencies.blobs) {
     manifest.dependency_hashes.push_back(blob->get_hash());
   }
-  // Decoders ignore these bytes, which make the hash cover the identity of node-bound objects.
+  // Decoders ignore these bytes, which make the hash cover the identity of objects.
+  if (segment != nullptr && segment->has_identity)
+    ByteWriter(manifest.head).write_fixed(segment->id);
   for (const BoundReference& reference : dependencies.references) {
     ByteWriter(manifest.head).write_fixed(BoundObject::from_reference(reference).get_id());
   }

@@ -19,7 +19,7 @@ class NodeBlob : public Blob {
     Dependencies dependencies;
 
     /// For content made on this node: fills in the dependency hashes and `hash`.
-    void compute_hashes();
+    void compute_hashes(const SegmentInstance* segment = nullptr);
   };
 
   NodeBlob(const NodeObject& owner, Content content);

@@ -38,7 +38,7 @@ void encode_segment_blob(const SegmentInstance& segment) {
     ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
     GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
     if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
-      content.compute_hashes();
+      content.compute_hashes(&segment);
       segment.attach_blob(std::make_unique<SegmentBlob>(
           segment, std::move(content), SegmentLayout::compute(segment.get_words())));
       return;

@@ -115,7 +115,7 @@ void encode_segment_image(const SegmentInstance& segment) {
   manifest.body_size = segment.get_size() + imports.encoding.size();
   manifest.chunk_hashes.resize((manifest.body_size - 1) / BlobManifest::kChunkSize + 1);
   hash_chunks(segment, layout, imports, manifest.chunk_hashes);
-  content.compute_hashes();
+  content.compute_hashes(&segment);
   segment.attach_blob(std::make_unique<SegmentImageBlob>(segment, std::move(content),
                                                          std::move(layout), std::move(imports)));
 }

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/mix_bits.h"
 #include "codec/flatten.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/graph_reader.h"
@@ -38,14 +39,21 @@ void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
   GraphCopy contents({.referenced_kinds = SegmentKindSet::all_except({SegmentKind::kCellContent}),
                       .references_large_parts = false});
   std::vector<Value*> merged_slots;
+  uint64_t merged_id = 0;  // The same for each encoding of the same objects.
   const auto merge_slot = [&](Value& slot) {
     if (!is_shared_pointer(slot)) return;
+    if (const SegmentInstance* source = SegmentInstance::find_containing(slot);
+        source != nullptr && source->get_kind() == SegmentKind::kCellContent) {
+      merged_id = mix_bits(merged_id + source->id);
+    }
     slot = contents.add_root(slot);
     merged_slots.push_back(&slot);
   };
   merge_slot(root);
   scan_slots(words, merge_slot);
-  const auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
+  auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
+  segment.has_identity = true;
+  segment.id = merged_id;
   for (Value* slot : merged_slots) *slot = resolve_offset(*slot, segment.get_base());
   GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});
 }
