@@ -5,4 +5,4 @@
   files that no other machine may have.
 - **Cause:** The handshake could not tell a recovery from an unrelated cluster.
 - **Fix:** It carries the ancestor ids, and the error names `cluster recover --follow` for related clusters.
-- **Test:** `test_forced_recovery_admits_only_machines_that_follow_it`
+- **Test:** `tests/cases/catalog/cluster_id_error_advises_reset.py`, `test_forced_recovery_admits_only_machines_that_follow_it`

@@ -87,10 +87,15 @@ std::string describe_processes(const ClusterDirectory& directory, nlohmann::orde
   return table;
 }
 
+/// The `alate node` that uses the directory's stored data, or zero.
+pid_t find_single_node(const ClusterDirectory& directory) {
+  if (directory.find_running_process(ClusterDirectory::kRouterName) != 0) return 0;
+  return directory.find_running_process(ClusterDirectory::kStoreName);
+}
+
 int run_cluster_status(const ClusterCommandOptions& options) {
   const ClusterDirectory directory(options.directory);
-  const bool is_single_node = !directory.has_configuration() &&
-                              directory.find_running_process(ClusterDirectory::kStoreName) != 0;
+  const bool is_single_node = find_single_node(directory) != 0;
   nlohmann::ordered_json status;
   std::string text = is_single_node ? "" : describe_processes(directory, status);
   text += describe_store(directory, status);
@@ -104,7 +109,14 @@ int run_cluster_restart(const ClusterCommandOptions& options) {
 }
 
 int run_cluster_stop(const ClusterCommandOptions& options) {
-  stop_cluster(ClusterDirectory(options.directory));
+  const ClusterDirectory directory(options.directory);
+  if (const pid_t pid = find_single_node(directory); pid != 0) {
+    throw std::runtime_error(
+        fmt::format("{} is in use by OS process {}, which `alate cluster start` did not start; "
+                    "stop it with SIGTERM or SIGINT",
+                    directory.get_path().string(), pid));
+  }
+  stop_cluster(directory);
   return 0;
 }
 

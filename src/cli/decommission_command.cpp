@@ -63,10 +63,15 @@ std::set<StoreId> find_machine_stores(const std::string& machine) {
                                        fmt::join(machines, ", ")));
 }
 
+std::set<StoreId> read_decommissioned_stores() {
+  std::set<StoreId> stores;
+  visit_prefix(kDecommissionedPrefix,
+               [&](const CatalogEntry& entry) { stores.insert(parse_store_key(entry.key)); });
+  return stores;
+}
+
 StoreId find_remaining_store(std::set<StoreId> leaving_stores) {
-  visit_prefix(kDecommissionedPrefix, [&](const CatalogEntry& entry) {
-    leaving_stores.insert(parse_store_key(entry.key));
-  });
+  leaving_stores.merge(read_decommissioned_stores());
   const NodeLock lock;
   for (const Member* server : get_node().get_membership().get_servers()) {
     if (!leaving_stores.contains(server->store_id)) return server->store_id;
@@ -115,10 +120,22 @@ std::string describe_remaining_state(const std::set<StoreId>& stores) {
   return "";
 }
 
+/// A running store may be the replacement of a lost one with its label, so the lost ones go first.
+std::set<StoreId> select_leaving_stores(const std::set<StoreId>& stores) {
+  std::set<StoreId> lost_stores = stores;
+  for (const NodeLock lock; const Member* server : get_node().get_membership().get_servers())
+    lost_stores.erase(server->store_id);
+  const bool are_lost_stores_gone =
+      lost_stores.empty() || (std::ranges::includes(read_decommissioned_stores(), lost_stores) &&
+                              describe_remaining_state(lost_stores).empty());
+  return are_lost_stores_gone ? stores : lost_stores;
+}
+
 int run_decommission(const DecommissionOptions& options) {
   if (options.client.connect_addresses.empty()) throw UsageError("--connect is required");
   const ClientSession session(options.client);
-  const std::set<StoreId> stores = find_machine_stores(options.machine);
+  const std::set<StoreId> machine_stores = find_machine_stores(options.machine);
+  const std::set<StoreId> stores = select_leaving_stores(machine_stores);
   while (!try_mark_decommissioned(stores, options.machine)) continue;
   for (const Instant start_time = Clock::now();;) {
     std::this_thread::sleep_for(kCheckInterval);
@@ -129,6 +146,12 @@ int run_decommission(const DecommissionOptions& options) {
           "{} is not decommissioned yet: {}. The move continues; run this command again",
           options.machine, remaining));
     }
+  }
+  if (stores != machine_stores) {
+    throw std::runtime_error(fmt::format(
+        "only the lost data directories of {} are decommissioned. A running one has the "
+        "same label; run this command again only to remove that one too",
+        options.machine));
   }
   fmt::print("{} is decommissioned\n", options.machine);
   return 0;

@@ -15,6 +15,7 @@
 #include "cli/startup_program.h"
 #include "cluster/catalog/store_registry.h"
 #include "cluster/membership/membership.h"
+#include "compiler/source_files.h"
 #include "etcd/supervisor.h"
 #include "net/node_id.h"
 #include "net/socket.h"
@@ -73,6 +74,8 @@ void emulate_default_stop_action() {
 
 NodeOptions make_node_options(const std::string& name, const ServerOptions& server) {
   for (const std::string& address : server.join_addresses) parse_host_port(address);
+  // Once this node has joined, its store changes the catalog's voters.
+  if (!server.load_file.empty()) read_source_text(server.load_file);
   const int thread_count = server.thread_count > 0 ? server.thread_count : count_available_cores();
   return {.name = name,
           .machine = server.get_machine_label(),

@@ -1,6 +1,8 @@
 #include "cli/store_commands.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/format_size.h"
 #include "cluster/catalog/store_registry.h"
@@ -49,6 +51,35 @@ std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
       usage.file_count);
 }
 
+/// Gives the files that root creates in a directory to its owner. The systemd unit has a dynamic
+/// user, so only root can run a command on its stopped directory.
+class OwnerRestorer {
+ public:
+  explicit OwnerRestorer(fs::path path) : path_(std::move(path)) {}
+  OwnerRestorer(const OwnerRestorer&) = delete;
+  OwnerRestorer& operator=(const OwnerRestorer&) = delete;
+
+  ~OwnerRestorer() {
+    struct stat owner {};
+    if (::geteuid() != 0 || ::stat(path_.c_str(), &owner) != 0 || owner.st_uid == 0) return;
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(path_, error); entry != end(entry);
+         entry.increment(error)) {
+      struct stat status {};
+      // A file with another hard link may belong elsewhere.
+      if (::lstat(entry->path().c_str(), &status) != 0 || status.st_uid != 0 ||
+          (S_ISREG(status.st_mode) && status.st_nlink > 1)) {
+        continue;
+      }
+      if (::lchown(entry->path().c_str(), owner.st_uid, owner.st_gid) != 0)
+        std::perror(entry->path().c_str());
+    }
+  }
+
+ private:
+  fs::path path_;
+};
+
 }  // namespace
 
 std::string describe_store(const ClusterDirectory& directory, ordered_json& status) {
@@ -63,10 +94,12 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
 }
 
 void reset_store(const ClusterDirectory& directory) {
-  const fs::path data_path = StoreDirectory(directory.get_path()).get_data_path();
+  const StoreDirectory store(directory.get_path());
+  const fs::path data_path = store.get_data_path();
   // A wrong --dir may have an unrelated subdirectory of the same name.
-  if (!directory.has_held_store())
+  if (!directory.has_held_store() && !store.has_identity())
     return fmt::print("{} has no stored data\n", directory.get_path().string());
+  const OwnerRestorer owner_restorer(directory.get_path());
   const FileDescriptor lock = directory.lock_store();
   // An interrupted deletion must not leave a part of the store.
   const fs::path deleted_path = data_path.string() + ".deleted";
@@ -81,13 +114,17 @@ void recover_store(const ClusterDirectory& directory, bool follows_recovery) {
   const StoreDirectory store(directory.get_path());
   if (!store.has_store())
     throw std::runtime_error(directory.get_path().string() + " has no stored data");
+  const OwnerRestorer owner_restorer(directory.get_path());
   const FileDescriptor lock = directory.lock_store();
   if (follows_recovery) {
     prepare_to_follow_recovery(store);
     fmt::print("Start this machine with --join and the address of the recovered one.\n");
     return;
   }
-  recover_catalog(store);
+  if (!recover_catalog(store)) {
+    fmt::print(
+        "etcd's log is corrupt or missing, so the catalog may lack its last 100 ms of changes.\n");
+  }
   fmt::print(
       "This machine is now the only voter of the new cluster {}. Start it without --join.\n"
       "On each other machine, run `alate cluster recover --follow` and then start it with "

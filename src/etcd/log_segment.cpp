@@ -117,21 +117,23 @@ LogPosition read_segment(const fs::path& path) {
   const std::string name = path.stem();
   const uint64_t first_index = std::stoull(name.substr(name.find('-') + 1), nullptr, 16);
   LogPosition position{.entry_index = std::max<uint64_t>(first_index, 1) - 1};
-  try {
-    if (content.view().size() != fs::file_size(path)) throw DecodeError("it is unreadable");
-    while (read_frame(position, content.view())) continue;
-  } catch (const DecodeError& error) {
-    throw std::runtime_error("etcd's log segment " + path.filename().string() +
-                             " is corrupt at byte " + std::to_string(position.offset) + ": " +
-                             error.what());
-  }
+  if (content.view().size() != fs::file_size(path))
+    throw std::runtime_error("cannot read " + path.string());
+  while (read_frame(position, content.view())) continue;
   return position;
 }
 
 }  // namespace
 
-uint64_t commit_log_tail(const fs::path& path) {
-  LogPosition position = read_segment(path);
+std::optional<uint64_t> commit_log_tail(const std::vector<fs::path>& segments) {
+  LogPosition position;
+  try {
+    for (const fs::path& segment : segments) position = read_segment(segment);
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+  if (position.offset == 0) return std::nullopt;
+  const fs::path& path = segments.back();
   // With this empty entry, etcd always has one to apply and so reports its applied index.
   const uint64_t index = std::max(position.entry_index, position.commit_index) + 1;
   const uint64_t term = std::max(position.entry_term, position.term);

@@ -27,21 +27,20 @@ fs::path get_database_path(const fs::path& etcd_path) { return etcd_path / "memb
                            directory.get_etcd_log_path().string());
 }
 
-/// Copies etcd's files to `path`, and commits the whole log there. Returns the commit index.
+/// Copies etcd's files to `path`, and commits the whole log there. Returns commit_log_tail().
 /// A member learns that an entry has committed only after the writer has got its confirmation.
-uint64_t copy_with_committed_log(const StoreDirectory& directory, const fs::path& path) {
+std::optional<uint64_t> copy_with_committed_log(const StoreDirectory& directory,
+                                                const fs::path& path) {
   fs::remove_all(path);
   create_private_directory(path);
-  fs::path last_segment;
+  std::vector<fs::path> segments;
   for (const fs::path& file : directory.list_etcd_files()) {
     const fs::path copy = path / file.lexically_relative(directory.get_etcd_path());
     create_private_directory(copy.parent_path());
     fs::copy_file(file, copy);
-    if (copy.extension() == ".wal") last_segment = copy;
+    if (copy.extension() == ".wal") segments.push_back(copy);
   }
-  if (last_segment.empty())
-    throw std::runtime_error(directory.get_etcd_path().string() + " has no log segment");
-  return commit_log_tail(last_segment);
+  return commit_log_tail(segments);
 }
 
 /// Zero unless etcd answers. It serves metrics once it has loaded its files, also with no quorum.
@@ -61,21 +60,24 @@ double fetch_applied_index(const StoreDirectory& directory) {
   return offset == Bytes::npos ? 0 : std::strtod(&response[offset + kMetricPrefix.size()], nullptr);
 }
 
-/// Creates at `path` a copy of etcd's files whose database has every entry of the log.
-void replay_log(const StoreDirectory& directory, const fs::path& path) {
-  const uint64_t commit_index = copy_with_committed_log(directory, path);
+/// Creates at `path` a copy of etcd's files whose database has every entry of the log. Returns
+/// false, and leaves the database as it is, if the log is corrupt or missing.
+bool replay_log(const StoreDirectory& directory, const fs::path& path) {
+  const std::optional<uint64_t> commit_index = copy_with_committed_log(directory, path);
+  fs::remove_all(directory.get_sockets_path());
+  directory.create_store();
+  if (!commit_index) return false;
   std::vector<std::string> arguments = make_server_arguments(path);
   // With a batch limit of 1, an entry is in the database once it counts as applied.
   arguments.insert(arguments.end(),
                    {"--initial-cluster-state=existing", "--backend-batch-limit=1",
                     std::string("--listen-metrics-urls=unix://") + kMetricsSocketName});
-  fs::remove_all(directory.get_sockets_path());
-  directory.create_store();
   EtcdProcess server(directory, EtcdProcess::kServerProgram, std::move(arguments));
-  while (fetch_applied_index(directory) < static_cast<double>(commit_index)) {
+  while (fetch_applied_index(directory) < static_cast<double>(*commit_index)) {
     if (server.poll_exit_status()) throw_etcd_error(directory);
     std::this_thread::sleep_for(kPollInterval);
   }
+  return true;
 }
 
 /// Creates at `path` a data directory with `database` and only the member `self`.
@@ -93,8 +95,8 @@ void restore_database(const StoreDirectory& directory, const CatalogMember& self
 
 }  // namespace
 
-void recover_catalog(const StoreDirectory& directory) {
-  if (!fs::exists(get_database_path(directory.get_etcd_path()))) {
+bool recover_catalog(const StoreDirectory& directory) {
+  if (!fs::exists(directory.get_etcd_path() / "member")) {
     throw std::runtime_error(directory.get_data_path().string() +
                              " has no replica of the catalog; recover on a voter or a learner");
   }
@@ -102,8 +104,9 @@ void recover_catalog(const StoreDirectory& directory) {
                            .key = generate_random_id()};
   const fs::path restored_path = directory.get_etcd_path() += ".restored";
   const fs::path replayed_path = directory.get_etcd_path() += ".replayed";
+  bool is_log_replayed = false;
   try {
-    replay_log(directory, replayed_path);
+    is_log_replayed = replay_log(directory, replayed_path);
     restore_database(directory, self, get_database_path(replayed_path), restored_path);
   } catch (const std::exception&) {
     for (const fs::path& path : {replayed_path, restored_path}) fs::remove_all(path);
@@ -127,6 +130,7 @@ void recover_catalog(const StoreDirectory& directory) {
   state.identity.cluster_id = generate_random_id();
   directory.save_state(state, old_state);
   fs::remove_all(restored_path);
+  return is_log_replayed;
 }
 
 void prepare_to_follow_recovery(const StoreDirectory& directory) {

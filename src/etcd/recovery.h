@@ -7,8 +7,9 @@ namespace alate {
 // Forced recovery after the permanent loss of a quorum. The store's supervisor must be stopped.
 // Failures throw a std::exception with a message for the user. After one, the call may be repeated.
 
-/// Makes the store's replica of the catalog the only member of a cluster with a new id.
-void recover_catalog(const StoreDirectory& directory);
+/// Makes the store's replica of the catalog the only member of a cluster with a new id. Returns
+/// false if etcd's log was corrupt or missing, so that the result has only its database.
+bool recover_catalog(const StoreDirectory& directory);
 
 /// Ends the store's membership and keeps its files. It then joins only a recovery of its cluster.
 void prepare_to_follow_recovery(const StoreDirectory& directory);

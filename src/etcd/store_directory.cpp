@@ -35,9 +35,11 @@ void StoreDirectory::create_store() const {
   }
 }
 
+bool StoreDirectory::has_identity() const { return fs::exists(get_identity_path()); }
+
 bool StoreDirectory::has_store() const {
   // Data without an identity is not an empty store: a new catalog would delete the files.
-  return fs::exists(get_identity_path()) || fs::exists(get_etcd_path()) ||
+  return has_identity() || fs::exists(get_etcd_path()) ||
          (fs::exists(get_files_path()) && !fs::is_empty(get_files_path()));
 }
 
@@ -51,6 +53,8 @@ StoreIdentity StoreDirectory::read_identity() const {
   try {
     return decode_checked_json<StoreIdentity>(read_private_file(get_identity_path()));
   } catch (const std::exception& error) {
+    const auto* const file_error = dynamic_cast<const std::system_error*>(&error);
+    if (file_error != nullptr && file_error->code() == std::errc::permission_denied) throw;
     throw std::runtime_error(get_identity_path().string() + " is unreadable (" + error.what() +
                              "); restore it from a backup, or run `alate cluster reset`");
   }
@@ -79,7 +83,9 @@ std::vector<std::string> StoreDirectory::list_peer_addresses() const {
     const auto member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
     std::vector<std::string> addresses;
     addresses.reserve(member.records.size());
-    for (const auto& [store_id, record] : member.records) addresses.push_back(record.address);
+    for (const auto& [store_id, record] : member.records) {
+      if (!record.address.empty()) addresses.push_back(record.address);
+    }
     return addresses;
   } catch (const std::exception&) {
     return {};  // The store is new, or load_state() reports the damage.

@@ -28,6 +28,7 @@ class StoreDirectory {
 
   /// Creates the directories and a store id, unless they exist.
   void create_store() const;
+  bool has_identity() const;
   bool has_store() const;
   /// Whether the store has a cluster id, or has had one.
   bool has_joined_cluster() const;

@@ -21,6 +21,8 @@ constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kObservationInterval = 1s;
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kLeaderMoveTimeout = 500ms;
+/// After this time a drain ignores changes of members, which may wait for a store that has failed.
+constexpr Duration kDrainSettleTimeout = 10s;
 /// Longer than the interval at which a peer of another cluster is dialed.
 constexpr Duration kDescendantRetention = 5s;
 
@@ -98,6 +100,8 @@ class Supervisor final : public CatalogSupervisor {
         node_phase == NodePhase::kDraining ||
         (is_stopping_ && member_.get_state().member.member_list.count_voters() > 2));
     if (!member_.is_verified() && observation_.health.is_serving) verify_records();
+    for (const StoreId store_id : observation_.decommissioned_stores)
+      member_.forget_address(store_id);
     member_.update_state(now);
     {
       const std::lock_guard lock(lineage_mutex_);
@@ -116,8 +120,8 @@ class Supervisor final : public CatalogSupervisor {
     observe_etcd(change, is_lagging, now);
     maintain_links();
     gateway_.select_voter(status_);
-    gateway_.report_status(status_,
-                           !status_.is_joining && !is_lagging && member_.is_settled(status_, now),
+    if (node_phase != NodePhase::kDraining) drain_start_time_ = now;
+    gateway_.report_status(status_, !status_.is_joining && !is_lagging && is_settled(now),
                            now < descendant_expiry_.load());
     if (is_stopping_ && change.kind != ChangeKind::kMoveLeader) {
       has_stopped_ = true;
@@ -132,9 +136,16 @@ class Supervisor final : public CatalogSupervisor {
     return is_intact && member_.should_run_etcd();
   }
 
-  /// A drained store may be stopped for a backup, which must have what was confirmed before.
+  bool is_settled(Instant now) const {
+    return member_.is_settled(status_, now) ||
+           (now >= drain_start_time_ + kDrainSettleTimeout && !status_.health.is_leader &&
+            member_.have_peers_quorum());
+  }
+
+  /// A drained store may be stopped for a backup, which must have what was confirmed before. One
+  /// whose disk has failed is stopped for a repair.
   bool is_replica_lagging() {
-    return member_.get_state().member.key != 0 &&
+    return member_.get_state().member.key != 0 && !has_save_failed_ && !status_.is_disk_full &&
            !gateway_.covers_drain_start(observation_.revision);
   }
 
@@ -155,14 +166,16 @@ class Supervisor final : public CatalogSupervisor {
         sync_etcd_files(state.member, saved.member);
         directory_.save_state(state, saved);
         thread_.post_task([this, state] {
-          is_saving_ = false;
+          is_saving_ = has_save_failed_ = false;
           member_.handle_state_saved(state);
           reconcile_state();
         });
       } catch (const std::exception& error) {
         log_error("catalog_state_not_saved", {{"reason", error.what()}});
-        thread_.post_task(
-            [this] { reactor_.start_timer(kSaveRetryDelay, [this] { is_saving_ = false; }); });
+        thread_.post_task([this] {
+          has_save_failed_ = true;
+          reactor_.start_timer(kSaveRetryDelay, [this] { is_saving_ = false; });
+        });
       }
     });
   }
@@ -244,6 +257,7 @@ class Supervisor final : public CatalogSupervisor {
       if (dials_former_members || status_.member_list.has_store(store_id))
         addresses.insert(record.address);
     }
+    addresses.erase("");
     peers_.maintain_links(addresses);
   }
 
@@ -287,7 +301,9 @@ class Supervisor final : public CatalogSupervisor {
   EtcdObservation observation_;  // The latest one of the running etcd.
   Instant publication_time_;
   Instant observation_time_;
+  Instant drain_start_time_ = Clock::now();
   bool is_saving_ = false;
+  bool has_save_failed_ = false;
   bool has_replaced_corrupt_member_ = false;
   bool is_stopping_ = false;
   bool has_stopped_ = false;

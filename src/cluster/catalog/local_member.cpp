@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRecognitionDelay = 500ms;
 /// An empty store may replace a member, whose peers dial its address at least every 2 s.
 constexpr Duration kBootstrapDelay = 2500ms;
+/// Until then, an empty store takes a cluster id only from its join addresses.
+constexpr Duration kJoinPriorityDelay = 1s;
 /// How long the start of an empty store waits for a cluster id.
 constexpr Duration kDiscoveryTimeout = kBootstrapDelay + 500ms;
 constexpr Duration kRestartDelay = 1s;
@@ -47,6 +49,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   if (peer_id == identity.store_id || status.identity.cluster_id == 0) return;
   if (!identity.get_lineage().accepts_cluster(status.identity.get_lineage())) return;
   if (identity.cluster_id == 0) {
+    if (dialed_address.empty() && !may_join_dialing_peer(now)) return;
     identity.cluster_id = status.identity.cluster_id;
     identity.previous_cluster_id = status.identity.previous_cluster_id;
     identity.earlier_cluster_ids = status.identity.earlier_cluster_ids;
@@ -80,6 +83,7 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
         std::tie(record.last_run.start_count, record.last_run.progress)) {
       records[store_id] = record;
     }
+    if (status.health.is_leader && record.address.empty()) forget_address(store_id);
   }
   if (!status.runs.empty())
     records[status.identity.store_id] = {status.machine, status.address, status.runs.back()};
@@ -87,6 +91,14 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
   std::erase_if(records, [&](const auto& entry) {
     return records.size() > kMaxRecordCount && !state_.member.member_list.has_store(entry.first);
   });
+}
+
+void LocalMember::forget_address(StoreId store_id) {
+  const auto record = state_.member.records.find(store_id);
+  if (record != state_.member.records.end() && !peers_.contains(store_id) &&
+      !state_.member.member_list.has_store(store_id)) {
+    record->second.address.clear();
+  }
 }
 
 void LocalMember::check_own_record(const MemberRun& recorded_run) {
@@ -154,6 +166,14 @@ void LocalMember::update_state(Instant now) {
   } else if (has_quorum || now >= earliest_start_time_) {
     start_run();
   }
+}
+
+// A cluster also dials the address of a former member that was reset in order to join another.
+bool LocalMember::may_join_dialing_peer(Instant now) const {
+  if (state_.identity.previous_cluster_id != 0) return true;
+  const auto is_own_address = [this](const auto& entry) { return entry.second == state_.identity; };
+  return now >= earliest_start_time_ + kJoinPriorityDelay &&
+         std::ranges::any_of(identities_by_address_, is_own_address);
 }
 
 bool LocalMember::has_met_all_members() const {

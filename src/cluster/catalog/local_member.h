@@ -50,6 +50,9 @@ class LocalMember {
   void handle_verification(bool is_intact);
   /// The owner has stopped etcd for good, and synced its files, which have `digest`.
   void handle_clean_stop(uint64_t digest);
+  /// For a decommissioned store, whose machine may now start another cluster. Does nothing while
+  /// the store is live or a member.
+  void forget_address(StoreId store_id);
   void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
@@ -81,6 +84,7 @@ class LocalMember {
   bool can_elect_leader(const SupervisorStatus& own_status) const;
   void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
+  bool may_join_dialing_peer(Instant now) const;
   bool has_met_all_members() const;
   bool may_bootstrap(Instant now) const;
   void bootstrap_cluster();

@@ -60,7 +60,7 @@ struct MemberRun {
 /// What peers remember about a store that is or was a member.
 struct PeerRecord {
   std::string machine;
-  std::string address;
+  std::string address;  ///< Empty once the store is decommissioned and gone.
   MemberRun last_run;
 
   bool operator==(const PeerRecord&) const = default;

@@ -296,6 +296,7 @@ void Membership::store_server(const Member& member, Duration age) {
   if (member.state == MemberState::kSuspect) {
     endpoint_.start_timer(kSuspectProbeDelay,
                           [this, member] { probe_suspect(member, endpoint_.get_now()); });
+    probe_majority_machine(member.machine);
   }
   if (was_live == member.is_live() && (!was_live || was_draining == member.is_draining)) return;
 
@@ -349,6 +350,26 @@ void Membership::probe_suspect(const Member& suspect, Instant first_probe_time) 
   const Duration timeout =
       std::max(kMinSuspicionTimeout, kSuspicionTimeoutPerServer * std::ssize(get_servers()));
   endpoint_.start_timer(timeout - kSuspectProbeDelay, check_answer);
+}
+
+/// If a machine with most of the servers fails, most of them have no live neighbor. The first
+/// server of each other machine therefore checks them all once one is suspect.
+void Membership::probe_majority_machine(const std::string& machine) {
+  if (self_.is_client || machine == self_.machine || endpoint_.get_now() < next_machine_probe_time_)
+    return;
+  const std::vector<const Member*>& servers = get_servers();
+  const auto first_local = std::ranges::find(servers, self_.machine, &Member::machine);
+  if (first_local == servers.end() || (*first_local)->id != self_.id ||
+      2 * std::ranges::count(servers, machine, &Member::machine) <= std::ssize(servers)) {
+    return;
+  }
+  next_machine_probe_time_ = endpoint_.get_now() + kFailureTimeout;
+  for (const Member* server : servers) {
+    if (server->machine != machine || neighbors_.contains(server->id)) continue;
+    endpoint_.call_when_acknowledged(server->id, [this, node = server->id](bool is_live) {
+      if (!is_live && endpoint_.is_unreachable(node)) set_member_state(node, MemberState::kSuspect);
+    });
+  }
 }
 
 void Membership::publish_self() {

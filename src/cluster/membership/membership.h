@@ -120,6 +120,7 @@ class Membership final : public Service {
   bool has_answered_recently(NodeId server) const;
   bool are_servers_split() const;
   void probe_suspect(const Member& suspect, Instant first_probe_time);
+  void probe_majority_machine(const std::string& machine);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void flood_changes();
@@ -150,6 +151,7 @@ class Membership final : public Service {
   std::deque<NodeId> recent_client_exits_;  // For a server that missed their flood.
   std::vector<Member> deferred_joins_;      // Received before this node itself joined.
   Instant split_expiry_time_;
+  Instant next_machine_probe_time_;
   Instant next_flood_time_;
   TimerId flood_timer_;
   TimerId subscriber_timer_;

@@ -183,9 +183,13 @@ TEST_F(SupervisorTest, ForcedRecoveryKeepsTheLastTransactionOfEachMember) {
   EXPECT_GE(replica_count, 2);
 }
 
-TEST_F(SupervisorTest, ForcedRecoveryRefusesACorruptLog) {
+TEST_F(SupervisorTest, ForcedRecoveryUsesTheDatabaseIfTheLogIsCorrupt) {
   start_machines("a");
   ASSERT_TRUE(bind_key('a', "name"));
+  wait_until([&] {
+    return read_private_file(get_data_path('a') / "etcd/member/snap/db").find("confirmed") !=
+           Bytes::npos;
+  });
   stop_machines("a");
   const fs::path path =
       get_data_path('a') / "etcd/member/wal/0000000000000000-0000000000000000.wal";
@@ -193,9 +197,9 @@ TEST_F(SupervisorTest, ForcedRecoveryRefusesACorruptLog) {
   Bytes start(1 << 16, '\0');
   file.read(start.data(), std::ssize(start));
   file.seekp(static_cast<std::streamoff>(start.find("confirmed"))).put('X').flush();
-  const StoreIdentity identity = get_machine('a').get_directory().read_identity();
-  EXPECT_THROW(recover_catalog(get_machine('a').get_directory()), std::runtime_error);
-  EXPECT_EQ(get_machine('a').get_directory().read_identity(), identity);
+  EXPECT_FALSE(recover_catalog(get_machine('a').get_directory()));
+  start_machines("a");
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
 }
 
 TEST_F(SupervisorTest, ForcedRecoveryFromALearnerMakesANewCluster) {

@@ -87,6 +87,13 @@ TEST_F(LocalMemberTest, EmptyStoreThatListsOnlyItselfWaitsForMembersToDialIt) {
   EXPECT_EQ(get_cluster_id(), kCluster);
 }
 
+TEST_F(LocalMemberTest, EmptyStoreThatJoinsAnotherClusterIgnoresAPeerThatDialsIt) {
+  start_member({{9}}, {"z:1"});
+  advance_time(1h);
+  receive_status(peer_);
+  EXPECT_EQ(get_cluster_id(), 0);
+}
+
 TEST_F(LocalMemberTest, FollowerJoinsALaterRecoveryOfItsCluster) {
   start_member({{.store_id = 9, .previous_cluster_id = kCluster, .earlier_cluster_ids = {70}}});
   receive_status({{kPeer, kCluster, 70}});
