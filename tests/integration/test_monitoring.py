@@ -93,7 +93,7 @@ def test_kill_stops_one_job_or_user(server):
     assert server.run_client("kill", "--user", 'a"lice').stdout == "killed 1 process\n"
     wait_until(lambda: [row["user"] for row in read_top(server, "user")] == ["bob"])
     assert other.evaluate("(call pid 'alive)") == "alive"
-    assert server.run_client("kill", check=False).returncode == 1
+    assert server.run_client("kill", check=False).returncode == 2
 
 
 def test_health_check_survives_idle_and_malformed_connections(server, http_address):

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/log.h"
+#include "base/router_id.h"
 
 namespace alate {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kMinAntiEntropyDelay = 1s;
 constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
+/// Bounds a client's idle traffic.
+constexpr size_t kMaxMachineWatchCount = 16;
 constexpr size_t kMaxRecentClientExitCount = 512;
 /// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
 constexpr Duration kMinNeighborUpdateDelay = 20ms;
@@ -530,7 +533,31 @@ void Membership::update_neighbors() {
   }
   for (const NodeId neighbor : std::exchange(neighbors_, selected))
     endpoint_.unwatch_peer(neighbor);
-  if (self_.is_client && neighbors_.empty()) rejoin_through_down_servers();
+  if (!self_.is_client) return;
+  update_machine_watches();
+  if (neighbors_.empty()) rejoin_through_down_servers();
+}
+
+/// are_servers_split() needs an answer from before the suspicion, which may meet a short pause.
+void Membership::update_machine_watches() {
+  std::erase_if(machine_watches_, [this](const auto& entry) {
+    const Member* const server = servers_.find_member(entry.second);
+    if (server != nullptr && server->is_live()) return false;
+    endpoint_.unwatch_peer(entry.second);
+    return true;
+  });
+  const std::vector<const Member*>& servers = get_servers();
+  // Clients watch different servers, and their subscriptions first, which cost nothing more.
+  std::vector<const Member*> candidates;
+  candidates.reserve(neighbors_.size() + servers.size());
+  for (const NodeId neighbor : neighbors_) candidates.push_back(servers_.find_member(neighbor));
+  for (size_t index = 0; index < servers.size(); ++index)
+    candidates.push_back(servers[(get_router_id(self_.id) + index) % servers.size()]);
+  for (const Member* server : candidates) {
+    if (machine_watches_.size() == kMaxMachineWatchCount) return;
+    if (server != nullptr && machine_watches_.try_emplace(server->machine, server->id).second)
+      endpoint_.watch_peer(server->id);
+  }
 }
 
 /// The servers that told this client that the others are down may have been cut off from them.

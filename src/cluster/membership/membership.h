@@ -133,6 +133,7 @@ class Membership final : public Service {
   std::set<NodeId> select_subscriptions();
   bool is_update_source(NodeId peer) const;
   void update_neighbors();
+  void update_machine_watches();
   void rejoin_through_down_servers();
   void run_anti_entropy();
   void schedule_anti_entropy(Duration delay);
@@ -144,6 +145,7 @@ class Membership final : public Service {
   std::map<NodeId, Member> clients_;
   std::set<NodeId> neighbors_;    // Watched. On a client, the servers that it subscribes to.
   std::set<NodeId> subscribers_;  // Clients that get every change.
+  std::map<std::string, NodeId> machine_watches_;  // On a client: one watched server by machine.
   std::set<NodeId> changed_servers_;
   std::set<NodeId> unpublished_servers_;  // Changed since the subscribers' last update.
   std::set<NodeId> regained_servers_;     // Reachable again, and not synchronized with since.

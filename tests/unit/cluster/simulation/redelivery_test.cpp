@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 class Redelivery : public ScriptedScenario {
  protected:
+  using ScriptedScenario::ScriptedScenario;
+
   size_t count_deliveries() {
     const auto& messages = world_.history.get_streams().at({sender_, receiver_}).messages;
     return std::ranges::count_if(messages,
@@ -50,7 +52,13 @@ TEST_F(Redelivery, MessageWhoseAcknowledgementWasLostArrivesOnce) {
 }
 
 /// Gossip reports the server down before the epoch of the first message has ended.
-TEST_F(Redelivery, HeldMessageFollowsAnUnacknowledgedOne) {
+/// A client watches a server of each machine, so only here does it have no channel to some server.
+class RedeliveryOnOneMachine : public Redelivery {
+ protected:
+  RedeliveryOnOneMachine() : Redelivery(/*machine_count=*/1) {}
+};
+
+TEST_F(RedeliveryOnOneMachine, HeldMessageFollowsAnUnacknowledgedOne) {
   ModelNode& client = get_node(second_client_);
   const GlobalId sender = create_process(second_client_);
   // The channel to a server that the client subscribes to would time out before the report.

@@ -11,7 +11,8 @@ namespace alate {
 /// noticing.
 class ScriptedScenario : public testing::Test {
  protected:
-  ScriptedScenario() {
+  /// With a `machine_count` of zero, each server has its own machine.
+  explicit ScriptedScenario(size_t machine_count = 0) : simulation_(1, 4, machine_count) {
     world_.dependency_probability = 0;
     network_.conditions.min_delay = network_.conditions.max_delay = std::chrono::milliseconds(2);
     // Without a channel, the first signal between the clients would wait for a lookup.
@@ -65,7 +66,7 @@ class ScriptedScenario : public testing::Test {
     EXPECT_TRUE(network_.run_until([&] { return migration.get_prepared_count() == 1; }));
   }
 
-  Simulation simulation_{1, 4};
+  Simulation simulation_;
   ModelWorld& world_ = simulation_.get_world();
   SimulatedNetwork& network_ = simulation_.get_network();
   const NodeId first_client_ = simulation_.add_client();
