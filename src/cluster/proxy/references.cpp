@@ -189,11 +189,18 @@ void ReferenceService::handle_peer_exit(NodeId peer) {
   endpoint_.request_flush(ServiceId::kReferences);
 }
 
-bool ReferenceService::has_expired(const Holder& holder) const {
+// Only the home can tell that every node had the chance to register, so the grants of a forwarder
+// last until the holder's expiry.
+bool ReferenceService::expire_grants(Holder& holder) const {
   const Instant now = endpoint_.get_now();
   if (holder.expiry.value_or(Instant::max()) <= now) return true;
-  return holder.exit_time && !endpoint_.has_recently_silent_peer() &&
-         now >= std::max(*holder.exit_time, last_recovery_time_) + kExitGracePeriod;
+  if (!holder.exit_time || endpoint_.has_recently_silent_peer() ||
+      now < std::max(*holder.exit_time, last_recovery_time_) + kExitGracePeriod) {
+    return false;
+  }
+  erase_if(holder.grants,
+           [this](const auto& grant) { return grant.first.node == endpoint_.get_node_id(); });
+  return holder.grants.empty();
 }
 
 void ReferenceService::handle_peer_reachable(NodeId peer) {
@@ -225,7 +232,8 @@ void ReferenceService::schedule_check() {
 void ReferenceService::check_peers() {
   check_timer_ = {};
   const Instant now = endpoint_.get_now();
-  std::erase_if(holders_, [this](const auto& holder) { return has_expired(holder.second); });
+  for (auto holder = holders_.begin(); holder != holders_.end();)
+    holder = expire_grants(holder->second) ? holders_.erase(holder) : std::next(holder);
   for (const auto& [peer, holder] : holders_) {
     if (endpoint_.has_exited(peer)) handle_peer_exit(peer);
     queued_records_.try_emplace(peer);

@@ -96,7 +96,8 @@ class ReferenceService final : public Service {
   void end_registration(GlobalId id);
   void queue_record(NodeId destination, RecordKind kind, GlobalId id, uint64_t number = 0);
   void reconcile(NodeId peer);
-  bool has_expired(const Holder& holder) const;
+  /// Removes grants that have expired, and returns whether all have.
+  bool expire_grants(Holder& holder) const;
   void schedule_check();
   void check_peers();
 
