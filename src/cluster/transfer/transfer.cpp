@@ -12,6 +12,9 @@ constexpr uint32_t kMaxIdleSweepCount = 120;
 constexpr uint32_t kMaxIdleSweepCountInCycle = 3;
 /// Peers that have pins here are probed in rounds, so that their failure ends the epoch.
 constexpr uint64_t kSweepsPerProbe = 15;
+/// A sweep holds the node lock, so with more blobs than this it examines each only periodically.
+constexpr size_t kBlobsPerSweep = 32768;
+constexpr size_t kMaxSweepPeriod = 16;
 constexpr Duration kReclaimDelay = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -225,7 +228,9 @@ void Transfer::schedule_sweep() {
 }
 
 void Transfer::release_idle_blobs() {
-  sender_.release_blobs([this](const ContentHash& hash, uint32_t idle_sweep_count) {
+  const size_t period = std::min(1 + sender_.get_blob_count() / kBlobsPerSweep, kMaxSweepPeriod);
+  sender_.release_blobs([&](const ContentHash& hash, uint32_t idle_sweep_count) {
+    if ((hash.front() + sweep_count_) % period != 0) return false;
     // A client breaks its own cycles, so the code that its entry forwards stays at the executors.
     const bool is_pinned = membership_.get_self().is_client ? receiver_.is_pinned(hash)
                                                             : receiver_.is_pinned_by_server(hash);

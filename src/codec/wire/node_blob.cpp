@@ -1,6 +1,7 @@
 #include "codec/wire/node_blob.h"
 
-#include <map>
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
 #include "codec/wire/code_blob.h"
@@ -10,11 +11,11 @@
 namespace alate {
 namespace {
 
-/// Holds blobs weakly. Equal content may be made twice on a node, so the key includes a serial.
+/// Holds blobs weakly. Equal content may be made twice on a node, so each hash has a list, oldest
+/// first.
 struct BlobTable {
   std::mutex mutex;
-  std::map<std::pair<ContentHash, uint64_t>, const NodeBlob*> blobs;
-  uint64_t last_serial = 0;
+  boost::unordered_flat_map<ContentHash, boost::intrusive::list<NodeBlob>, ContentHashHasher> blobs;
 };
 
 BlobTable& get_blob_table() {
@@ -80,22 +81,26 @@ NodeBlob::NodeBlob(const NodeObject& owner, Content content)
 NodeBlob::~NodeBlob() {
   BlobTable& table = get_blob_table();
   const std::lock_guard lock(table.mutex);
-  table.blobs.erase({hash_, serial_});
+  if (!is_linked()) return;
+  const auto entry = table.blobs.find(hash_);
+  entry->second.erase(entry->second.iterator_to(*this));
+  if (entry->second.empty()) table.blobs.erase(entry);
+  if (table.blobs.bucket_count() > 256 + 8 * table.blobs.size()) table.blobs.rehash(0);
 }
 
 void NodeBlob::publish() {
   BlobTable& table = get_blob_table();
   const std::lock_guard lock(table.mutex);
-  serial_ = ++table.last_serial;
-  table.blobs[{hash_, serial_}] = this;
+  table.blobs[hash_].push_back(*this);
 }
 
 BlobPtr NodeBlob::find_published(const ContentHash& hash) {
   BlobTable& table = get_blob_table();
   const std::lock_guard lock(table.mutex);
-  for (auto entry = table.blobs.lower_bound({hash, 0});
-       entry != table.blobs.end() && entry->first.first == hash; ++entry) {
-    if (entry->second->owner_.try_retain()) return entry->second;
+  const auto entry = table.blobs.find(hash);
+  if (entry == table.blobs.end()) return nullptr;
+  for (const NodeBlob& blob : entry->second) {
+    if (blob.owner_.try_retain()) return &blob;
   }
   return nullptr;
 }
@@ -103,20 +108,18 @@ BlobPtr NodeBlob::find_published(const ContentHash& hash) {
 bool NodeBlob::is_published(const ContentHash& hash) {
   BlobTable& table = get_blob_table();
   const std::lock_guard lock(table.mutex);
-  const auto entry = table.blobs.lower_bound({hash, 0});
-  return entry != table.blobs.end() && entry->first.first == hash;
+  return table.blobs.contains(hash);
 }
 
 bool NodeBlob::is_cycle_candidate(const ContentHash& hash) {
-  const auto is_candidate = [](const auto& entry) {
-    const NodeBlob& blob = *entry.second;
+  const auto is_candidate = [](const NodeBlob& blob) {
     return blob.reaches_bound_object_ &&
            (blob.manifest_.body_size == 0 || blob.find_segment()->has_been_cell_content());
   };
   BlobTable& table = get_blob_table();
   const std::lock_guard lock(table.mutex);
-  return std::any_of(table.blobs.lower_bound({hash, 0}),
-                     table.blobs.upper_bound({hash, UINT64_MAX}), is_candidate);
+  const auto entry = table.blobs.find(hash);
+  return entry != table.blobs.end() && std::ranges::any_of(entry->second, is_candidate);
 }
 
 void NodeBlob::set_stored(bool is_stored) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <vector>
 
 #include "base/payload.h"
@@ -10,7 +11,7 @@ namespace alate {
 class SegmentInstance;
 
 /// The blob of a Code or a segment, which owns it. A BlobPtr pins that owner.
-class NodeBlob : public Blob {
+class NodeBlob : public Blob, public boost::intrusive::list_base_hook<> {
  public:
   /// What every blob is constructed from. `hash` is that of `manifest`.
   struct Content {
@@ -58,7 +59,6 @@ class NodeBlob : public Blob {
   const NodeObject& owner_;
   BlobManifest manifest_;
   ContentHash hash_;
-  uint64_t serial_ = 0;
   bool reaches_bound_object_ = false;
   mutable int storage_count_ = 0;
   std::vector<const NodeBlob*> blobs_;
