@@ -9,6 +9,7 @@
 #include "codec/wire/code_blob.h"
 #include "data/arithmetic.h"
 #include "objects/private_port.h"
+#include "objects/private_weak_table.h"
 
 namespace alate {
 namespace {
@@ -56,8 +57,9 @@ void clear_partial_word(Value* object) {
   word = Value::from_bits(word.get_bits() & ((uint64_t{1} << size % sizeof(Value) * 8) - 1));
 }
 
-/// If `copy` is a PrivatePort, makes it independent of this node.
-void save_port_state(Value copy) {
+/// Makes `copy`, a private node-bound value, independent of this node.
+void detach_from_node(Value copy) {
+  if (PrivateWeakTable::matches(copy)) initialize_slot(copy, PrivateWeakTable::kTracker, kFalse);
   if (!PrivatePort::matches(copy)) return;
   if (const std::optional<Bytes> state = PrivatePort(copy).encode_state()) {
     initialize_slot(copy, 0, SegmentInstance::create_bytevector(*state).get_first_object());
@@ -143,6 +145,7 @@ void GraphCopy::release_buffers() {
 void GraphCopy::clear() {
   release_buffers();
   has_findings_ = has_used_tables_ = has_copied_environment_ = has_copied_literal_ = false;
+  refers_to_large_content_ = false;
   referenced_kinds_ = {};
 }
 
@@ -213,7 +216,7 @@ Value GraphCopy::keep_object(Value object) {
   if (!policy_.copies_process_state) add_finding().unshared_cells.push_back(object);
   const Value copy = copy_private_object(object);
   if (policy_.copies_process_state && !copy.is_false())
-    save_port_state(resolve_offset(copy, begin_));
+    detach_from_node(resolve_offset(copy, begin_));
   return copy;
 }
 
@@ -283,6 +286,10 @@ Value GraphCopy::copy_environment(Value object) {
     cell_segment_count_ =
         std::min(cell_segment_count_ + 1 + segment->reached_cell_segment_count, UINT32_MAX / 4);
   }
+  refers_to_large_content_ |=
+      segment->get_size() >= kMinReferencedSize &&
+      SegmentKindSet{SegmentKind::kTaskCapture, SegmentKind::kCellContent}.contains(
+          segment->get_kind());
   referenced_kinds_.insert(segment->get_kind());
   mark_if_collecting(pointer);
   return pointer;

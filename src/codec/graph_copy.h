@@ -104,6 +104,8 @@ class GraphCopy {
   /// The value in the flat graph of each object that was copied from a segment.
   const boost::unordered_flat_map<Value, Value>& get_segment_object_copies() const;
   SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
+  /// Whether the copy points into a large task capture or cell content.
+  bool refers_to_large_content() const { return refers_to_large_content_; }
   bool has_copied_literal() const { return has_copied_literal_; }
   bool has_copied_environment() const { return has_copied_environment_; }
   /// An estimate from above of how many kCellContent segments the copy reaches. Saturates.
@@ -145,6 +147,7 @@ class GraphCopy {
   bool has_used_tables_ = false;
   bool has_copied_environment_ = false;
   bool has_copied_literal_ = false;
+  bool refers_to_large_content_ = false;
   bool needs_restart_ = false;
   SegmentKindSet referenced_kinds_;
   uint32_t cell_segment_count_ = 0;

@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <algorithm>
-
 #include "base/mix_bits.h"
 #include "codec/flatten.h"
 #include "codec/segments/large_graph.h"
@@ -34,25 +32,21 @@ Value hash_copy(Heap& heap, const GraphCopy& copy) {
 }  // namespace
 
 Value compute_mutation_fingerprint(Heap& heap, Value value) {
-  CopyPolicy policy{.references_large_parts = false, .keeps_private_state = true};
-  {
-    GraphCopy copy(policy);
-    copy.add_root(value);
-    copy.restore_source();
-    record_send(heap, copy);
-    if (copy.get_size() >= kMinMovedSize && !copy.has_findings() &&
-        is_worth_moving(heap, copy.get_size())) {
-      copy.clear();
-      move_large_parts(heap, value);
-    } else if (std::ranges::none_of(copy.get_findings().large_segments,
-                                    &SegmentInstance::is_writable)) {
-      return hash_copy(heap, copy);
-    }
-  }
-  policy.referenced_kinds = SegmentKindSet::all_except({SegmentKind::kCopyOnWrite});
-  GraphCopy copy(policy);
+  GraphCopy copy({.references_large_parts = false, .keeps_private_state = true});
   copy.add_root(value);
   copy.restore_source();
+  // Further writes to an overlay change no pointer.
+  for (const SegmentInstance* segment : copy.get_findings().large_segments) {
+    if (segment->is_writable()) request_private_copy(heap, *segment);
+  }
+  record_send(heap, copy);
+  if (copy.get_size() >= kMinMovedSize && !copy.has_findings() &&
+      is_worth_moving(heap, copy.get_size())) {
+    copy.clear();
+    move_large_parts(heap, value);
+    copy.add_root(value);
+    copy.restore_source();
+  }
   return hash_copy(heap, copy);
 }
 

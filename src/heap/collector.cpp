@@ -93,12 +93,34 @@ void Collector::update_held_segments(RootScanner& roots) {
     if (is_in_shared_space(root)) retain_owner(root);
     return root;
   });
-  heap_.old_->visit_chunks(retain_owner);
-  if (heap_.overlay_ == nullptr) return;
-  if (!use.held_segments.contains(&heap_.overlay_->get_instance())) return heap_.remove_overlay();
-  heap_.overlay_->visit_applied_values([&](Value value) {
-    if (is_shared_pointer(value)) retain_owner(value);
-  });
+  // An object in one of these segments is the process's own, so a key there is weak too.
+  std::vector<Value*> weak_keys;
+  for (Chunk* chunk : {heap_.old_->chunks_, heap_.old_->large_objects_}) {
+    for (; chunk != nullptr; chunk = chunk->next) {
+      for (Value* word = chunk->get_begin(); word < chunk->get_end(); ++word) {
+        if (is_shared_pointer(*word)) retain_owner(*word);
+        if (!word->is_header()) continue;
+        const Header header(*word);
+        if (!header.has_slots()) {
+          word += header.get_word_count() - 1;
+        } else if (header.get_type() == ObjectType::kEphemeron && header.get_length() == 2 &&
+                   is_shared_pointer(word[1]) && candidates.contains(&find_owner(word[1]))) {
+          weak_keys.push_back(++word);
+        }
+      }
+    }
+  }
+  const bool is_overlay_held =
+      heap_.overlay_ != nullptr && use.held_segments.contains(&heap_.overlay_->get_instance());
+  if (is_overlay_held) {
+    heap_.overlay_->visit_applied_values([&](Value value) {
+      if (is_shared_pointer(value)) retain_owner(value);
+    });
+  }
+  for (Value* key : weak_keys) {
+    if (!use.held_segments.contains(&find_owner(*key))) key[0] = key[1] = kAbsent;
+  }
+  if (heap_.overlay_ != nullptr && !is_overlay_held) heap_.remove_overlay();
 }
 
 Value Collector::evacuate(Value pointer) {

@@ -31,7 +31,13 @@ class PrivateHeap {
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage.
   template <typename Visitor>
   void visit_shared_pointers(Visitor&& visit) const {
-    visit_chunks(visit);
+    for (Chunk* chunk : {chunks_, large_objects_}) {
+      for (; chunk != nullptr; chunk = chunk->next) {
+        scan_slots(chunk->get_begin(), chunk->get_end(), [&](Value slot) {
+          if (is_shared_pointer(slot)) visit(slot);
+        });
+      }
+    }
     visit_overlay([&](Value value) {
       if (is_shared_pointer(value)) visit(value);
     });
@@ -49,18 +55,6 @@ class PrivateHeap {
   friend class Heap;
   friend class Collector;
   friend class Compactor;
-
-  /// As visit_shared_pointers, without the overlay.
-  template <typename Visitor>
-  void visit_chunks(Visitor&& visit) const {
-    for (Chunk* chunk : {chunks_, large_objects_}) {
-      for (; chunk != nullptr; chunk = chunk->next) {
-        scan_slots(chunk->get_begin(), chunk->get_end(), [&](Value slot) {
-          if (is_shared_pointer(slot)) visit(slot);
-        });
-      }
-    }
-  }
 
   static void free_chunks(Chunk* chunk) {
     while (chunk != nullptr) Chunk::Deleter()(std::exchange(chunk, chunk->next));

@@ -63,7 +63,7 @@ void WeakKeyAnalysis::finish_analysis(CollectionCycle& cycle) {
     while (!cycle.trace_objects(SIZE_MAX)) continue;
     const NodeObject* key = peek_tracked_key(entry.encoded_key);
     const bool is_reachable =
-        (key != nullptr && key->is_marked()) || can_weak_key_return(entry.encoded_key);
+        (key != nullptr && key->is_marked()) || retain_returning_key(entry.encoded_key);
     if (is_reachable) mark_vertices(entry.value_index);
     return is_reachable;
   };

@@ -1,7 +1,6 @@
 #include "objects/private_weak_table.h"
 
 #include "value/error.h"
-#include "value/identity.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -19,17 +18,17 @@ Value make_table_key(Heap& heap, Value key) {
   return is_collectable ? heap.make_bytevector(encode_weak_key(key)) : key;
 }
 
-bool is_tracked_here(Value holder) {
-  const NodeId node = get_local_node_id();
-  return BytevectorRef::matches(holder) && get_raw_bytes(holder) == view_as_bytes(&node);
-}
-
 }  // namespace
+
+bool PrivateWeakTable::is_tracked_here(Value holder) const {
+  return !holder.is_false() && holder == load_slot(kTracker);
+}
 
 PrivateWeakTable PrivateWeakTable::create(Heap& heap, Value creator_pid) {
   return PrivateWeakTable(heap.make_object(
-      kType, {creator_pid, EphemeronTable::create(heap),
-              HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}, kFalse}));
+      kType,
+      {creator_pid, EphemeronTable::create(heap),
+       HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}, kFalse, kFalse}));
 }
 
 EphemeronTable PrivateWeakTable::get_private_entries() const {
@@ -87,10 +86,11 @@ Value PrivateWeakTable::find_value(Heap& heap, Value key) const {
 
 void PrivateWeakTable::insert_entry(Heap& heap, Value key, Value value) const {
   if (is_private_bound_value(key)) return get_private_entries().set_value(heap, key, value);
-  const NodeId node = get_local_node_id();
-  const Value holder = try_track_weak_key(key) ? heap.make_bytevector(view_as_bytes(&node)) : key;
+  if (load_slot(kTracker).is_false()) heap.store_slot(value_, kTracker, heap.make_bytevector(""));
+  const Value holder = try_track_weak_key(key) ? load_slot(kTracker) : key;
   get_other_entries().store_value(heap, make_table_key(heap, key), heap.make_pair(holder, value));
-  if (holder != key && value.is_pointer()) heap.store_slot(value_, kMarker, get_marker());
+  if (holder != key && (value.is_pointer() || is_symbol(key)))
+    heap.store_slot(value_, kMarker, get_marker());
   if (BoundObject::matches(key)) get_private_entries().remove_key(heap, key);
 }
 

@@ -18,12 +18,17 @@ class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
     /// An EphemeronTable, for the keys that were private node-bound values when they were inserted.
     kPrivateEntries,
     /// A hash table from each other key to (holder . value). A gensym or BoundObject is replaced by
-    /// a bytevector of its encoding. The holder is the key, or a bytevector with the id of the node
-    /// that tracks it.
+    /// a bytevector of its encoding. The holder is the key, or the kTracker of the time of
+    /// insertion.
     kOtherEntries,
     kPrunedEpoch,
     kPrunedSize,
-    kMarker,  ///< get_marker(), once a tracked key has had a value that could refer to it.
+    /// get_marker(), once a tracked key has been a gensym or has had a value that could refer to
+    /// it.
+    kMarker,
+    /// An empty bytevector, the holder of the keys that this node tracks, or #f. A migration clears
+    /// it, so earlier keys stay untracked even if the table returns.
+    kTracker,
     kSlotCount,
   };
 
@@ -49,6 +54,7 @@ class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
   EphemeronTable get_private_entries() const;
   HashTableRef get_other_entries() const;
 
+  bool is_tracked_here(Value holder) const;
   Value find_value(Heap& heap, Value key) const;
   void insert_entry(Heap& heap, Value key, Value value) const;
   void remove_dead_entries(Heap& heap) const;

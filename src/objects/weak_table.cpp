@@ -49,6 +49,12 @@ bool is_proxy_value(Value key) {
   return BoundObject::matches(key) && BoundObject::from_value(key).is_proxy();
 }
 
+bool has_tracked_key_moved(ByteView encoded_key) {
+  ByteReader reader(encoded_key);
+  return reader.read_fixed<Value>() == kBoundKeyTag &&
+         has_weak_key_moved(reader.read_fixed<GlobalId>());
+}
+
 Bytes encode_creator(Value pid) {
   Bytes hidden_name(1, '\0');
   ByteWriter(hidden_name).write_fixed(get_global_id(pid));
@@ -78,20 +84,24 @@ bool try_track_weak_key(Value key) {
   return BoundObject::from_value(key).try_register_weak_key();
 }
 
-bool can_weak_key_return(ByteView encoded_key) {
-  ByteReader reader(encoded_key);
-  return reader.read_fixed<Value>() == kBoundKeyTag &&
-         has_weak_key_moved(reader.read_fixed<GlobalId>());
-}
-
 const NodeObject* peek_tracked_key(ByteView encoded_key) {
   ByteReader reader(encoded_key);
   if (reader.read_fixed<Value>() == kGensymKeyTag) return peek_symbol(reader.get_remaining());
   return peek_bound_object(reader.read_fixed<GlobalId>());
 }
 
+bool retain_returning_key(ByteView encoded_key) {
+  const NodeObject* key = peek_tracked_key(encoded_key);
+  if (key == nullptr || !is_symbol(key->get_value()) ||
+      !is_symbol_exported(Symbol::from_value(key->get_value()))) {
+    return has_tracked_key_moved(encoded_key);
+  }
+  key->mark();
+  return true;
+}
+
 bool is_weak_key_alive(ByteView encoded_key) {
-  if (can_weak_key_return(encoded_key)) return true;
+  if (has_tracked_key_moved(encoded_key)) return true;
   const std::lock_guard lock(get_unreachable_keys().mutex);
   return peek_tracked_key(encoded_key) != nullptr &&
          !get_unreachable_keys().encoded_keys.contains(encoded_key);
@@ -125,7 +135,7 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
       const auto entry = entries_.find(encode_weak_key(operation.first));
       if (entry == entries_.end()) return kNull;
       if (entry->second.key == kAbsent && is_proxy_value(operation.first) &&
-          !can_weak_key_return(entry->first))
+          !has_tracked_key_moved(entry->first))
         return kNull;
       mark_if_collecting(entry->second.value);
       return context.heap.make_pair(entry->second.value, kNull);
@@ -156,6 +166,8 @@ void WeakTable::insert_entry(Value key, Value value) {
 void WeakTable::insert_encoded_entry(Bytes encoded_key, Value key, Value value) {
   mark_if_collecting(key);
   mark_if_collecting(value);
+  if (ByteReader reader(encoded_key); key == kAbsent && reader.read_fixed<Value>() == kGensymKeyTag)
+    retain_symbol(reader.get_remaining());
   const auto [position, is_new] =
       entries_.insert_or_assign(std::move(encoded_key), Entry{key, value});
   if (!is_new) return;
@@ -177,7 +189,7 @@ void WeakTable::trace() const {
   size_t entry_bytes = 0;
   for (const auto& [bytes, entry] : entries_) {
     entry_bytes += get_entry_size(bytes);
-    if (entry.key != kAbsent || can_weak_key_return(bytes)) {
+    if (entry.key != kAbsent || retain_returning_key(bytes)) {
       mark_if_collecting(entry.key);
       mark_if_collecting(entry.value);
     } else if (const NodeObject* key = peek_tracked_key(bytes);

@@ -20,9 +20,10 @@ Bytes encode_weak_key(Value key);
 /// Returns whether `key` can never be used again once this node has collected it. If so,
 /// is_weak_key_alive accepts its encoding.
 bool try_track_weak_key(Value key);
-/// Whether a tracked key has since become one that can be used after this node has collected it.
-bool can_weak_key_return(ByteView encoded_key);
 bool is_weak_key_alive(ByteView encoded_key);
+/// For the node collector. Returns whether a tracked key has since left this node, so that its
+/// entry must stay. If so, it makes is_weak_key_alive hold for the current cycle.
+bool retain_returning_key(ByteView encoded_key);
 /// Returns nullptr if the key has been collected. It does not keep the key alive.
 const NodeObject* peek_tracked_key(ByteView encoded_key);
 /// Replaces the set of tracked keys that count as collected although they are still in memory.

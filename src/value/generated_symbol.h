@@ -10,9 +10,12 @@ namespace alate {
 /// Symbol::get_key for a caller that may intern the key later, on any node.
 std::string_view export_symbol_key(const Symbol& symbol);
 
-/// Returns whether `symbol` is a gensym of this node whose key has not been exported. If so, a
-/// later export keeps it alive for good.
+/// Returns whether `symbol` is a gensym of this node whose key has not been exported. After a
+/// later export, each table that has it as a key must keep it alive.
 bool try_register_weak_key(const Symbol& symbol);
+bool is_symbol_exported(const Symbol& symbol);
+/// Keeps the symbol with `key`, if there is one, alive in the current cycle of the node collector.
+void retain_symbol(std::string_view key);
 
 /// See InternTable::peek_object.
 const Symbol* peek_symbol(std::string_view key);

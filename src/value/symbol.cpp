@@ -79,10 +79,16 @@ Value intern_permanent_symbol(std::string_view name) {
 std::string_view export_symbol_key(const Symbol& symbol) {
   if (symbol.is_generated() &&
       get_key_state(symbol).exchange(KeyState::kExported) == KeyState::kPrivateWeakKey) {
-    symbol.pin();
+    mark_if_collecting(symbol.get_value());  // Its tables may have been traced in this cycle.
   }
   return symbol.get_key();
 }
+
+bool is_symbol_exported(const Symbol& symbol) {
+  return get_key_state(symbol) == KeyState::kExported;
+}
+
+void retain_symbol(std::string_view key) { get_shard(KeyHash()(key)).find(key); }
 
 bool try_register_weak_key(const Symbol& symbol) {
   KeyState state = KeyState::kPrivate;

@@ -7,6 +7,7 @@
 #include "node/cell_access_log.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
+#include "node/proxy/stored_continuations.h"
 #include "objects/cell_activity.h"
 #include "objects/combination.h"
 #include "objects/shared_cell.h"
@@ -37,7 +38,7 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   if (state.content != kSignal) log.record_read(state.version);
-  return state.content;
+  return resolve_stored_continuation(call, state.content);
 }
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {

@@ -98,8 +98,10 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
     copy.clear();
     share_cells(heap, cells, root);
   }
-  // A receiver must be able to write to its copy of such a segment's objects.
-  if (copy.get_referenced_kinds().intersects({kTaskCapture, kDataset, kCellContent})) return false;
+  // A receiver gets mutable copies of what these objects reach in other segments. A ClosedSegment
+  // would duplicate a large one, which a send otherwise shares.
+  if (copy.get_referenced_kinds().contains(kDataset) || copy.refers_to_large_content())
+    return false;
   // A write redirects only the pointers in the writer's heap, so no segment may point into a
   // copy-on-write one. Such a segment is merged with these objects, unless it is far larger.
   for (const SegmentInstance* segment : copy.get_findings().large_segments) {
@@ -125,7 +127,8 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   segment.truncate(copy.get_words().size());
   auto resolution = start_concurrent_pass(segment.get_size(), [&] { segment.resolve_offsets(); });
   heap.get_segment_use().held_segments.insert(&segment);
-  if (!copy.get_referenced_kinds().contains(SegmentKind::kLiteral))
+  if (!copy.get_referenced_kinds().intersects(
+          {SegmentKind::kLiteral, SegmentKind::kTaskCapture, SegmentKind::kCellContent}))
     segment.set_closed_segment(nullptr);
   // A moved environment loses the entry through which `define` invalidates snapshots.
   if (copy.has_copied_environment()) ++snapshot_epoch;
@@ -243,6 +246,18 @@ void move_large_parts(Heap& heap, Value value) {
   if (++use.consecutive_move_count > kMaxConsecutiveMoveCount) return;
   move_parts(heap, find_large_parts(value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2,
                                                       kImmediateMoveSize / 4)));
+}
+
+void move_repeated_graph(Heap& heap, Value value) {
+  if (!value.is_pointer() || is_node_object(value)) return;
+  GraphCopy copy({});
+  copy.add_root(value);
+  if (copy.get_size() >= kMinMovedSize && is_worth_moving(heap, copy.get_size())) {
+    copy.clear();
+    move_large_parts(heap, value);
+    copy.add_root(value);
+  }
+  record_send(heap, copy);
 }
 
 void move_common_parts(Heap& heap, std::span<const Value> values) {

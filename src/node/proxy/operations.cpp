@@ -4,12 +4,14 @@
 
 #include "cluster/membership/membership.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/large_graph.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
 #include "node/profiling/sampler.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/request_withdrawal.h"
+#include "node/proxy/stored_continuations.h"
 #include "node/proxy/update_combiner.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
@@ -143,8 +145,12 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   Heap& heap = call.get_heap();
   if (operation.has_effect() && !may_change(object)) return call.suspend();
   if (object.get_type() != ObjectType::kPort && !has_started_request()) {
-    operation.first = freeze_content(heap, operation.first, object);
-    operation.second = freeze_content(heap, operation.second, object);
+    for (Value* operand : {&operation.first, &operation.second}) {
+      move_repeated_graph(heap, *operand);
+      const Value original = std::exchange(*operand, freeze_content(heap, *operand, object));
+      if (is_shared_cell(object.get_value()))
+        record_stored_continuation(call, object, original, *operand);
+    }
   }
   BoundObject& target = object.resolve_moves();
   if (!target.is_proxy() && !has_started_request()) {

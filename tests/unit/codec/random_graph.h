@@ -21,7 +21,8 @@ inline const Code& create_global_reader(uint16_t free_count) {
       {.register_count = 2,
        .free_count = free_count,
        .instructions = {Instruction(Opcode::kLoadGlobal, 1, 0, 0), Instruction(Opcode::kReturn, 1)},
-       .global_names = {intern_symbol("global")}});
+       .global_names = {intern_symbol("global")},
+       .library_calls = {{0, ""}}});
 }
 
 inline Value make_environment(Heap& heap, const Code& code, Value global) {
