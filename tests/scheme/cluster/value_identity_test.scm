@@ -27,3 +27,16 @@
 (do ((price 2 (+ price 1))) ((= price 10))
   (vector-set! prices 500000 price)
   (check-equal (get-price prices 500000) price))
+
+;; A conflict of values whose digests are ambiguous is still reported.
+(define (compute-returns . prices)
+  (f64vector-map (lambda (price) (/ price price)) (list->f64vector prices)))
+(define (try-put name value)
+  (guard (raised ((dataset-error? raised) 'refused)) (dataset-put! name value) 'stored))
+(check-equal (try-put 'returns (compute-returns 0.0 1.0)) 'stored)
+(check-equal (try-put 'returns (compute-returns 1.0 0.0)) 'refused)
+(check-equal (try-put 'returns (f64vector +nan.0 1.0)) 'stored)
+(dataset-drop! 'returns)
+(check-equal (try-put 'returns (compute-returns 1.0 0.0)) 'refused)
+(check-equal (try-put 'ring (circular-list 1 2)) 'stored)
+(check-equal (try-put 'ring (circular-list 2 1)) 'refused)
