@@ -60,7 +60,13 @@ DateOrder infer_order(std::span<const Value> cells) {
   if (example == cells.end()) return order;
   const std::optional<int64_t> year_first = sum_date_distances(cells, DateOrder::kYearFirst);
   const std::optional<int64_t> year_last = sum_date_distances(cells, order);
-  if (!year_first || (year_last && 2 * *year_last <= *year_first)) return order;
+  if (!year_first) return order;
+  // With points or a month's name, the year is last by convention.
+  const bool is_conventional =
+      get_date_text(*example).find_first_not_of("0123456789/-: ") != std::string::npos;
+  if (year_last &&
+      (is_conventional ? *year_last <= 2 * *year_first : 2 * *year_last <= *year_first))
+    return order;
   throw_error("\"{}\" is ambiguous; pass 'year-first or '{}-first to parse-dates",
               get_date_text(*example), order == DateOrder::kDayFirst ? "day" : "month");
 }

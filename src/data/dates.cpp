@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <boost/algorithm/string/find.hpp>
 
 #include "base/ascii.h"
 
@@ -58,15 +57,20 @@ std::string format_time(std::string_view time) {
   std::string text(time);
   const size_t digit_count = std::min(text.find_first_not_of("0123456789", 1), text.size()) - 1;
   if (digit_count % 2 == 1) text.insert(text.begin() + 1, '0');
-  for (const std::string_view marker : {"am", "pm", "a.m.", "p.m."}) {
-    const auto match = boost::algorithm::ifind_first(text, marker);
-    const size_t end = text.find_last_not_of(' ', match.begin() - text.begin() - 1) + 1;
-    if (match.empty() || !is_ascii_digit(text[end - 1])) continue;
-    text.erase(end, match.end() - text.begin() - end);
-    if (const int hour = (text[1] - '0') * 10 + (text[2] - '0'); hour <= 12)
-      text.replace(1, 2, fmt::format("{:02}", hour % 12 + (marker[0] == 'p' ? 12 : 0)));
-    break;
+  const size_t end = std::min(text.find_first_not_of("0123456789:.,", 1), text.size());
+  std::string_view rest = std::string_view(text).substr(end);
+  for (const std::string_view space : {" ", "\u00a0", "\u202f"}) {
+    while (rest.starts_with(space)) rest.remove_prefix(space.size());
   }
+  std::string marker(rest.substr(0, rest.find_first_not_of("aApPmM.")));
+  rest.remove_prefix(marker.size());
+  std::erase(marker, '.');
+  const bool is_afternoon = equals_ignoring_case(marker, "pm");
+  const bool continues_word = !rest.empty() && downcase_ascii(rest[0]) != upcase_ascii(rest[0]);
+  if (continues_word || (!is_afternoon && !equals_ignoring_case(marker, "am"))) return text;
+  text.erase(end, text.size() - rest.size() - end);
+  if (const int hour = (text[1] - '0') * 10 + (text[2] - '0'); hour <= 12)
+    text.replace(1, 2, fmt::format("{:02}", hour % 12 + (is_afternoon ? 12 : 0)));
   return text;
 }
 

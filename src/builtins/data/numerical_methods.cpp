@@ -30,7 +30,17 @@ bool is_pole(std::span<const Sample> samples, Sample left, Sample right) {
       above = sample;
   }
   const double peak = std::max(left.get_magnitude(), right.get_magnitude());
-  return peak > kMinGrowthRatio * std::max(below.get_magnitude(), above.get_magnitude());
+  // A bound may itself be next to the pole.
+  const double below_magnitude =
+      below.argument < left.argument - distance ? below.get_magnitude() : 0;
+  const double above_magnitude =
+      above.argument > right.argument + distance ? above.get_magnitude() : 0;
+  const double neighbor_magnitude = std::max(below_magnitude, above_magnitude);
+  if (neighbor_magnitude > 0 && peak > kMinGrowthRatio * neighbor_magnitude) return true;
+  // Slower growth counts if it exceeds every other value.
+  return std::min(left.get_magnitude(), right.get_magnitude()) >
+             std::max(samples[0].get_magnitude(), samples[1].get_magnitude()) &&
+         peak == std::ranges::max(samples, {}, &Sample::get_magnitude).get_magnitude();
 }
 
 /// C++ cannot call a Scheme procedure, so each step replays the solver on `results`, the function's

@@ -26,7 +26,7 @@ void FootnoteFinder::observe_row(std::span<const CsvField> fields, CsvCursor row
 }
 
 bool FootnoteFinder::is_note(std::string_view text) const {
-  const bool is_sentence = text.size() > max_key_size_ && std::ranges::count(text, ' ') >= 2;
+  const bool is_sentence = text.size() > max_key_size_ && std::ranges::count(text, ' ') >= 3;
   return is_sentence || text.starts_with('*') || text.find(": ") != std::string_view::npos;
 }
 

@@ -87,6 +87,7 @@ bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind
   bool has_empty_key = false;
   bool has_key = false;
   bool labels_dates = false;
+  bool has_date_format = false;
   for (size_t index = 0; index < kinds.size(); ++index) {
     const CsvField& field = row.fields[index];
     has_only_units &= !is_text(field) || (!field.is_quoted && is_unit_label(field.text));
@@ -96,16 +97,17 @@ bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind
     } else if (kinds[index] == ColumnKind::kDates && is_text(field)) {
       if (is_date(field.text)) return false;
       labels_dates = true;
+      has_date_format |= is_date_format(field.text);
     } else {
       (is_empty(field) ? has_empty_key : has_key) = true;
       // A currency in a column of text is a key.
       has_only_units &= !is_text(field) || !std::isupper(static_cast<uint8_t>(field.text[0]));
     }
   }
-  if (label_count == 0) return labels_dates && !has_key && is_date_format(row.fields[0].text);
+  if (label_count == 0) return has_date_format && !has_key;
   if (has_only_units) return true;
   return !has_unlabelled_numbers &&
-         ((labels_dates && (!has_key || kinds[0] == ColumnKind::kDates)) ||
+         ((labels_dates && (!has_key || has_date_format || kinds[0] == ColumnKind::kDates)) ||
           needs_lower_row(top, row) || (has_empty_key && !has_key && label_count > 1));
 }
 

@@ -43,7 +43,7 @@ struct SampleRow {
   bool is_comment = false;
   bool has_duplicates = false;
   bool starts_with_label = false;  // Its first cell is text other than a date.
-  bool has_colon = false;          // After a label, as in "Source: vendor".
+  bool has_colon = false;          // After the first label only, as in "Source: vendor".
 
   bool has_dates() const { return date_mask.any(); }
   bool has_values() const { return number_count > 0 || has_dates(); }
@@ -72,8 +72,10 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     const bool is_date_cell = (traits & kCellText) != 0 && is_date(fields[index].text);
     row.starts_with_label |= index == 0 && (traits & kCellText) != 0 && !is_date_cell;
     if (is_date_cell) row.date_mask.set(index % row.date_mask.size());
-    row.has_colon |= fields[index].text.ends_with(':') ||
-                     fields[index].text.find(": ") != std::string_view::npos;
+    const bool ends_with_colon = fields[index].text.ends_with(':');
+    row.has_colon = row.filled_count > 1 ? row.has_colon && !ends_with_colon
+                                         : ends_with_colon || fields[index].text.find(": ") !=
+                                                                  std::string_view::npos;
     row.year_count += is_year(fields[index].text);
     if ((traits & kCellText) != 0) row.text_mask.set(index % row.text_mask.size());
     if ((traits & kCellNumber) != 0) row.number_mask.set(index % row.number_mask.size());
@@ -231,9 +233,11 @@ bool supersedes_upper_rows(std::span<const SampleRow> rows, size_t index, size_t
 /// Returns the index of the header where no numbers show it, as in a table of text or one with
 /// numeric names. `rows` start with the first that has several cells.
 size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
+  if (rows.size() < 2) return 0;
   const auto is_title = [&](const SampleRow& row) {
     return row.is_comment || row.width < data_width ||
-           (&row == rows.data() && row.is_marked_title());
+           (&row == rows.data() && row.is_marked_title() &&
+            (data_width == 2 || rows[1].follows_blank_row));
   };
   const size_t index = std::ranges::find_if_not(rows, is_title) - rows.begin();
   const auto is_separate = [&](size_t row_index) {
@@ -254,11 +258,13 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
   const bool is_marked = rows[0].has_colon || rows[0].has_dates();
   if (row.has_only_names()) {
     const bool labels_values = leads_to_numbers(rows, index + 1) || rows[index + 1].has_dates();
-    if (is_separate(index) || rows[0].has_colon || (is_marked && is_narrower) ||
-        (rows[0].is_marked_title() && labels_values))
+    if (is_narrower || rows[0].is_comment
+            ? is_separate(index) || is_marked || (rows[0].is_comment && labels_values)
+            : data_width == 2 && (is_separate(index) || labels_values)) {
       return index;
+    }
     // A narrower row above names and values is the upper row of the header.
-    if (!labels_values) throw_unclear_header(rows[0], row);
+    if (!labels_values || !is_narrower) throw_unclear_header(rows[0], row);
   } else if (is_narrower && (is_marked || index > 1 || rows[0].width + 1 < data_width)) {
     throw_unclear_header(rows[0], row);
   }
@@ -348,13 +354,14 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
   if (rows.empty()) throw_error("row 1, column 1: expected a header, but the input is empty");
   const size_t index = options.skipped_row_count || !layout.has_header ? 0 : find_header(rows);
   const SampleRow& header = rows[index];
-  const bool has_names = header.text_count > header.date_mask.count() ||
-                         (header.has_dates() && index + 1 < rows.size() &&
-                          header.date_mask != rows[index + 1].date_mask);
+  const bool has_names =
+      header.has_dates() ? index + 1 == rows.size() || header.date_mask != rows[index + 1].date_mask
+                         : header.text_count > 0;
   if (!options.has_header && !has_names && header.has_values() &&
       text[header.start.offset] != '"' && header.filled_count == header.width) {
     throw_error(
-        "row {}, column 1: expected column names, but the row has only numbers or dates; pass the "
+        "row {}, column 1: expected column names, but the row has only numbers, or dates above "
+        "dates; pass the "
         "option "
         "(header . #f) if there is no header, or (header . #t) if these are the names",
         header.start.row_number);
@@ -373,7 +380,8 @@ std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout&
        start = titles.find("-99", start + 1)) {
     std::string_view line = titles.substr(0, titles.find_first_of("\r\n", start));
     line.remove_prefix(line.find_last_of("\r\n") + 1);
-    if (boost::algorithm::ifind_first(line, "missing"))
+    const bool ends_range = start > 0 && is_ascii_digit(titles[start - 1]);
+    if (!ends_range && boost::algorithm::ifind_first(line, "missing"))
       std::from_chars(titles.data() + start, line.data() + line.size(), numbers.emplace_back());
   }
   return numbers;

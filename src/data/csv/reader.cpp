@@ -259,7 +259,8 @@ class CsvReader {
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
     if (fields_.size() != table_.columns.size()) fit_row_to_header(row);
-    if (progress_.footnotes.follows_blank_row(row)) reject_second_header(row);
+    if (progress_.footnotes.follows_blank_row(row) || progress_.footnotes.get_footnote())
+      reject_second_header(row);
     progress_.footnotes.observe_row(fields_, row, progress_.cursor.offset);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       CsvColumn& column = table_.columns[index];

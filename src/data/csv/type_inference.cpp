@@ -108,8 +108,11 @@ char infer_decimal_separator(const CsvTableView& table, size_t index, uint32_t f
   const uint32_t evidence = (column.has_trait(kEvidence) ? column.traits : file_traits) & kEvidence;
   if (evidence == kCellNeedsDecimalPoint) return '.';
   if (evidence == kCellNeedsDecimalComma) {
-    // Between commas, another column's quoted "1,2" may as well be a list.
-    if (table.layout.delimiter == ',' && !column.has_trait(kEvidence))
+    // Between commas, another column's quoted "1,2" may as well be a list. Without any comma,
+    // 12.345.678 may be an identifier.
+    const bool is_weak = table.layout.delimiter == ',' ||
+                         (table.layout.delimiter != ';' && (file_traits & kCellHasComma) == 0);
+    if (is_weak && !column.has_trait(kEvidence))
       reject_ambiguity(table, index, kCellAmbiguousPoint);
     return ',';
   }
@@ -127,11 +130,7 @@ void resolve_column_types(const CsvTableView& table, std::optional<char> decimal
   infer_types(table);
   uint32_t file_traits = 0;
   for (const CsvColumn& column : table.columns) {
-    // Without a comma, 12.345.678 may be an identifier, and says nothing about other columns.
-    const uint32_t ignored_traits = column.has_trait(kCellHasComma) || table.layout.delimiter == ';'
-                                        ? 0U
-                                        : kCellNeedsDecimalComma;
-    if (column.is_numeric()) file_traits |= column.traits & ~ignored_traits;
+    if (column.is_numeric()) file_traits |= column.traits;
   }
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CsvColumn& column = table.columns[index];

@@ -79,7 +79,11 @@ std::string format_csv_header(std::span<const Value> names, std::span<const Vect
                     (!needs_quotes(get_cell_text(names[index])) ||
                      !std::ranges::all_of(columns[index].get_slots(), &Value::is_false));
   }
-  const bool has_bare_name = quotes_names || !std::ranges::all_of(columns, has_required_quotes);
+  bool has_bare_name = false;
+  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
+    has_bare_name |= !quotes_names && !needs_quotes(get_cell_text(names[index])) &&
+                     !has_required_quotes(columns[index]);
+  }
   std::string output;
   for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
     if (index > 0) output += ',';

@@ -21,6 +21,7 @@
 (check-equal (parse-dates '("1.2.2027" "1.13.2027")) '("2027-01-02" "2027-01-13"))
 (check-equal (parse-dates '("13/01/27" "14/01/27" "02/02/27")) '("2027-01-13" "2027-01-14" "2027-02-02"))
 (check-error-message (parse-dates '("27-Jan-13" "27-Feb-14")) "year-first")
+(check-equal (parse-dates '("15-Jan-27" "15-Feb-27")) '("2027-01-15" "2027-02-15"))
 (check-equal (parse-dates '("27/01/13") 'year-first) '("2027-01-13"))
 (check-equal (parse-dates '("2027-01-08 12:05 AM" "2027-01-08T9:30:15" "2027-01-08 12:30pm"
                             "2027-01-08 1:30 p.m. EST" "2027-01-08 14:00 Europe/Amsterdam"))
