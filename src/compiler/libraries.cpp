@@ -68,6 +68,42 @@ bool is_library_current(const LibraryRegistry& registry, const std::string& key,
          registry.is_defined(*version.completion_flag);
 }
 
+/// Whether the importers of `name` in `version` can be given `denotation` without a new expansion.
+bool can_redefine_export(const LibraryVersion& version, const std::string& name,
+                         Denotation denotation) {
+  const auto earlier = version.exports.find(name);
+  if (earlier == version.exports.end() || earlier->second.denotation == denotation ||
+      is_keyword_denotation(denotation)) {
+    return true;
+  }
+  const auto own = version.exported_variables.find(name);
+  return own != version.exported_variables.end() &&
+         std::ranges::count(version.exported_variables, own->second,
+                            [](const auto& entry) { return entry.second; }) == 1;
+}
+
+void load_library(TopLevelContext& context, const std::string& key, const std::string& path) {
+  LibraryRegistry& registry = context.get_libraries();
+  registry.loading_names.insert(key);
+  registry.exports.erase(key);
+  SourceRecorder recorder;
+  context.scan_forms(read_source_file(context.get_expander().get_arena(), path));
+  registry.sources[key] = recorder.hashes;
+}
+
+/// The sources of a library include those of its imports.
+void reload_stale_importers(TopLevelContext& context) {
+  LibraryRegistry& registry = context.get_libraries();
+  while (std::exchange(registry.has_stale_importers, false)) {
+    for (const auto& [key, versions] : registry.versions) {
+      const std::string path = versions.back().path;
+      if (registry.exports.contains(key) && is_source_file(path) &&
+          !is_library_current(registry, key, path))
+        load_library(context, key, path);
+    }
+  }
+}
+
 ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
   LibraryRegistry& registry = context.get_libraries();
   const std::string key = format_library_name(name);
@@ -81,12 +117,10 @@ ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
     path = versions->second.back().path;
   }
   if (path && !is_library_current(registry, key, path)) {
-    if (!registry.loading_names.insert(key).second && !registry.exports.contains(key))
+    if (registry.loading_names.contains(key) && !registry.exports.contains(key))
       throw_syntax_error(name, "circular import");
-    registry.exports.erase(key);
-    SourceRecorder recorder;
-    context.scan_forms(read_source_file(context.get_expander().get_arena(), *path));
-    registry.sources[key] = recorder.hashes;
+    load_library(context, key, *path);
+    if (context.get_library_name()->empty()) reload_stale_importers(context);
   }
   if (!registry.exports.contains(key)) throw_syntax_error(name, "unknown library");
   return registry.exports[key];
@@ -158,6 +192,10 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
     auto* variable = get_denoted<GlobalVariable>(entry.denotation);
     if (variable && variable == &scope.get_variable(make_identifier(variable->name)))
       version.exported_variables[name] = variable;
+    if (!registry.versions[key].empty() &&
+        registry.versions[key].back().has_same_origin(version.path))
+      registry.has_stale_importers |=
+          !can_redefine_export(registry.versions[key].back(), name, entry.denotation);
     for (const LibraryVersion& earlier : registry.versions[key]) {
       const auto found = earlier.exported_variables.find(name);
       if (found == earlier.exported_variables.end() || !earlier.has_same_origin(version.path))
@@ -169,6 +207,7 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
   GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
   context.add_expanded_forms({make_definition(builder, flag, builder.make_constant(kTrue))});
   version.completion_flag = &flag;
+  version.exports = exports;
   registry.versions[key].push_back(std::move(version));
   registry.exports[key] = std::move(exports);
   registry.sources.erase(key);

@@ -17,7 +17,8 @@ class TopLevelContext;
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
-  const GlobalVariable* completion_flag = nullptr;            ///< Defined after its body.
+  ExportMap exports;
+  const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.
 
   /// Libraries of one name in different files are unrelated.
   bool has_same_origin(const std::string& other_path) const {
@@ -33,6 +34,9 @@ struct LibraryRegistry {
   /// For each library from a file: the files that it and its imports were expanded from.
   std::map<std::string, SourceHashes> sources;
   std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
+  /// A new version has replaced an export that other libraries cannot follow until they are loaded
+  /// again: a built-in, another library's variable, or one of two names of a variable.
+  bool has_stale_importers = false;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.

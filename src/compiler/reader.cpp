@@ -92,7 +92,7 @@ bool Reader::skip_malformed_datum() {
     if (byte == ';') {
       skip_line();
     } else if (skip_prefix("#|")) {
-      while (!is_at_end() && !skip_prefix("|#")) skip_bytes(1);
+      if (!skip_block_comment()) open_lists.push_back(start);
     } else if (skip_prefix("#\\")) {
       skip_bytes(!is_at_end());
     } else if (skip_bytes(1); byte == '"' || byte == '|') {
@@ -110,9 +110,10 @@ bool Reader::skip_malformed_datum() {
     unterminated_start_ = open_lists.back();
     return false;
   }
+  if (has_list) return true;
   skip_line();
   // An extra parenthesis has ended the previous form early, and the rest of its body is indented.
-  while (!has_list && (peek_byte() == ' ' || peek_byte() == '\t')) skip_line();
+  while (peek_byte() == ' ' || peek_byte() == '\t') skip_line();
   return true;
 }
 
@@ -131,7 +132,7 @@ void Reader::skip_whitespace_and_comments() {
     } else if (skip_prefix(";") || skip_prefix("#!/") || skip_prefix("#! ")) {
       skip_line();
     } else if (skip_prefix("#|")) {
-      skip_block_comment(start);
+      if (!skip_block_comment()) throw_truncation_error(start, "the comment has no closing |#");
     } else if (skip_prefix("#;")) {
       read_required_datum(start, "#;");
     } else if (skip_prefix("#!fold-case")) {
@@ -144,9 +145,9 @@ void Reader::skip_whitespace_and_comments() {
   }
 }
 
-void Reader::skip_block_comment(SourcePosition start) {
+bool Reader::skip_block_comment() {
   for (size_t depth = 1; depth > 0;) {
-    if (is_at_end()) throw_truncation_error(start, "the comment has no closing |#");
+    if (is_at_end()) return false;
     if (skip_prefix("|#")) {
       --depth;
     } else if (skip_prefix("#|")) {
@@ -155,6 +156,7 @@ void Reader::skip_block_comment(SourcePosition start) {
       skip_bytes(1);
     }
   }
+  return true;
 }
 
 std::string_view Reader::read_token() {

@@ -24,8 +24,8 @@ class Reader {
   const Syntax* read_datum();
   std::vector<const Syntax*> read_all_data();
 
-  /// After an error, skips to the parenthesis that closes the top-level datum, and the rest of that
-  /// line. Returns false if the text ends first.
+  /// After an error, skips to the parenthesis that closes the top-level datum. Returns false if the
+  /// text ends first.
   bool skip_malformed_datum();
   void skip_remaining_text() { skip_bytes(text_.size() - offset_); }
 
@@ -45,7 +45,8 @@ class Reader {
   bool skip_line_ending();
   void skip_line();
   void skip_whitespace_and_comments();
-  void skip_block_comment(SourcePosition start);
+  /// Returns false if the text ends first.
+  bool skip_block_comment();
   std::string_view read_token();
   std::string read_delimited_text(char delimiter, SourcePosition start);
   void read_escape_sequence(std::string& output);

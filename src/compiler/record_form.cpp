@@ -52,8 +52,7 @@ class RecordDefinition {
     return std::ranges::find_if(fields_, is_field) - fields_.begin();
   }
 
-  /// Returns the first identifier in `syntax` that no macro introduced. It distinguishes the types
-  /// to which the uses of one macro give the same name.
+  /// Returns the first identifier in `syntax` that no macro introduced.
   static const Syntax* find_written_name(const Syntax& syntax) {
     check_stack_depth(syntax.position);
     if (syntax.is_identifier()) return syntax.alias ? nullptr : &syntax;
@@ -63,17 +62,24 @@ class RecordDefinition {
     return nullptr;
   }
 
+  /// Distinguishes the types to which the uses of one macro give the same `name`.
+  std::string make_qualifier(const Syntax& name) const {
+    if (!name.alias) return "";
+    const Syntax* written_name = find_written_name(form_);
+    return std::string(name.alias->operand_names) +
+           (written_name ? " " + std::string(written_name->text) : "");
+  }
+
   void define_type() {
     const Syntax& name = require_identifier(*form_.items[1]);
     if (const std::string* library_name = context_.get_library_name()) {
       std::vector<std::string> field_names;
       for (const Syntax* field : fields_) field_names.emplace_back(field->text);
       constant_type_ = Pinned(RecordType::intern(*library_name, name.text, field_names));
-      if (const Syntax* qualifier = name.alias ? find_written_name(form_) : nullptr) {
+      if (const std::string qualifier = make_qualifier(name); !qualifier.empty()) {
         unqualified_type_ = std::exchange(
             constant_type_,
-            Pinned(RecordType::intern(*library_name + " for " + std::string(qualifier->text),
-                                      name.text, field_names)));
+            Pinned(RecordType::intern(*library_name + " for" + qualifier, name.text, field_names)));
       }
     } else {
       Arena& arena = expander_.get_arena();

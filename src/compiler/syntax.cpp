@@ -70,12 +70,13 @@ const Syntax* drop_items(Arena& arena, const Syntax& list, size_t count) {
 }
 
 const Syntax* make_alias(Arena& arena, const Syntax& identifier, Scope& scope,
-                         SourcePosition position) {
+                         SourcePosition position, std::string_view operand_names) {
   static std::atomic<uint64_t> last_mark = 0;
-  return arena.create(Syntax{.kind = SyntaxKind::kIdentifier,
-                             .position = position,
-                             .text = identifier.text,
-                             .alias = arena.create(Alias{&identifier, &scope, ++last_mark})});
+  return arena.create(
+      Syntax{.kind = SyntaxKind::kIdentifier,
+             .position = position,
+             .text = identifier.text,
+             .alias = arena.create(Alias{&identifier, &scope, ++last_mark, operand_names})});
 }
 
 std::string format_syntax(const Syntax& syntax, size_t max_length) {

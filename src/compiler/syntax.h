@@ -29,6 +29,8 @@ struct Alias {
   const Syntax* original;
   Scope* scope;
   uint64_t mark;  ///< Unique on this node, and never zero.
+  /// The identifiers that the user wrote as operands of the macro use, separated by spaces.
+  std::string_view operand_names;
 };
 
 enum class SyntaxKind : uint8_t {
@@ -84,7 +86,7 @@ const Syntax* drop_items(Arena& arena, const Syntax& list, size_t count);
 
 /// Returns a fresh alias of `identifier`.
 const Syntax* make_alias(Arena& arena, const Syntax& identifier, Scope& scope,
-                         SourcePosition position);
+                         SourcePosition position, std::string_view operand_names = {});
 
 /// Returns the external representation, truncated after about `max_length` bytes.
 std::string format_syntax(const Syntax& syntax, size_t max_length = 120);

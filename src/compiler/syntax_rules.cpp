@@ -153,7 +153,19 @@ class SyntaxRules::Expansion {
     for (const Syntax* alias : aliases_) {
       if (is_same_identifier(*alias->alias->original, identifier)) return alias;
     }
-    return aliases_.emplace_back(make_alias(arena_, identifier, *macro_.scope_, form_.position));
+    return aliases_.emplace_back(
+        make_alias(arena_, identifier, *macro_.scope_, form_.position,
+                   aliases_.empty() ? join_operand_names() : aliases_[0]->alias->operand_names));
+  }
+
+  std::string_view join_operand_names() const {
+    constexpr size_t kMaxOperandCount = 8;
+    std::string names;
+    for (const Syntax* item :
+         form_.items.subspan(1, std::min(form_.items.size() - 1, kMaxOperandCount))) {
+      if (item->is_identifier() && !item->alias) names.append(" ").append(item->text);
+    }
+    return arena_.copy_text(names);
   }
 
   /// `is_escaped` is true inside `(... template)`, where an ellipsis is an ordinary identifier.

@@ -39,13 +39,17 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
     variable->shadowed_builtin = builtin;
   } else if (auto* imported = get_denoted<GlobalVariable>(previous);
              imported && imported != variable) {
-    // The name keeps its imported value if an earlier form, or the new value, raises.
-    const auto keep_value = [=] { return make_alias_definition(builder, *variable, previous); };
-    const auto is_same_name = [&](const Rebinding& rebinding) {
-      return is_same_identifier(*rebinding.identifier, identifier);
+    // The whole file uses the new variable, which has the imported value until this form has run.
+    const auto keep_value = [=, this, &identifier] {
+      scope_.bind_identifier(identifier, variable);
+      return make_alias_definition(builder, *variable, previous);
     };
-    if (std::ranges::none_of(rebindings_, is_same_name)) initial_steps_.emplace_back(keep_value);
-    steps_.emplace_back(keep_value);
+    const auto import =
+        std::find_if(rebindings_.rbegin(), rebindings_.rend(), [&](const Rebinding& rebinding) {
+          return is_same_identifier(*rebinding.identifier, identifier);
+        });
+    (import == rebindings_.rend() ? initial_steps_.emplace_back() : steps_[import->step_index]) =
+        keep_value;
   }
   add_keyword(identifier, variable);
   add_form([=] { return make_definition(builder, *variable, value()); });
@@ -72,7 +76,7 @@ void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotatio
   const Denotation replaced = is_bound(previous) ? previous : own_variable;
   if (replaced != denotation && !is_keyword_denotation(denotation))
     replaced_variables_.push_back(replaced);
-  rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential});
+  rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential, steps_.size()});
   scope_.bind_identifier(identifier, denotation);
   steps_.emplace_back([this, &identifier, denotation] {
     scope_.bind_identifier(identifier, denotation);

@@ -50,6 +50,7 @@ class TopLevelContext final : public DefinitionContext {
     TopLevelEntry previous;
     /// Whether the forms before it keep the previous meaning. Otherwise they may refer forward.
     bool is_sequential;
+    size_t step_index;  ///< Of the step that binds it in the second pass.
   };
 
   void add_form(DeferredExpression expand_form);

@@ -130,6 +130,13 @@ def test_outer_loop_is_vectorized(alate, body):
     assert "end_loop" in programs["body"]
 
 
+def test_outer_loop_with_a_storing_inner_loop_is_a_nest(alate):
+    body = ("(do ((i 0 (+ i 1))) ((= i 99)) (do ((j 0 (+ j 1))) ((= j 40))"
+            " (f64vector-set! ys j (+ (f64vector-ref ys j) (rng-normal! generator)))))")
+    decision, _ = compile_nest(alate, body)
+    assert decision.startswith("nest with 1 vectorized inner loops")
+
+
 def test_sliding_window_needs_no_gather(alate):
     _, programs = compile_kernel(
         alate, "(f64vector-tabulate (lambda (t) (do ((i t (+ i 1))"
