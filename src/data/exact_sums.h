@@ -38,6 +38,10 @@ class ExactSums {
   /// All terms must have been exact.
   Value get_exact_sum(Heap& heap, size_t index) const;
 
+  /// An upper bound on the output of write(), apart from its counts and remainders.
+  size_t estimate_encoded_size() const {
+    return layers_.size() * (get_size() * sizeof(double) + get_size() / 8 + 1);
+  }
   void write(ByteWriter& writer) const;
   /// Throws DecodeError.
   static ExactSums read(ByteReader& reader);

@@ -72,6 +72,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
 }
 
 Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Signal* watch) {
+  if (wait_for_heap_collection(get_worker(call))) return call.yield_and_retry();
   if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
   call.get_heap().charge_fuel(kFuelPerSpawn);
   Owner& owner = *get_process(call).owner;

@@ -20,6 +20,9 @@ Value get_task_procedure(CallContext& call) {
     return call.suspend();
   }
   const AttemptRequest& attempt = get_current_attempt();
+  Worker& worker = get_worker(call);
+  if (attempt.batch->ends_with_caller && join_map_throttle(worker).wait_for_memory(worker))
+    return call.suspend();
   call.get_heap().charge_fuel(kFuelPerTask);
   post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
     get_task_component().get_executor().get_admission().report_running(level, id);

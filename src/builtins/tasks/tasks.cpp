@@ -186,6 +186,7 @@ void submit_group(TaskHandle& handle) {
 }
 
 Value start_group(CallContext& call, TaskHandle& handle) {
+  if (wait_for_heap_collection(get_worker(call))) return call.yield_and_retry();
   set_migration_deferred(false);  // In case the check raises.
   if (!check_memory_quota(get_worker(call))) {
     set_migration_deferred(true);

@@ -14,7 +14,7 @@ void ReportBuffer::add_report(AttemptReport report) {
   reports_.push_back(std::move(report));
 }
 
-bool ReportBuffer::start_merge(TaskHost& host, std::function<void()> on_done) {
+bool ReportBuffer::start_merge(SumMerger& merger, std::function<void()> on_done) {
   const auto get_number = [](const AttemptReport& report) {
     return is_enabled(Safeguard::kDisjointSummands) ? report.ids.front().number : 0;
   };
@@ -32,8 +32,8 @@ bool ReportBuffer::start_merge(TaskHost& host, std::function<void()> on_done) {
     (is_summand ? summands : reports_).push_back(std::move(report));
   }
   is_merging_ = true;
-  host.merge_sums(parts, [this, parts, summands = std::move(summands),
-                          on_done = std::move(on_done)](std::optional<Bytes> sum) mutable {
+  merger.merge_sums(parts, [this, parts, summands = std::move(summands),
+                            on_done = std::move(on_done)](std::optional<Bytes> sum) mutable {
     if (sum) {
       auto& ids =
           reports_.emplace_back(AttemptReport{.value = std::move(*sum), .is_summable = true}).ids;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/tasks/relay_frames.h"
+#include "cluster/tasks/sum_merger.h"
 
 namespace alate {
 
@@ -28,7 +29,7 @@ class ReportBuffer {
   void add_report(AttemptReport report);
   /// Starts to replace the summable reports of one attempt number by their sum, and returns false
   /// if there are not two. `on_done` must keep this object alive.
-  bool start_merge(TaskHost& host, std::function<void()> on_done);
+  bool start_merge(SumMerger& merger, std::function<void()> on_done);
   std::vector<AttemptReport> take_reports();
 
  private:

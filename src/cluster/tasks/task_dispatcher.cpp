@@ -27,6 +27,8 @@ constexpr uint8_t kMaxMisplacedCount = kMisplacedCountBeforeFetch + 3;
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr Duration kPlacementRetryInterval = 50ms;
 constexpr Duration kReconnectionTimeout = 30s;
+// Of one map. A brief silence of its entry must not cause a lookup for each task.
+constexpr size_t kMaxEarlyLookupCount = 16;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
@@ -251,6 +253,12 @@ void TaskDispatcher::handle_report(AttemptReport report) {
   } else if (report.kind == ResultKind::kUnplaced) {
     handle_unplaced_attempt(location, std::move(*report.failure));
   } else if (report.kind == ResultKind::kSilent) {
+    // If the entry is lost, this client places the task. Its lookup must not start only then.
+    if (const std::string& name = *group.tasks[location.index].dataset_name;
+        location.index < kMaxEarlyLookupCount && !name.empty() &&
+        services_.servers.is_on_client() && !services_.locator.find_record(name)) {
+      services_.locator.look_up_record(name, [](const auto& /*result*/) {});
+    }
     hedger_.handle_silence(group, location.index, *location.attempt, report.node);
   } else if (report.kind == ResultKind::kRecovered) {
     cancel_other_attempts(location).is_silent = false;

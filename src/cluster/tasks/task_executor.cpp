@@ -141,6 +141,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
     result.bytes.insert(0, encode_fields(services_.endpoint.get_node_id(), server_count));
   }
   const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
+  const bool is_large_summand = is_summand && result.bytes.size() > SumMerger::kMaxUnthrottledSize;
   const bool is_interactive = attempt.batch->account->get_service()->is_interactive();
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
@@ -151,10 +152,13 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
       (is_summand || id.task.node == services_.endpoint.get_node_id() ||
        result.bytes.size() <= kMaxRelayedResultSize)) {
     relay_.report_attempt({.ids = {id}, .kind = kind, .value = std::move(result.bytes)});
+    if (is_large_summand)
+      relay_.get_sum_merger().call_when_merged(services_.endpoint.get_node_id(), [charge] {});
   } else {
-    unsent_results_[id.task.node].push_back(
-        {id, kind, awaits_decision, std::move(result), std::move(charge),
-         attempt.is_permitted || awaits_decision, !attempt.is_direct, is_interactive});
+    unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result),
+                                             std::move(charge),
+                                             attempt.is_permitted || awaits_decision,
+                                             !attempt.is_direct, is_interactive, is_large_summand});
     if (!is_batch_done) flush_results_later();
   }
   if (is_batch_done || kind != ResultKind::kReturned) flush_results(id.task.node);
@@ -289,12 +293,14 @@ void TaskExecutor::handle_flush() {
     relay_.detach_attempts(caller, detached_ids);
     const bool is_interactive = std::ranges::any_of(results, &Result::is_interactive);
     std::vector<Result> retained;
+    std::vector<std::shared_ptr<void>> summand_charges;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {
       if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
       write_attempt_id(writer, result.id);
       writer.write_fixed(result.kind);
       writer.write_byte(result.has_survivors);
       services_.transfer.write_payload(writer, caller, result.value);
+      if (result.is_large_summand) summand_charges.push_back(result.charge);
       if (result.is_irreplaceable) {
         retained.push_back(result);
       } else if (result.charge) {
@@ -313,6 +319,8 @@ void TaskExecutor::handle_flush() {
       // Further tasks may wait for the charges, so the acknowledgement must not be delayed.
       if (has_charge) services_.endpoint.call_when_acknowledged(caller, [](bool) {});
     }
+    if (!summand_charges.empty())
+      relay_.get_sum_merger().call_when_merged(caller, [summand_charges] {});
     if (results.empty()) unsent_results_.erase(caller);
   }
 }

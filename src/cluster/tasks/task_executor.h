@@ -82,6 +82,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     bool is_irreplaceable = false;  // The attempt may have caused an effect.
     bool needs_adoption = false;
     bool is_interactive = false;
+    bool is_large_summand = false;
   };
   /// An irreplaceable result for a client whose epoch ended before it was acknowledged.
   struct KeptResult {

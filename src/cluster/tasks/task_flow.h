@@ -52,6 +52,7 @@ struct TaskFlow {
   size_t silent_route_count = 0;  ///< Those that a partial sum does not wait for.
   TimerId report_timer;
   bool are_reports_due = false;
+  bool awaits_upstream_merge = false;  ///< Its last partial sum was large. See SumMerger.
   std::shared_ptr<FlowTicket> ticket;
   bool is_held = false;      ///< It waits in the FlowLimiter.
   bool is_deferred = false;  ///< It waits in the TaskPacer.

@@ -76,6 +76,7 @@ class TaskRelay final : public Service {
   void detach_attempts(NodeId caller, std::span<const AttemptId> ids);
   void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
+  SumMerger& get_sum_merger() { return sum_merger_; }
   TaskPacer& get_pacer() { return pacer_; }
   /// The number of attempts and flows that this node tracks.
   size_t get_entry_count() const { return routes_.size() + flows_.size(); }
@@ -133,7 +134,7 @@ class TaskRelay final : public Service {
   void accept_report(NodeId source, AttemptReport report);
   void queue_report(const TaskFlowPtr& flow, AttemptReport report, bool may_wait);
   void flush_reports(const TaskFlowPtr& flow);
-  void send_reports(TaskFlow& flow);
+  void send_reports(const TaskFlowPtr& flow);
   void confirm_adoptions();
   void report_adoptions(const std::vector<AttemptId>& ids, bool is_acknowledged);
 
@@ -153,6 +154,7 @@ class TaskRelay final : public Service {
   TaskPlacement placement_;
   FlowLimiter limiter_;
   HedgeBudget hedge_budget_;
+  SumMerger sum_merger_{services_.requests, host_};
   AttemptSender sender_;
 
   RouteMap routes_;

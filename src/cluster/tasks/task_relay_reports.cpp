@@ -100,13 +100,13 @@ void TaskRelay::flush_reports(const TaskFlowPtr& flow) {
                                                   reports.get_added_size() > kMaxDelayedResultSize;
   // The last parts may have arrived during the merge. Others must not delay a sum that is due.
   const auto finish_merge = [this, flow] {
-    if (flow->are_reports_due && flow->awaits_summand()) send_reports(*flow);
+    if (flow->are_reports_due && flow->awaits_summand()) send_reports(flow);
     request_flush(flow);
   };
   if ((flow->are_reports_due || reports.get_added_size() > kMaxUnmergedSize) &&
-      reports.start_merge(host_, finish_merge))
+      reports.start_merge(sum_merger_, finish_merge))
     return;
-  if (flow->are_reports_due) return send_reports(*flow);
+  if (flow->are_reports_due) return send_reports(flow);
   if (flow->report_timer != TimerId()) return;
   flow->report_timer =
       services_.endpoint.start_timer(reports.is_sum() ? kSummandDelay : kResultDelay, [this, flow] {
@@ -115,20 +115,27 @@ void TaskRelay::flush_reports(const TaskFlowPtr& flow) {
       });
 }
 
-void TaskRelay::send_reports(TaskFlow& flow) {
-  services_.endpoint.cancel_timer(std::exchange(flow.report_timer, {}));
-  flow.are_reports_due = false;
-  std::vector<AttemptReport> reports = flow.reports.take_reports();
-  if (flow.upstream == get_self()) {
+void TaskRelay::send_reports(const TaskFlowPtr& flow) {
+  if (flow->awaits_upstream_merge) return;
+  services_.endpoint.cancel_timer(std::exchange(flow->report_timer, {}));
+  flow->are_reports_due = false;
+  std::vector<AttemptReport> reports = flow->reports.take_reports();
+  if (flow->upstream == get_self()) {
     for (AttemptReport& report : reports) caller_->handle_report(std::move(report));
     return;
   }
-  Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load(), flow.group.node);
+  Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load(), flow->group.node);
   ByteWriter writer(frame);
-  write_service(writer, flow.compute_service());
+  write_service(writer, flow->compute_service());
   for (const AttemptReport& report : reports) write_attempt_report(writer, report);
-  services_.endpoint.send_frame(flow.upstream, ServiceId::kTaskRelay, frame);
-  if (flow.service->is_interactive()) request_urgency(flow.upstream);
+  services_.endpoint.send_frame(flow->upstream, ServiceId::kTaskRelay, frame);
+  if (flow->service->is_interactive()) request_urgency(flow->upstream);
+  if (!flow->reports.is_sum() || frame.size() <= SumMerger::kMaxUnthrottledSize) return;
+  flow->awaits_upstream_merge = true;
+  sum_merger_.call_when_merged(flow->upstream, [this, flow] {
+    flow->awaits_upstream_merge = false;
+    if (!flow->reports.is_empty()) request_flush(flow);
+  });
 }
 
 void TaskRelay::detach_attempts(NodeId caller, std::span<const AttemptId> ids) {

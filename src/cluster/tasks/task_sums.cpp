@@ -54,7 +54,7 @@ void TaskDispatcher::merge_results(const TaskGroupPtr& group) {
     parts->push_back(std::exchange(task.result.bytes, {}));
     indexes.push_back(index);
   }
-  host_.merge_sums(parts, [=, this](std::optional<Bytes> sum) {
+  relay_.get_sum_merger().merge_sums(parts, [=, this](std::optional<Bytes> sum) {
     group->is_merging = false;
     if (group->is_done) return;
     if (sum && !indexes.empty()) {

@@ -8,6 +8,10 @@ namespace {
 using Kind = SumTree::Kind;
 using Run = ExactSums::Run;
 
+/// For the tag and trailer of a part, which would otherwise make a large encoding double its
+/// buffer.
+constexpr size_t kSpareCapacity = 64;
+
 bool is_number_kind(Kind kind) { return kind <= Kind::kInexact; }
 
 std::string describe_shape(Kind kind, size_t length) {
@@ -142,13 +146,19 @@ Bytes SumTree::encode_subtree(const Node& node) const {
   ByteWriter shape_writer(shape);
   std::vector<Run> runs;
   write_shape(shape_writer, node, runs);
+  const bool is_ordered = runs.size() == 1 && runs[0].length == sums_.get_size();
   ExactSums ordered_sums;
-  if (!runs.empty()) ordered_sums.append_empty_sums(runs.back().target_index + runs.back().length);
-  for (const Run& run : runs) ordered_sums.add_sums(sums_, run);
+  if (!is_ordered && !runs.empty()) {
+    ordered_sums.append_empty_sums(runs.back().target_index + runs.back().length);
+    for (const Run& run : runs) ordered_sums.add_sums(sums_, run);
+  }
+  const ExactSums& sums = is_ordered ? sums_ : ordered_sums;
   Bytes encoding;
+  encoding.reserve(sums.estimate_encoded_size() + shape.size() + kSpareCapacity);
   ByteWriter writer(encoding);
-  ordered_sums.write(writer);
-  return encoding + shape;
+  sums.write(writer);
+  encoding += shape;
+  return encoding;
 }
 
 }  // namespace alate

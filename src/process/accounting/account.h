@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 
 #include "base/attained_service.h"
 #include "base/time.h"
+#include "process/accounting/map_throttle.h"
 #include "process/accounting/memory_share.h"
 
 namespace alate {
@@ -53,6 +56,13 @@ class Account : public std::enable_shared_from_this<Account> {
   }
   void count_messages(uint64_t count) { messages_sent_.fetch_add(count, kOrder); }
 
+  std::shared_ptr<MapThrottle> obtain_map_throttle(uint32_t task_depth) {
+    const std::lock_guard guard(throttle_mutex_);
+    std::shared_ptr<MapThrottle> throttle = map_throttles_[task_depth].lock();
+    if (!throttle) map_throttles_[task_depth] = throttle = std::make_shared<MapThrottle>();
+    return throttle;
+  }
+
   /// The record of the process that was last killed or inspected; possibly reused since.
   std::atomic<const Process*> interrupted_process = nullptr;
   /// How many of its owners have a process.
@@ -70,6 +80,8 @@ class Account : public std::enable_shared_from_this<Account> {
   std::atomic<Instant> watched_until_ = Instant();
   std::atomic<int64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> messages_sent_ = 0;
+  std::mutex throttle_mutex_;
+  std::map<uint32_t, std::weak_ptr<MapThrottle>> map_throttles_;
 };
 
 }  // namespace alate

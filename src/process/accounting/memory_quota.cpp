@@ -17,7 +17,8 @@ bool is_within_handler_limit(const Process& process) {
          process.get_charged_bytes() <= process.find_extension()->max_handler_bytes;
 }
 
-void reclaim_memory(Machine* machine) {
+/// `may_be_garbage` is false if the other heaps of the share have just been collected.
+void reclaim_memory(bool may_be_garbage, Machine* machine) {
   if (machine == nullptr) return;
   Worker& worker = Worker::get_current();
   Process& process = worker.get_process();
@@ -32,9 +33,18 @@ void reclaim_memory(Machine* machine) {
   machine->collect(CollectionKind::kMajor);
   if (!is_over_target()) return;
 
+  Runtime& runtime = worker.get_runtime();
+  MemoryShare& share = process.get_account().get_share();
+  const auto reclaim_again = [&runtime, &share] {
+    if (share.get_pressure() <= kTargetPressure) return;
+    for (const Value pid : select_largest_processes(runtime, share))
+      get_scheduler().run_on_process(pid, std::bind_front(reclaim_memory, false));
+  };
+  if (may_be_garbage && try_start_heap_collection(runtime, share, process.get_pid(), reclaim_again))
+    return worker.get_meter().flush_memory();
+
   // Each of many roots would otherwise keep its memory until its handler has had a turn.
-  const MemoryShare& share = process.get_account().get_share();
-  const bool is_node_full = worker.get_runtime().owners.get_budget()->is_full();
+  const bool is_node_full = runtime.owners.get_budget()->is_full();
   const bool may_handle =
       share.get_used_bytes() <
           (is_node_full ? 0 : process.get_charged_bytes()) + kHardPressure * share.get_limit() ||
@@ -49,7 +59,7 @@ void reclaim_memory(Machine* machine) {
     worker.inject_error(ErrorKind::kLimit, describe_memory_use(share));
   } else {
     const std::lock_guard guard(process.lock);
-    request_memory_exit(worker.get_runtime(), process);
+    request_memory_exit(runtime, process);
   }
 }
 
@@ -58,7 +68,7 @@ void reclaim_largest_processes(Runtime& runtime, MemoryShare& share) {
   Instant due = share.next_memory_scan;
   if (start < due || !share.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
   for (const Value pid : select_largest_processes(runtime, share)) {
-    get_scheduler().run_on_process(pid, reclaim_memory);
+    get_scheduler().run_on_process(pid, std::bind_front(reclaim_memory, true));
   }
   share.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
 }
@@ -78,8 +88,7 @@ std::string describe_memory_use(const MemoryShare& share) {
   return text;
 }
 
-std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share,
-                                            int64_t extra_bytes) {
+std::vector<std::pair<size_t, Value>> list_process_sizes(Runtime& runtime, MemoryShare& share) {
   std::unique_lock guard(share.mutex);
   const auto recent_bytes = share.recent_bytes_by_pid;
   guard.unlock();
@@ -95,6 +104,12 @@ std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share
                               pid);
     });
   }
+  return candidates;
+}
+
+std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share,
+                                            int64_t extra_bytes) {
+  auto candidates = list_process_sizes(runtime, share);
   std::ranges::sort(candidates, std::greater(), &std::pair<size_t, Value>::first);
   // Memory that no process accounts for is attributed to all in proportion, so that it does not
   // make every small process a victim.
@@ -110,6 +125,16 @@ std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share
     excess -= size;
   }
   return pids;
+}
+
+bool wait_for_heap_collection(Worker& worker) {
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure || is_in_critical_section())
+    return false;
+  const Process& process = worker.get_process();
+  const bool is_collecting = try_start_heap_collection(
+      worker.get_runtime(), process.get_account().get_share(), process.get_pid(), [] {});
+  worker.get_meter().flush_memory();
+  return is_collecting;
 }
 
 bool check_memory_quota(Worker& worker) {
@@ -144,7 +169,7 @@ bool enforce_memory_quota(Worker& worker) {
   } else if (is_dominant ||
              (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
     if (is_within_handler_limit(process)) return false;
-    get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
+    get_scheduler().run_on_process(process.get_pid(), std::bind_front(reclaim_memory, true));
     return true;
   } else {
     reclaim_largest_processes(worker.get_runtime(), share);

@@ -27,6 +27,12 @@ void request_memory_exit(Runtime& runtime, Process& process);
 /// Returns whether the worker's own process has been interrupted for that.
 bool enforce_memory_quota(Worker& worker);
 
+/// Call before check_memory_quota. Returns true if the share's other heaps are being collected, and
+/// the builtin must return `call.yield_and_retry()`.
+bool wait_for_heap_collection(Worker& worker);
+
+/// The size of each process of `share`, with its pid.
+std::vector<std::pair<size_t, Value>> list_process_sizes(Runtime& runtime, MemoryShare& share);
 /// The largest processes of `share`, which together cover its use above kTargetPressure if that
 /// were greater by `extra_bytes`.
 std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share,

@@ -7,8 +7,18 @@ namespace {
 
 /// The pressure that a share is assumed to return to once its largest processes have been stopped.
 constexpr double kRecoveredPressure = 0.5;
+constexpr std::chrono::seconds kStopMemoryDuration{5};
+constexpr size_t kMinCollectedHeapBytes = 16 << 10;
+constexpr std::chrono::seconds kMinHeapCollectionInterval{1};
+
+void record_heap_collection(MemoryShare& share, Instant start_time) {
+  const Instant now = Clock::now();
+  share.next_heap_collection = now + kMinHeapCollectionInterval + 10 * (now - start_time);
+  share.bytes_after_heap_collection = share.get_used_bytes();
+}
 
 void stop_largest_processes(Runtime& runtime, MemoryShare& share) {
+  share.last_stop_time = Clock::now();
   const bool is_far_over = share.get_pressure() > kHardPressure;
   const std::string message = describe_memory_use(share);
   for (const Value pid : select_largest_processes(runtime, share)) {
@@ -29,8 +39,7 @@ void stop_largest_processes(Runtime& runtime, MemoryShare& share) {
   share.set_retained_bytes(retained_bytes - released_bytes);
 }
 
-void finish_review(Runtime& runtime, MemoryShare& share) {
-  if (share.get_pressure() > kTargetPressure) stop_largest_processes(runtime, share);
+void resume_processes(Runtime& runtime, MemoryShare& share) {
   std::unique_lock guard(share.mutex);
   share.is_under_review = false;
   const std::vector<Value> pids = std::exchange(share.suspended_pids, {});
@@ -38,7 +47,68 @@ void finish_review(Runtime& runtime, MemoryShare& share) {
   for (const Value pid : pids) runtime.wake_process(pid);
 }
 
+void collect_heaps(const std::vector<Value>& pids, const std::function<void()>& on_done) {
+  if (pids.empty()) return on_done();
+  const auto state =
+      std::make_shared<std::pair<std::atomic<size_t>, std::function<void()>>>(pids.size(), on_done);
+  for (const Value pid : pids) {
+    get_scheduler().run_on_process(pid, [state](Machine* machine) {
+      if (machine != nullptr) {
+        machine->collect(CollectionKind::kMajor);
+        Worker::get_current().update_memory_charge();
+        Worker::get_current().get_meter().flush_memory();
+      }
+      if (--state->first == 0) state->second();
+    });
+  }
+}
+
+/// The processes whose heaps try_start_heap_collection would collect, or none.
+std::vector<Value> select_uncollected_heaps(Runtime& runtime, MemoryShare& share,
+                                            Value running_pid) {
+  const size_t significant_bytes = share.get_limit() / 16;
+  if (Clock::now() < share.next_heap_collection.load() &&
+      share.get_used_bytes() < share.bytes_after_heap_collection + significant_bytes) {
+    return {};
+  }
+  std::vector<Value> pids;
+  size_t total_bytes = 0;
+  for (const auto& [byte_count, pid] : list_process_sizes(runtime, share)) {
+    if (byte_count < kMinCollectedHeapBytes || pid == running_pid) continue;
+    pids.push_back(pid);
+    total_bytes += byte_count;
+  }
+  if (total_bytes >= significant_bytes) return pids;
+  record_heap_collection(share, Clock::now());
+  return {};
+}
+
+void finish_review(Runtime& runtime, MemoryShare& share) {
+  if (share.get_pressure() <= kTargetPressure) return resume_processes(runtime, share);
+  const auto stop_and_resume = [&runtime, reviewed = share.shared_from_this()] {
+    if (reviewed->get_pressure() > kTargetPressure) stop_largest_processes(runtime, *reviewed);
+    resume_processes(runtime, *reviewed);
+  };
+  collect_heaps(select_uncollected_heaps(runtime, share, kFalse), stop_and_resume);
+}
+
 }  // namespace
+
+bool try_start_heap_collection(Runtime& runtime, MemoryShare& share, Value running_pid,
+                               std::function<void()> on_done) {
+  if (share.is_under_review) return true;
+  const Instant start_time = Clock::now();
+  const std::vector<Value> pids = select_uncollected_heaps(runtime, share, running_pid);
+  if (pids.empty()) return false;
+  if (share.is_under_review.exchange(true)) return true;
+  collect_heaps(pids, [&runtime, start_time, collected = share.shared_from_this(),
+                       on_done = std::move(on_done)] {
+    record_heap_collection(*collected, start_time);
+    on_done();
+    resume_processes(runtime, *collected);
+  });
+  return true;
+}
 
 void charge_shared_allocation(Runtime& runtime, MemoryShare& share, Value pid, size_t byte_count) {
   {
@@ -54,23 +124,18 @@ void start_memory_review(Runtime& runtime, MemoryShare& share) {
   const auto request_census = [&runtime, reviewed = share.shared_from_this()] {
     runtime.request_census([&runtime, reviewed] { finish_review(runtime, *reviewed); });
   };
-  const std::vector<Value> pids =
-      select_largest_processes(runtime, share, share.get_unverified_bytes());
-  if (pids.empty()) return request_census();
-  const auto pending_count = std::make_shared<std::atomic<size_t>>(pids.size());
-  for (const Value pid : pids) {
-    get_scheduler().run_on_process(pid, [=](Machine* machine) {
-      if (machine != nullptr) machine->collect(CollectionKind::kMajor);
-      if (--*pending_count == 0) request_census();
-    });
-  }
+  collect_heaps(select_largest_processes(runtime, share, share.get_unverified_bytes()),
+                request_census);
 }
 
 void review_if_node_is_full(Runtime& runtime, MemoryShare& share) {
   const MemoryBudget& budget = *runtime.owners.get_budget();
   if (budget.unverified_bytes <= std::max(budget.get_free_bytes(), budget.max_bytes / 32)) return;
   std::unique_lock guard(share.mutex);
-  if (share.recent_bytes_by_pid.empty()) return;
+  const bool is_node_overfull = budget.used_bytes + budget.unverified_bytes > budget.max_bytes;
+  // The next task of a payer whose last one was stopped probably allocates as much.
+  const bool was_stopped = share.last_stop_time.load() > Clock::now() - kStopMemoryDuration;
+  if (share.recent_bytes_by_pid.empty() && !is_node_overfull && !was_stopped) return;
   guard.unlock();
   start_memory_review(runtime, share);
 }

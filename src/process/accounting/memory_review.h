@@ -20,9 +20,17 @@ void charge_shared_allocation(Runtime& runtime, MemoryShare& share, Value pid, s
 /// Does nothing if `share` is already under review.
 void start_memory_review(Runtime& runtime, MemoryShare& share);
 
+/// An idle process never collects, so a share may be full of garbage. Suspends the processes of
+/// `share` as for a review, collects their heaps, and calls `on_done` before they resume. Returns
+/// false instead if the heaps other than that of `running_pid` are small, or if they were collected
+/// recently and the share has hardly grown. Does nothing if `share` is under review, and returns
+/// true.
+bool try_start_heap_collection(Runtime& runtime, MemoryShare& share, Value running_pid,
+                               std::function<void()> on_done);
+
 /// Call before a process of `share` runs. If the node may be full and the share has lately
-/// allocated in the shared space, it is reviewed now. Otherwise each of many payers would first add
-/// more.
+/// allocated in the shared space, or if the node may be over its limit, the share is reviewed
+/// now. Otherwise each of many payers would first add more.
 void review_if_node_is_full(Runtime& runtime, MemoryShare& share);
 
 /// If `share` is under review, arranges for `pid` to be woken at the end and returns true.

@@ -97,6 +97,10 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   std::atomic<int64_t> machine_limit = INT64_MAX;
   /// When a worker may next search for the largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
+  std::atomic<Instant> last_stop_time = Instant::min();  ///< When a review last stopped a process.
+  /// See try_start_heap_collection.
+  std::atomic<Instant> next_heap_collection = Instant();
+  std::atomic<size_t> bytes_after_heap_collection = 0;
   std::atomic<int64_t> open_file_count = 0;  ///< See reserve_file_descriptor.
   std::atomic<size_t> unread_log_bytes = 0;  ///< Output of jobs that their run has not taken.
   Instant last_admission_time;  ///< Of a large blob from its client. Guarded by the NodeLock.

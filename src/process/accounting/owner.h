@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/exclusivity.h"
 #include "base/ids.h"
+#include "process/accounting/map_throttle.h"
 #include "process/spin_lock.h"
 #include "value/value.h"
 
@@ -89,6 +91,9 @@ class Owner : public std::enable_shared_from_this<Owner> {
     const std::lock_guard guard(lock_);
     return remote_processes_.contains(pid);
   }
+
+  /// Of a task's first process, whose claim guards it.
+  std::optional<MapThrottle::Member> throttle_member;
 
  private:
   friend class OwnerTable;

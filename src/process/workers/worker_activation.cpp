@@ -66,6 +66,8 @@ void Worker::cancel_handoff() {
   if (!process.flags.is_started) start_process(process);
   if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
   if (meter_.is_under_review() && suspend_for_review(process)) return;
+  if (auto* member = find_throttle_member(process); member && member->wait_for_memory(*this))
+    return detach_process(process, false);
 
   may_hand_off_ = true;
   const RunStatus status = machine_.run();
@@ -181,6 +183,8 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   machine_.detach(process.mailbox.has_young_root(get_heap()));
   check_quotas();
   if (is_reclaim_due_) return reclaim_detached_process(process);
+  if (auto* member = find_throttle_member(process))
+    member->record_state(process.get_charged_bytes(), is_preempted);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;

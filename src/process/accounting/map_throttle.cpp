@@ -1,0 +1,94 @@
+#include "process/accounting/map_throttle.h"
+
+#include "process/workers/worker.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMinLargeTaskBytes = 256 << 10;
+/// Below this, no tasks hold a quarter of the free memory.
+constexpr double kMinPressure = 0.2;
+constexpr std::chrono::seconds kMaxWait{10};
+/// More than one, so that the waiters soon all run once the large tasks have ended.
+constexpr size_t kWakeCount = 2;
+
+}  // namespace
+
+bool MapThrottle::Member::wait_for_memory(Worker& worker) {
+  is_waiting_ = false;
+  const MemoryShare& share = worker.get_process().get_account().get_share();
+  if (large_bytes_ != 0 || share.get_pressure() < kMinPressure || is_in_critical_section())
+    return false;
+  MapThrottle& throttle = *throttle_;
+  const size_t free_bytes = share.get_limit() - std::min(share.get_limit(), share.get_used_bytes());
+  const size_t worker_count = worker.get_runtime().pool.get_slots().size();
+  const Instant now = Clock::now();
+
+  const std::lock_guard guard(throttle.mutex_);
+  const bool has_other_work =
+      throttle.runnable_large_count_ >= worker_count && throttle.large_bytes_ > free_bytes / 4;
+  const bool is_memory_short =
+      throttle.large_count_ >= 2 * worker_count && throttle.large_bytes_ > free_bytes;
+  if ((!has_other_work && !is_memory_short) || now >= throttle.deadline_) return false;
+  throttle.deadline_ = std::min(throttle.deadline_, now + kMaxWait);
+  throttle.waiting_pids_.push_back(get_current_pid());
+  throttle.has_waiters_ = is_waiting_ = true;
+  worker.wake_at(throttle.deadline_);
+  return true;
+}
+
+void MapThrottle::Member::record_state(size_t byte_count, bool is_runnable) {
+  if (is_waiting_) return;
+  MapThrottle& throttle = *throttle_;
+  const size_t large_bytes = byte_count >= kMinLargeTaskBytes ? byte_count : 0;
+  if (large_bytes != 0 || large_bytes_ != 0) {
+    const bool is_large_and_runnable = large_bytes != 0 && is_runnable;
+    const std::lock_guard guard(throttle.mutex_);
+    if (large_bytes == 0) throttle.deadline_ = Instant::max();
+    throttle.large_count_ += size_t{large_bytes != 0} - size_t{large_bytes_ != 0};
+    throttle.large_bytes_ += large_bytes - std::exchange(large_bytes_, large_bytes);
+    throttle.runnable_large_count_ +=
+        size_t{is_large_and_runnable} -
+        size_t{std::exchange(is_large_and_runnable_, is_large_and_runnable)};
+  }
+  if (!is_large_and_runnable_ && throttle.has_waiters_) throttle.wake_waiters();
+}
+
+void MapThrottle::Member::record_exit() {
+  is_waiting_ = false;
+  record_state(0, false);
+}
+
+void MapThrottle::wake_waiters() {
+  for (size_t count = 0; count < kWakeCount;) {
+    std::unique_lock guard(mutex_);
+    has_waiters_ = !waiting_pids_.empty();
+    if (waiting_pids_.empty()) return;
+    const Value pid = waiting_pids_.front();
+    waiting_pids_.pop_front();
+    guard.unlock();
+    if (get_scheduler().has_process(pid)) ++count;
+    get_scheduler().wake_process(pid);
+  }
+}
+
+MapThrottle::Member& join_map_throttle(Worker& worker) {
+  Owner& owner = *worker.get_process().owner;
+  if (!owner.throttle_member) {
+    owner.throttle_member.emplace(
+        owner.get_account().obtain_map_throttle(owner.get_id().task_depth));
+    add_exit_handler(
+        [retained = owner.shared_from_this()] { retained->throttle_member->record_exit(); });
+  }
+  return *owner.throttle_member;
+}
+
+MapThrottle::Member* find_throttle_member(const Process& process) {
+  // Of the processes of a task, only the first has an attachment.
+  const ProcessExtension* extension = process.find_extension();
+  if (extension == nullptr || !extension->attachment) return nullptr;
+  auto& member = process.owner->throttle_member;
+  return member ? &*member : nullptr;
+}
+
+}  // namespace alate
