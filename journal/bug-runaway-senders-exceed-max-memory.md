@@ -4,7 +4,8 @@
 - **Symptom:** 60 clients whose tasks kept 4 MB messages reached 350 MiB with `--max-memory 128M`.
 - **Cause:** on a full node, only a payer whose recent allocations were still alive waited for a census. Each new task of the others first
   allocated its message.
-- **Fix:** so does a payer that was stopped in the last 5 s, and every payer while the node may be over its limit. The peak is now 190 to
-  230 MiB.
+- **Fix:** so does a payer that was stopped in the last 5 s, and every payer while the node may be over its limit.
+- **Remaining:** the peak is usually 170 to 230 MiB, but one run in 19 reached 263 MiB, above the test's 256. Reviewing every payer at a
+  lower threshold gave 137 to 213 MiB in 9 runs, too few to show a difference, and was not kept.
 - **Cost:** in that state, every payer pauses for a cycle of the node collector.
 - **Test:** `tests/cases/tasks/runaway_senders_exceed_max_memory.py`.
