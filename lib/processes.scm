@@ -80,7 +80,7 @@
     (call (spawn (lambda ()
                    (%keep-remote-names! pid)
                    (recv (('call from _) (reply from #t)))
-                   (monitor pid)
+                   (%monitor-passively pid)
                    (recv)))
           #f)
     (register! name pid)))

@@ -24,19 +24,24 @@
   (define exit-log-entry (cons '%supervisor #t))
 
   (define (start-child! index)
-    (let ((pid (spawn-link (vector-ref thunks index))))
-      (vector-set! pids index pid)
-      (hash-table-set! indexes-by-pid pid index)))
+    (if (eq? (vector-ref pids index) 'finished)
+        (vector-set! pids index #f)
+        (let ((pid (spawn-link (vector-ref thunks index))))
+          (vector-set! pids index pid)
+          (hash-table-set! indexes-by-pid pid index))))
 
   (define (remove-child! index)
     (hash-table-delete! indexes-by-pid (vector-ref pids index))
     (vector-set! pids index #f))
 
-  ;; Waits for the exit, so that the replacement can register the same name.
+  ;; Waits for the exit, so that the replacement can register the same name. A child that had already
+  ;; exited with `normal` is marked, so that `start-child!` skips it.
   (define (stop-child! index)
     (let ((pid (vector-ref pids index)))
       (kill pid)
-      (recv (('exit sender _) (where (eqv? sender pid)) (remove-child! index)))))
+      (recv (('exit sender reason) (where (eqv? sender pid))
+             (remove-child! index)
+             (when (eq? reason 'normal) (vector-set! pids index 'finished))))))
 
   (define (list-affected-indexes failed-index)
     (if (eq? strategy 'one-for-one)

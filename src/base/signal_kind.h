@@ -50,6 +50,17 @@ constexpr bool is_flow_control(SignalKind kind) {
   return kind >= SignalKind::kThrottle && kind <= SignalKind::kMailboxFlooded;
 }
 
+/// The tag of a kLink identifies that call of `link`, and a kUnlink repeats the last one that its
+/// sender has received, so that it does not remove a later link. Zero means none.
+using WatchTag = uint16_t;
+/// The tag of a kMonitor that does not keep an uncaught error from being reported.
+inline constexpr WatchTag kPassiveMonitorTag = 1;
+
+constexpr bool has_tag(SignalKind kind) {
+  using enum SignalKind;
+  return kind == kLink || kind == kUnlink || kind == kMonitor;
+}
+
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;
   return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&

@@ -11,6 +11,7 @@
 #include "net/socket.h"
 #include "net/standalone_transport.h"
 #include "node/components/admin_component.h"
+#include "node/components/signal_component.h"
 #include "node/node.h"
 #include "process/workers/core_tokens.h"
 
@@ -78,6 +79,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
   if (is_connecting) {
     termination_watcher_ = std::make_unique<TerminationWatcher>([this] {
       node_->get_component<AdminComponent>().kill_own_processes();
+      node_->get_component<SignalComponent>().finish_sends();
       node_->wait_for_acknowledgements();
       node_->announce_exit();
     });

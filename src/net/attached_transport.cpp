@@ -23,7 +23,11 @@ class AttachedTransport final : public ReactorTransport {
   explicit AttachedTransport(const AttachedTransportOptions& options)
       : ReactorTransport(options.node_id, options.advertised_address), options_(options) {
     attach_to_router();
-    probe_router_if_idle(0);
+    if (!options.uses_socket_for_frames) {
+      probe_router_if_idle(0);
+    } else if (options.on_router_stalled) {
+      check_socket_progress(Duration::zero());
+    }
   }
   ~AttachedTransport() override {
     options_.on_router_missing = nullptr;
@@ -58,7 +62,11 @@ class AttachedTransport final : public ReactorTransport {
 
   void attach_to_router() {
     connection_ = &get_reactor().add_connection(open_stream());
-    connection_->on_frame = [this](const RoutedFrame& frame) { receive_from_router(frame); };
+    connection_->on_frame = [this](const RoutedFrame& frame) {
+      has_input_since_check_ = true;
+      if (frame.kind != RoutedKind::kProbe) receive_from_router(frame);
+    };
+    has_input_since_check_ = true;
     connection_->on_close = [this](const CloseReason& reason) {
       log_warning("router_lost", {{"reason", reason.message}});
       connection_ = nullptr;
@@ -116,7 +124,19 @@ class AttachedTransport final : public ReactorTransport {
     schedule_progress_check(is_stalled ? stall_time : Duration::zero());
   }
 
+  // A socket does not show how much the router has read, so the router returns a probe instead.
+  void check_socket_progress(Duration stall_time) {
+    const bool is_stalled = !std::exchange(has_input_since_check_, false) && connection_ != nullptr;
+    if (is_stalled) options_.on_router_stalled(stall_time);
+    send_to_router(
+        {.kind = RoutedKind::kProbe, .source = get_node_id(), .destination = get_node_id()});
+    get_reactor().start_timer(compute_aligned_delay(kProgressCheckInterval), [=, this] {
+      check_socket_progress((is_stalled ? stall_time : Duration::zero()) + kProgressCheckInterval);
+    });
+  }
+
   AttachedTransportOptions options_;
+  bool has_input_since_check_ = false;
   Connection* connection_ = nullptr;
   std::unordered_map<RouterId, std::string> addresses_;  // Replayed to a new router.
   bool is_progress_check_scheduled_ = false;

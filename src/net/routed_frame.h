@@ -25,7 +25,7 @@ enum class RoutedKind : uint8_t {
   // From a node to its router. The payload is an address.
   kSetAddress,  ///< It is the address of `destination`.
   kResolveAddress,
-  kProbe,  ///< Has no payload and no effect.
+  kProbe,  ///< Has no payload. The router passes it to `destination`, if that is set.
   // From a router to its nodes.
   kRouteReset,       ///< For all nodes. `source` holds a RouterId.
   kNextBatch,        ///< `source` holds the Instant by which the next batch of frames is due.

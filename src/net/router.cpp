@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxHeldBytes = size_t{8} << 20;
 constexpr Duration kDirectRetryInterval = 5s;
+/// Shorter than the interval of heartbeats, so that each of those checks the relay.
+constexpr Duration kRelayCheckInterval = 600ms;
 constexpr Duration kPeerSweepInterval = 60s;
 
 }  // namespace
@@ -31,6 +33,7 @@ void Router::handle_local_frame(const RoutedFrame& frame) {
     case RoutedKind::kNodeExit:
       return route_frame(frame);
     case RoutedKind::kProbe:
+      if (frame.destination != kNoNode) local_nodes_.deliver_frame(frame);
       return;
     case RoutedKind::kSetAddress:
       return set_peer_address(get_router_id(frame.destination), std::string(frame.payload));
@@ -46,7 +49,7 @@ void Router::route_frame(const RoutedFrame& frame) {
   if (id == options_.id) return local_nodes_.deliver_frame(frame);
   Peer& peer = peers_[id];
   if (peer.connection != nullptr) return send_to_peer(peer, frame);
-  if (Peer* const relay = find_connected_peer(peer.relay)) {
+  if (Peer* const relay = find_live_relay(id, peer)) {
     peer.needs_reset = true;
     send_to_peer(*relay, frame);
     if (!peer.address.empty() && Clock::now() > peer.route_time + kDirectRetryInterval) {
@@ -64,6 +67,16 @@ void Router::route_frame(const RoutedFrame& frame) {
     peer.needs_reset = true;
   }
   start_search(id, peer);
+}
+
+// The kernel of a paused relay keeps its connections open.
+Router::Peer* Router::find_live_relay(RouterId id, Peer& peer) {
+  Peer* const relay = find_connected_peer(peer.relay);
+  if (relay == nullptr || Clock::now() < peer.next_relay_check_time) return relay;
+  if (std::exchange(peer.is_relay_check_pending, true)) return nullptr;
+  peer.next_relay_check_time = Clock::now() + kRelayCheckInterval;
+  relay->connection->send_frame({.kind = RoutedKind::kLocate, .destination = id << kRouterIdShift});
+  return relay;
 }
 
 void Router::send_to_peer(Peer& peer, const RoutedFrame& frame) {
@@ -122,11 +135,14 @@ void Router::relay_frame(Connection& origin, const RoutedFrame& frame) {
 void Router::handle_located(RouterId sender, const RoutedFrame& frame) {
   const RouterId id = get_router_id(frame.source);
   Peer& peer = peers_[id];
+  if (peer.relay == sender) peer.is_relay_check_pending = false;
   if (peer.connection != nullptr || peer.relay != 0) return;
   if (!frame.payload.empty() && peer.address.empty()) {
     peer.address = frame.payload;  // The next attempt dials it.
   } else if (frame.payload.empty() || !is_listening()) {
     peer.relay = sender;
+    peer.is_relay_check_pending = false;
+    peer.next_relay_check_time = Clock::now() + kRelayCheckInterval;
     activate_route(id, peer);
   }
 }

@@ -58,6 +58,8 @@ class Router {
     bool is_listening = false;
     bool is_dialed_by_us = false;
     Instant route_time;  // When the connection or the relay was chosen.
+    Instant next_relay_check_time;
+    bool is_relay_check_pending = false;
 
     ByteQueue held_frames;
     Instant hold_time;
@@ -71,6 +73,8 @@ class Router {
 
   // Forwarding, in router.cpp.
   void route_frame(const RoutedFrame& frame);
+  /// Returns null if `peer` has no relay, or if that has stopped answering.
+  Peer* find_live_relay(RouterId id, Peer& peer);
   static void send_to_peer(Peer& peer, const RoutedFrame& frame);
   Peer* find_connected_peer(RouterId id);
   void handle_peer_frame(RouterId sender, Connection& connection, const RoutedFrame& frame);

@@ -3,6 +3,7 @@
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
+#include "heap/unlimited_allocation.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -16,7 +17,7 @@ enum StateSlot : uint8_t {
   kScalars,  ///< A bytevector that holds a Scalars.
   kMachineState,
   kEntries,  ///< The examined messages.
-  kWatches,  ///< A vector with the key, the kind and the peer of each.
+  kWatches,  ///< A vector with the key, the kind, the peer and the two tags of each.
   kLosses,   ///< A vector with the target and the node name of each.
   kRequestRef,
   kRequestTarget,
@@ -85,7 +86,8 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   std::vector<Value> fields;
   process.watches.visit_watches([&](Value key, const Watch& watch) {
     fields.insert(fields.end(),
-                  {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer});
+                  {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer,
+                   Value::from_fixnum(watch.own_tag), Value::from_fixnum(watch.peer_tag)});
   });
   slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
   fields.clear();
@@ -168,10 +170,13 @@ std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,
 }
 
 std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state) {
-  auto fields = get_fields(state, kWatches, 3);
+  constexpr size_t kFieldCount = 5;
+  auto fields = get_fields(state, kWatches, kFieldCount);
   std::vector<std::pair<Value, Watch>> watches;
-  for (; !fields.empty(); fields = fields.subspan(3)) {
-    const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2]};
+  for (; !fields.empty(); fields = fields.subspan(kFieldCount)) {
+    const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2],
+                      static_cast<WatchTag>(fields[3].get_fixnum()),
+                      static_cast<WatchTag>(fields[4].get_fixnum())};
     check_state(watch.kind == Watch::Kind::kLink ? fields[0].is_pid() : fields[0].is_ref());
     check_state(watch.kind == Watch::Kind::kNodeMonitor ? is_symbol(watch.peer)
                                                         : watch.peer.is_pid());
@@ -183,7 +188,7 @@ std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state) {
 std::vector<Loss> read_losses(const StateSlots& state) {
   std::vector<Loss> losses;
   for (auto fields = get_fields(state, kLosses, 2); !fields.empty(); fields = fields.subspan(2)) {
-    check_state(fields[0].is_pid() && is_symbol(fields[1]));
+    check_state(fields[0].is_pid() && (is_symbol(fields[1]) || fields[1].is_false()));
     losses.push_back({fields[0], Pinned(fields[1])});
   }
   return losses;
@@ -288,6 +293,7 @@ void import_snapshot(Value state) {
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries), scalars.examined_bytes);
   } catch (const std::exception& error) {
+    const UnlimitedAllocation unlimited(heap);
     MessagePtr reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));
     const std::lock_guard guard(process.lock);
     worker.get_runtime().request_exit(process, ExitKind::kRaised, std::move(reason));

@@ -18,9 +18,20 @@ void Process::add_watch(Value key, Watch watch) {
 }
 
 void Process::accept_watch(const Signal& signal) {
-  if (signal.kind == SignalKind::kLink)
-    return add_watch(signal.sender, {Watch::Kind::kLink, signal.sender});
-  add_watch(signal.ref, {Watch::Kind::kWatcher, signal.sender});
+  if (signal.kind != SignalKind::kLink)
+    return add_watch(signal.ref, {Watch::Kind::kWatcher, signal.sender, 0, signal.tag});
+  const WatchTag own_tag = watches.remove_watch(signal.sender).value_or(Watch()).own_tag;
+  add_watch(signal.sender, {Watch::Kind::kLink, signal.sender, own_tag, signal.tag});
+}
+
+void Process::add_link(Value peer, WatchTag tag) {
+  const WatchTag peer_tag = watches.remove_watch(peer).value_or(Watch()).peer_tag;
+  add_watch(peer, {Watch::Kind::kLink, peer, tag, peer_tag});
+}
+
+void Process::accept_unlink(const Signal& signal) {
+  const std::optional<Watch> link = remove_watch(signal.sender);
+  if (link && link->own_tag != 0 && link->own_tag != signal.tag) add_watch(signal.sender, *link);
 }
 
 std::optional<Watch> Process::remove_watch(Value key) {

@@ -38,6 +38,8 @@ struct Loss {
 
   Value target;
   Pinned node_name;  ///< The node that was down, or #f if the message was refused for its size.
+  /// Until then, a `recv` expects a link or monitor to report the failure.
+  std::optional<Instant> watch_deadline;
 };
 
 /// See process/messaging/flow_control.h.
@@ -116,6 +118,8 @@ struct ProcessFlags {
   bool needs_collection : 1 = false;  ///< Its next activation ends with a major collection.
   bool is_collected : 1 = false;      ///< Its last activation did.
   bool was_preempted : 1 = false;     ///< In its last activation.
+  /// Its current `recv` has taken every message that arrived before the deadline.
+  bool has_taken_final_messages : 1 = false;
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.
@@ -154,9 +158,12 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   }
 
   /// A client's main process, or the process that reports the result of a task.
-  bool is_root() const {
-    return has_exit_callback() || (find_extension() != nullptr &&
-                                   !find_extension()->recovery_procedure.get_value().is_false());
+  bool is_root() const { return has_exit_callback() || can_recover(); }
+
+  /// Whether an exit only ends its current evaluation.
+  bool can_recover() const {
+    return find_extension() != nullptr &&
+           !find_extension()->recovery_procedure.get_value().is_false();
   }
 
   /// A task's root can, because another process then takes over its exit callback.
@@ -165,9 +172,15 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   // These need the lock.
   ProcessExtension& get_extension();
   void add_watch(Value key, Watch watch);
+  /// Adds the sender's end of a kLink with `tag`.
+  void add_link(Value peer, WatchTag tag);
+  /// Applies a kUnlink, unless it has crossed a later kLink of this process.
+  void accept_unlink(const Signal& signal);
   /// Adds the target's end of a kLink, kMonitor or kCall.
   void accept_watch(const Signal& signal);
   std::optional<Watch> remove_watch(Value key);
+  /// Whether it will exit before it receives another message.
+  bool is_exit_pending() const { return flags.must_exit && !can_recover(); }
   bool accepts_signal(bool is_direct) const {
     return flags.migration_phase != MigrationPhase::kSnapshotted &&
            (flags.accepts_direct_delivery || !is_direct);

@@ -1,6 +1,8 @@
 #include "process/process_exit.h"
 
+#include "codec/wire/wire.h"
 #include "heap/condition.h"
+#include "heap/unlimited_allocation.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
@@ -19,6 +21,7 @@ class ExitNotifier {
         kind_(kind) {}
 
   void notify_all() {
+    const UnlimitedAllocation unlimited(worker_.get_heap());
     const ProcessExtension* extension = process_.find_extension();
     const bool has_callback = process_.has_exit_callback();
     if (is_unlogged_supervisor_exit()) {
@@ -26,9 +29,11 @@ class ExitNotifier {
                          format_process_error("a forced exit ends supervisor", process_.get_pid(),
                                               worker_.rooted_value));
     }
+    share_large_reason();
     process_.watches.visit_watches(
         [this](Value key, const Watch& watch) { notify_peer(key, watch); });
-    if (!is_observed_ && !has_callback && (kind_ == ExitKind::kRaised || is_new_linked_error())) {
+    if (kind_ != ExitKind::kReturned && !has_callback && !is_observed() &&
+        (kind_ == ExitKind::kRaised || is_new_linked_error())) {
       runtime_.log_error(
           process_.owner->get_id(), "uncaught_error",
           format_process_error("uncaught error in", process_.get_pid(), worker_.rooted_value));
@@ -58,6 +63,32 @@ class ExitNotifier {
     return last_key.exchange(key) != key;
   }
 
+  /// Whether a link or monitor passes the reason to a process of the program.
+  bool is_observed() const {
+    bool is_found = false;
+    process_.watches.visit_watches([&](Value, const Watch& watch) {
+      if (is_found || watch.is_passive()) return;
+      is_found = (watch.kind == Watch::Kind::kLink || watch.kind == Watch::Kind::kWatcher) &&
+                 (runtime_.transport == nullptr || get_scheduler().has_process(watch.peer) ||
+                  !runtime_.transport->is_node_unreachable(watch.peer));
+    });
+    return is_found;
+  }
+
+  /// No share is charged for a reason in transit, so many peers get one copy of it.
+  void share_large_reason() {
+    constexpr size_t kMinWatchCount = 64;
+    if (process_.watches.get_size() < kMinWatchCount || runtime_.transport == nullptr ||
+        kind_ == ExitKind::kReturned)
+      return;
+    use_exit_value([&] {
+      Payload payload = encode_value(worker_.get_heap(), worker_.rooted_value);
+      if (payload.bytes.size() <= kMaxSmallReasonBytes) return;
+      move_encoding_to_blob(payload.bytes, 0, payload.dependencies);
+      shared_reason_ = std::move(payload);
+    });
+  }
+
   void notify_peer(Value key, const Watch& watch) {
     Signal signal{.sender = process_.get_pid(), .target = watch.peer, .ref = key};
     if (watch.kind == Watch::Kind::kNodeMonitor) {
@@ -67,14 +98,18 @@ class ExitNotifier {
       route_signal(runtime_, signal, kFalse, &worker_.get_heap());
     } else {
       signal.kind = watch.kind == Watch::Kind::kLink ? SignalKind::kExit : SignalKind::kDown;
-      is_observed_ = true;
+      if (shared_reason_ && !is_result_watch(key))
+        return route_encoded_signal(runtime_, signal, *shared_reason_);
       use_exit_value([&] { route_signal(runtime_, signal, get_reason(key), &worker_.get_heap()); });
     }
   }
 
+  bool is_result_watch(Value key) const {
+    return process_.find_extension() != nullptr && process_.find_extension()->result_ref == key;
+  }
+
   Value get_reason(Value watch_key) const {
-    if (const ProcessExtension* extension = process_.find_extension();
-        extension != nullptr && extension->result_ref == watch_key) {
+    if (is_result_watch(watch_key)) {
       const Value fields[] = {
           Value::from_fixnum(static_cast<int>(kind_)), worker_.rooted_value,
           worker_.get_machine().get_process_local(get_process_symbols().cell_access_log)};
@@ -90,7 +125,6 @@ class ExitNotifier {
       worker_.retry_after_collection(send);
     } catch (const SchemeError& error) {
       kind_ = ExitKind::kRaised;
-      worker_.get_machine().collect(CollectionKind::kMinor);  // Resets the allocation limit.
       worker_.rooted_value =
           make_condition(worker_.get_heap(), SchemeError(error.kind, error.message));
       worker_.retry_after_collection(send);
@@ -101,7 +135,7 @@ class ExitNotifier {
   Runtime& runtime_;
   Process& process_;
   ExitKind kind_;
-  bool is_observed_ = false;
+  std::optional<Payload> shared_reason_;
 };
 
 void run_exit_handlers(Process& process) {
@@ -114,8 +148,8 @@ void run_exit_handlers(Process& process) {
 
 bool try_recover_process(Worker& worker, Value reason) {
   Process& process = worker.get_process();
+  if (!process.can_recover()) return false;
   ProcessExtension* extension = process.find_extension();
-  if (extension == nullptr || extension->recovery_procedure.get_value().is_false()) return false;
   cancel_request();
   set_critical_section(nullptr);
   OwnerId owner = process.owner->get_id();
@@ -123,6 +157,7 @@ bool try_recover_process(Worker& worker, Value reason) {
   process.change_owner(*worker.get_runtime().owners.intern_owner(owner));
 
   Machine& machine = worker.get_machine();
+  const UnlimitedAllocation unlimited(machine.get_heap());
   using enum DynamicRegister;
   for (const DynamicRegister name : {kHandlers, kParameters, kWinders})
     machine.set_dynamic(name, kNull);
@@ -135,7 +170,6 @@ bool try_recover_process(Worker& worker, Value reason) {
     extension->exit_reason.reset();
   }
   if (reason == get_process_symbols().memory_limit) machine.collect(CollectionKind::kMajor);
-  worker.detach_process(process, true);
   return true;
 }
 
@@ -163,7 +197,8 @@ bool is_unobserved(const Process& process) {
 }  // namespace
 
 void exit_process(Worker& worker, ExitKind kind, Value value) {
-  if (kind != ExitKind::kReturned && try_recover_process(worker, value)) return;
+  if (kind != ExitKind::kReturned && try_recover_process(worker, value))
+    return worker.detach_process(worker.get_process(), true);
   Runtime& runtime = worker.get_runtime();
   Process& process = worker.get_process();
   if (kind == ExitKind::kReturned && !process.may_have_watches() &&

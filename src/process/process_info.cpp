@@ -18,7 +18,7 @@ Value list_peers(Heap& heap, Process& process, Watch::Kind kind) {
   std::vector<Value> peers;
   std::unique_lock guard(process.lock);
   process.watches.visit_watches([&](Value, const Watch& watch) {
-    if (watch.kind == kind) peers.push_back(watch.peer);
+    if (watch.kind == kind && !watch.is_passive()) peers.push_back(watch.peer);
   });
   guard.unlock();
   std::ranges::sort(peers, {}, &Value::get_bits);
@@ -54,15 +54,20 @@ std::string_view get_status(const ProcessFlags& flags) {
 void request_process_info(Runtime& runtime, Process& process, const Signal& request) {
   process.get_extension().actions.emplace_back(
       [&runtime, request, status = get_status(process.flags),
-       is_killed = process.flags.must_exit](Machine* machine) {
+       is_killed = process.is_exit_pending()](Machine* machine) {
         if (machine == nullptr || is_killed) return get_scheduler().answer_no_process(request);
-        const Signal reply{.kind = SignalKind::kReply,
-                           .sender = request.target,
-                           .target = request.sender,
-                           .ref = request.ref};
-        Worker::get_current().retry_after_collection([&] {
-          route_signal(runtime, reply, make_process_info(*machine, status), &machine->get_heap());
-        });
+        Signal reply{.kind = SignalKind::kReply,
+                     .sender = request.target,
+                     .target = request.sender,
+                     .ref = request.ref};
+        try {
+          Worker::get_current().retry_after_collection([&] {
+            route_signal(runtime, reply, make_process_info(*machine, status), &machine->get_heap());
+          });
+        } catch (const SchemeError&) {
+          reply.failure = SignalFailure::kMemoryLimit;
+          route_signal(runtime, reply);
+        }
       });
   runtime.interrupt_process(process);
 }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "bytecode/named_procedure.h"
 #include "heap/condition.h"
+#include "heap/unlimited_allocation.h"
 
 namespace alate {
 namespace {
@@ -41,21 +42,6 @@ void replace_frame(Stack& stack, Heap& heap, Value procedure, Value arguments) {
   }
   stack.pc = Stack::get_code(stack.frame).instructions;
 }
-
-/// Lets the VM allocate an error object when the process has just exceeded its allocation limit.
-class UnlimitedAllocation {
- public:
-  explicit UnlimitedAllocation(Heap& heap) : heap_(heap), limit_(heap.get_allocation_limit()) {
-    heap.set_allocation_limit(SIZE_MAX);
-  }
-  UnlimitedAllocation(const UnlimitedAllocation&) = delete;
-  UnlimitedAllocation& operator=(const UnlimitedAllocation&) = delete;
-  ~UnlimitedAllocation() { heap_.set_allocation_limit(limit_); }
-
- private:
-  Heap& heap_;
-  size_t limit_;
-};
 
 /// A private builtin %NAME reports as the library procedure NAME, if there is one.
 void add_procedure_name(std::string& message, std::string_view name) {

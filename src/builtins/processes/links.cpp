@@ -22,13 +22,18 @@ std::optional<Watch> remove_own_watch(CallContext& call, Value key) {
 Value link_process(CallContext& call, PidRef peer) {
   if (peer.get_value() == get_current_pid()) return kUnspecified;
   if (!acquire_signal_permission(call, peer)) return call.suspend();
-  add_own_watch(call, peer, {Watch::Kind::kLink, peer});
-  send_control_signal(call, SignalKind::kLink, peer);
+  const auto tag = static_cast<WatchTag>(1 + generate_global_id().serial % UINT16_MAX);
+  {
+    const std::lock_guard guard(get_process(call).lock);
+    get_process(call).add_link(peer, tag);
+  }
+  send_control_signal(call, SignalKind::kLink, peer, kFalse, tag);
   return return_unless_exiting(call);
 }
 
 void unlink_process(CallContext& call, PidRef peer) {
-  if (remove_own_watch(call, peer)) send_control_signal(call, SignalKind::kUnlink, peer);
+  if (const std::optional<Watch> link = remove_own_watch(call, peer))
+    send_control_signal(call, SignalKind::kUnlink, peer, kFalse, link->peer_tag);
 }
 
 void set_exit_trapping(CallContext& call, bool is_enabled) {
@@ -36,11 +41,12 @@ void set_exit_trapping(CallContext& call, bool is_enabled) {
   get_process(call).flags.traps_exits = is_enabled;
 }
 
+template <WatchTag kTag>
 Value monitor_process(CallContext& call, PidRef target) {
   const Value ref = make_ref(generate_global_id());
   if (target.get_value() == get_current_pid()) return ref;
   add_own_watch(call, ref, {Watch::Kind::kMonitor, target});
-  send_control_signal(call, SignalKind::kMonitor, target, ref);
+  send_control_signal(call, SignalKind::kMonitor, target, ref, kTag);
   return ref;
 }
 
@@ -83,7 +89,9 @@ constexpr Builtin kLinkBuiltins[] = {
      invoke_builtin<set_exit_trapping>},
     {"(monitor pid)",
      "Returns a ref. `(down ref pid reason)` arrives once, when `pid` exits or its node is down.",
-     invoke_builtin<monitor_process>},
+     invoke_builtin<monitor_process<0>>},
+    {"(%monitor-passively pid)", "As `monitor`, but an uncaught error of `pid` is still reported.",
+     invoke_builtin<monitor_process<kPassiveMonitorTag>>},
     {"(monitor-node node)",
      "Returns a ref. `(down ref node node-down)` arrives once, when `node` is down.",
      invoke_builtin<monitor_node>},

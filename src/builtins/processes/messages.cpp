@@ -93,11 +93,21 @@ Value try_send_message(CallContext& call, PidRef target, Value message) {
                                            : Value::from_boolean(status == SendStatus::kSent);
 }
 
+/// While a `call` waits for room, a restartable request only keeps its deadline.
+bool has_sent_request(const Process& process) {
+  return process.request && process.request->mobility == Request::Mobility::kPortable;
+}
+
 /// Sends a signal that has an answer, once, and waits for that.
 Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value payload,
                        std::optional<Duration> timeout = std::nullopt) {
   Process& process = get_process(call);
-  if (process.request) return await_reply(call, target);
+  if (has_sent_request(process)) return await_reply(call, target);
+  if (const auto deadline = process.request ? process.request->deadline : std::nullopt) {
+    timeout = *deadline - Clock::now();
+    if (*timeout <= Duration::zero()) return await_reply(call, target);
+    cancel_request();
+  }
   if (kind != SignalKind::kInspect && !acquire_signal_permission(call, target))
     return call.suspend();
   const RequestToken token = begin_signal_request(target, timeout);
@@ -116,7 +126,9 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   }
   if (status != SendStatus::kSent) cancel_unsent_request();
   check_send_status(process, target, status);
-  if (status == SendStatus::kSent && timeout) get_worker(call).wake_at(*process.request->deadline);
+  if (!timeout) return call.suspend();
+  if (status != SendStatus::kSent) begin_request({.timeout = timeout, .is_restartable = true});
+  get_worker(call).wake_at(*process.request->deadline);
   return call.suspend();
 }
 
@@ -130,7 +142,7 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
     throw SchemeError("a process cannot call itself", {target});
   }
   constexpr size_t kRequestIndex = 1;
-  if (get_process(call).request) {
+  if (has_sent_request(get_process(call))) {
     CellAccessLog::prepare_import(call);
     const Value reply = await_reply(call, target);
     FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
@@ -142,7 +154,7 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
       exchange_signals(call, SignalKind::kCall, target, request,
                        has_timeout ? std::optional(convert_seconds(*timeout)) : std::nullopt);
   // A request that has been sent is never sent again, even after a migration.
-  if (get_process(call).request) call.drop_argument(kRequestIndex);
+  if (has_sent_request(get_process(call))) call.drop_argument(kRequestIndex);
   return result;
 }
 
@@ -154,10 +166,12 @@ Value send_reply(CallContext& call, Value from, Value value) {
   const Signal signal{.kind = SignalKind::kReply,
                       .sender = process.get_pid(),
                       .target = get_car(from),
-                      .ref = get_cdr(from)};
+                      .ref = get_cdr(from),
+                      .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  send_payload(call, signal,
-               attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call)));
+  const Value payload =
+      attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call));
+  if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);
   process.remove_watch(signal.ref);

@@ -39,8 +39,8 @@ Value set_membership(CallContext& call, Value name) {
 
 Value list_members(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  const auto result = await_result<std::optional<std::set<GlobalId>>>(
-      [&](auto on_done) { get_group_component().get_groups().list_members(written_name, on_done); },
+  const auto result = await_result<GroupComponent::MemberList>(
+      [&](auto on_done) { get_group_component().list_members(written_name, on_done); },
       {.is_restartable = true});
   if (!result) return call.suspend();
   const auto& members = *result;

@@ -30,8 +30,10 @@ bool acquire_signal_permission(CallContext& call, Value target) {
   return owner->has_remote_process(get_global_id(target)) || acquire_effect_permission();
 }
 
-void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref) {
-  const Signal signal{.kind = kind, .sender = get_current_pid(), .target = target, .ref = ref};
+void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref,
+                         WatchTag tag) {
+  const Signal signal{
+      .kind = kind, .sender = get_current_pid(), .target = target, .ref = ref, .tag = tag};
   if (route_signal(get_runtime(), signal, kFalse, &call.get_heap()) != SendStatus::kNodeDown)
     return;
   if (const auto answer = make_failure_answer(signal, SignalFailure::kNodeDownNotApplied)) {

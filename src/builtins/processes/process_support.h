@@ -36,7 +36,8 @@ Duration convert_seconds(Value seconds);
 bool acquire_signal_permission(CallContext& call, Value target);
 
 /// Sends a signal from the running process. If its node is down, delivers the failure answer.
-void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref = kFalse);
+void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref = kFalse,
+                         WatchTag tag = 0);
 
 /// Returns `result`, or stops the process at once if the builtin has caused its exit.
 Value return_unless_exiting(CallContext& call, Value result = kUnspecified);

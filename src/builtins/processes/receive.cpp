@@ -15,10 +15,14 @@ Value make_deadline(CallContext& call, Value seconds) {
   return Value::from_fixnum(deadline.time_since_epoch().count());
 }
 
+Instant convert_deadline(const Process& process, int64_t deadline) {
+  return Instant(Duration(deadline)) - process.get_clock_offset();
+}
+
 /// Returns `result` if `deadline` has passed, and otherwise suspends.
 [[gnu::noinline]] Value suspend_until(CallContext& call, int64_t deadline, Value result) {
   if (deadline == Value::kMinFixnum) return result;
-  const Instant instant = Instant(Duration(deadline)) - get_process(call).get_clock_offset();
+  const Instant instant = convert_deadline(get_process(call), deadline);
   // A timer that is armed by then has not been seen to expire, so the clock need not be read.
   if (TimerService::is_armed_by(get_process(call), instant) &&
       !get_process(call).is_in_critical_section())
@@ -42,15 +46,27 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
   return is_watched;
 }
 
-/// Raises for a lost message that no link or monitor is about to report.
-[[gnu::noinline]] void raise_unreported_loss(Process& process) {
+/// Raises for a lost message that no link or monitor is about to report. A watch on a target that
+/// is reachable again reports nothing, so the wait for it is bounded.
+[[gnu::noinline]] void raise_unreported_loss(Worker& worker) {
+  constexpr std::chrono::seconds kFailureReportTimeout{5};
+  Process& process = worker.get_process();
   std::unique_lock guard(process.lock);
   if (process.has_incoming_messages()) return;
+  const Instant now = Clock::now();
+  Instant wake_time = Instant::max();
   std::vector<Loss>& losses = process.get_extension().losses;
-  const auto position = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
-    return loss.is_refusal() || !is_loss_watched(process, loss);
+  const auto position = std::find_if(losses.rbegin(), losses.rend(), [&](Loss& loss) {
+    if (loss.is_refusal() || !is_loss_watched(process, loss)) return true;
+    if (!loss.watch_deadline) loss.watch_deadline = now + kFailureReportTimeout;
+    wake_time = std::min(wake_time, *loss.watch_deadline);
+    return *loss.watch_deadline <= now;
   });
-  if (position == losses.rend()) return;
+  if (position == losses.rend()) {
+    guard.unlock();
+    if (wake_time != Instant::max()) worker.wake_at(wake_time);
+    return;
+  }
   const Loss loss = *position;
   losses.erase(std::next(position).base());
   guard.unlock();
@@ -62,7 +78,20 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
 
 [[gnu::noinline]] void take_incoming_messages(Worker& worker) {
   worker.get_send_buffer().close_buffer(worker.get_runtime());
-  worker.get_process().take_incoming_messages();
+  Process& process = worker.get_process();
+  std::unique_lock guard(process.lock);
+  // Messages that follow an exit signal are for the evaluation after the recovery.
+  if (!process.flags.must_exit) process.take_incoming_messages(std::move(guard));
+}
+
+/// For a scan that has rejected every taken message. Returns whether it has also seen all those
+/// that arrived before `deadline`. Later ones must not extend the wait.
+[[gnu::noinline]] bool has_scan_expired(Process& process, int64_t deadline) {
+  if (deadline != Value::kMinFixnum && Clock::now() < convert_deadline(process, deadline))
+    return false;
+  if (process.flags.has_taken_final_messages) return true;
+  process.flags.has_taken_final_messages = true;
+  return false;
 }
 
 /// Returns #t if a taken message is ready to be unpacked, #f once `deadline` has passed, or
@@ -81,7 +110,7 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
     if (suspend_until(call, deadline.get_fixnum(), kFalse).is_false()) return kFalse;
   } else if (process.find_extension() != nullptr) {
     check_blocking_allowed(process);
-    if (process.find_extension()->has_had_loss) raise_unreported_loss(process);
+    if (process.find_extension()->has_had_loss) raise_unreported_loss(get_worker(call));
   }
   get_worker(call).wake_on_message();
   return call.suspend();
@@ -97,8 +126,13 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
 }
 
 [[gnu::flatten]] Value get_next_entry(CallContext& call, Value previous, Value deadline) {
-  Mailbox& mailbox = get_process(call).mailbox;
+  Process& process = get_process(call);
+  Mailbox& mailbox = process.mailbox;
+  if (previous.is_false()) process.flags.has_taken_final_messages = false;
   if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null()) return entry;
+  if (!previous.is_false() && deadline.is_fixnum() && !mailbox.has_taken() &&
+      process.has_incoming_messages() && has_scan_expired(process, deadline.get_fixnum()))
+    return kFalse;
   const Value status = await_message(call, deadline);
   return status == kTrue ? mailbox.examine_taken(call.get_heap()) : status;
 }

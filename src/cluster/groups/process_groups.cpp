@@ -108,8 +108,7 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
                                   std::function<void()> on_done) {
-  const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
-  const uint64_t version = keeps_version ? signal_service_.get_route(pid).version : 0;
+  const uint64_t version = signal_service_.get_route(pid).version;
   if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
   publish_tombstone(name, {pid, {kNoNode, version}}, on_done);
   if (on_done) arrival_table_.call_when_confirmed(name, pid, version, std::move(on_done));
@@ -222,6 +221,10 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
     const GroupRecords* records = (is_registrar && has_heard_from_clients()) || node == self
                                       ? cache_.find_records(node, name)
                                       : nullptr;
+    // An exit does not wait for the caches, so only a member's own node may list it.
+    const auto is_member = [node](const auto& record) { return record.second.node == node; };
+    if (node != self && records != nullptr && std::ranges::any_of(*records, is_member))
+      records = nullptr;
     writer.write_fixed(node);
     writer.write_byte(records != nullptr);
     if (records != nullptr) write_group_records(writer, *records);

@@ -18,7 +18,7 @@ namespace alate {
 ///
 /// 1. A lookup has the records of every reachable server, and of every reachable client that has
 ///    joined a group. It gets them in one request from the group's registrar, which is only a
-///    cache: whichever nodes the registrar does not cover are asked directly.
+///    cache: the nodes that it does not cover, and those with members, are asked directly.
 /// 2. A member that migrates leaves a record of its new route, which outlives every lookup. A
 ///    lookup that has not seen the member follows that route, which commits the migration there.
 /// 3. A migrated member that leaves records its version, which overrides its former nodes' records.

@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kConfirmationDelay{20};
 bool ProxyService::try_resume_request(NodeId home, uint64_t serial) {
   PendingRequest& request = pending_requests_.at({home, serial});
   if (!request.is_resumable || endpoint_.has_exited(home)) return false;
+  if (request.awaits_reconnection && !may_reconnect_(home)) return false;
   if (!request.expiry) request.expiry = endpoint_.get_now() + kRedeliveryTimeout;
   if (endpoint_.get_now() >= *request.expiry) return false;
   endpoint_.send_frame(home, ServiceId::kProxy, make_request_header(FrameKind::kInquiry, serial));

@@ -20,7 +20,10 @@ void ProxyService::send_request(GlobalId object, ByteView details, Payload paylo
                                 ReplyCallback callback, bool is_resumable) {
   PendingRequest request{object, Bytes(details), std::move(payload), std::move(callback),
                          is_resumable};
-  if (is_resumable ? endpoint_.is_abandoned(object.node) : endpoint_.is_unreachable(object.node)) {
+  if (!is_resumable && may_reconnect_(object.node))
+    request.is_resumable = request.awaits_reconnection = true;
+  if (request.is_resumable ? endpoint_.is_abandoned(object.node)
+                           : endpoint_.is_unreachable(object.node)) {
     probe_peer(object.node);
     return handle_refusal(std::move(request));
   }

@@ -52,6 +52,11 @@ class ProxyService final : public Service {
   void send_request(GlobalId object, ByteView details, Payload payload, ReplyCallback callback,
                     bool is_resumable = false);
 
+  /// While `may_reconnect` holds for a home, every request to it is resumable.
+  void set_reconnection_test(std::function<bool(NodeId)> may_reconnect) {
+    may_reconnect_ = std::move(may_reconnect);
+  }
+
   /// The object of each request that `home` has not answered.
   std::vector<GlobalId> list_requested_objects(NodeId home) const;
 
@@ -93,7 +98,8 @@ class ProxyService final : public Service {
     Payload payload;
     ReplyCallback callback;
     bool is_resumable = false;
-    std::optional<Instant> expiry;  // Set when the epoch of a resumable request first ends.
+    bool awaits_reconnection = false;  // It is resumable only while `may_reconnect_` holds.
+    std::optional<Instant> expiry;     // Set when the epoch of a resumable request first ends.
   };
   struct AnswerFrame {
     FrameKind kind;
@@ -117,6 +123,7 @@ class ProxyService final : public Service {
   Transfer& transfer_;
   BoundStore& store_;
   RequestHandler handler_;
+  std::function<bool(NodeId)> may_reconnect_ = [](NodeId) { return false; };
   PendingRequests<PendingRequest> pending_requests_;
   /// The resumable requests that have arrived, with their answers, until those are confirmed.
   PendingRequests<std::optional<AnswerFrame>> unconfirmed_answers_;

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using RoutesBySerial = boost::unordered_flat_map<uint64_t, Route>;
 
-enum class FrameType : uint8_t { kAnnounce, kWithdraw };
+enum class FrameType : uint8_t { kAnnounce, kWithdraw, kUpdate };
 
 constexpr std::string_view kLookupMethod = "list_locations";
 constexpr size_t kRegistrarCount = 3;
@@ -51,21 +51,23 @@ LocationRegistry::LocationRegistry(Endpoint& endpoint, Membership& membership,
       handle_lookup_end_(std::move(handle_lookup_end)) {
   endpoint.register_service(ServiceId::kLocations, *this);
   requests.register_method(Bytes(kLookupMethod), [this](ReplyAddress address, ByteView request) {
-    requests_.send_reply(address, answer_lookup(ByteReader(request).read_fixed<GlobalId>()));
+    ByteReader reader(request);
+    const auto pid = reader.read_fixed<GlobalId>();
+    if (reader.read_byte() != 0) add_subscriber(pid.node, address.node);
+    requests_.send_reply(address, answer_lookup(pid));
   });
   remove_orphaned_registrations();
 }
 
-/// Rendezvous hashing, preferring servers on different machines.
+/// Rendezvous hashing, preferring servers on different machines. The home is the last choice.
 std::vector<NodeId> LocationRegistry::select_registrars(NodeId home) const {
   std::vector<const Member*> candidates = membership_.get_servers();
-  std::erase_if(candidates, [&](const Member* member) { return member->id == home; });
   std::vector<NodeId> registrars;
   std::vector<std::string_view> machines;
   while (registrars.size() < kRegistrarCount && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, [&](const Member* member) {
-      return std::pair(std::ranges::count(machines, member->machine),
-                       mix_bits(mix_bits(home) ^ member->id));
+      return std::tuple(member->id == home, std::ranges::count(machines, member->machine),
+                        mix_bits(mix_bits(home) ^ member->id));
     });
     registrars.push_back((*best)->id);
     machines.emplace_back((*best)->machine);
@@ -155,7 +157,8 @@ const LocationRegistry::Lookup& LocationRegistry::find_or_start_lookup(const Loo
     if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
   };
   for (const NodeId registrar : registrars) {
-    requests_.send_request(registrar, kLookupMethod, encode_fields(pid), handle_reply);
+    requests_.send_request(registrar, kLookupMethod, encode_fields(pid, std::get<bool>(key)),
+                           handle_reply);
   }
   return *lookup;
 }
@@ -177,11 +180,38 @@ Bytes LocationRegistry::answer_lookup(GlobalId pid) const {
 void LocationRegistry::handle_frame(NodeId /*source*/, ByteView payload) {
   ByteReader reader(payload);
   const auto type = reader.read_fixed<FrameType>();
-  RoutesBySerial& routes = registrations_[reader.read_fixed<NodeId>()];
-  if (type == FrameType::kAnnounce) {
-    merge_routes(reader.get_remaining(), routes);
+  const auto home = reader.read_fixed<NodeId>();
+  if (type == FrameType::kWithdraw) {
+    registrations_[home].erase(reader.read_fixed<uint64_t>());
+  } else if (type == FrameType::kAnnounce) {
+    merge_routes(reader.get_remaining(), registrations_[home]);
+    for (auto entry = subscribers_.lower_bound({home, kNoNode});
+         entry != subscribers_.end() && entry->first == home;
+         entry = subscribers_.upper_bound(*entry)) {
+      endpoint_.send_frame(entry->second, ServiceId::kLocations,
+                           encode_fields(FrameType::kUpdate, home), Lane::kNormal,
+                           reader.get_remaining());
+    }
   } else {
-    routes.erase(reader.read_fixed<uint64_t>());
+    update_lookups(home, reader.get_remaining());
+  }
+}
+
+void LocationRegistry::add_subscriber(NodeId home, NodeId node) {
+  const auto entry = subscribers_.emplace(home, node);
+  endpoint_.start_timer(kFailureTimeout + kLookupLifetime,
+                        [this, entry] { subscribers_.erase(entry); });
+}
+
+void LocationRegistry::update_lookups(NodeId home, ByteView bytes) {
+  RoutesBySerial routes;
+  merge_routes(bytes, routes);
+  for (const auto& [serial, route] : routes) {
+    for (const GlobalId subject : {GlobalId{home, 0}, GlobalId{home, serial}}) {
+      for (auto entry = lookups_.lower_bound({subject, kNoNode, 0, false});
+           entry != lookups_.end() && std::get<GlobalId>(entry->first) == subject; ++entry)
+        merge_routes(encode_fields(serial, route), entry->second->routes);
+    }
   }
 }
 

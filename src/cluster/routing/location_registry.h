@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -65,6 +66,10 @@ class LocationRegistry final : public Service {
   const Lookup& find_or_start_lookup(const LookupKey& key);
   Bytes answer_lookup(GlobalId pid) const;
   void announce_routes(NodeId registrar, NodeId home, ByteView routes);
+  /// `node` caches a lookup for a node that it cannot reach, but which may still move processes. It
+  /// gets the announcements for `home` until that lookup has expired.
+  void add_subscriber(NodeId home, NodeId node);
+  void update_lookups(NodeId home, ByteView bytes);
   void remove_orphaned_registrations();
 
   Endpoint& endpoint_;
@@ -74,6 +79,7 @@ class LocationRegistry final : public Service {
   std::map<NodeId, Residents> residents_;           // By home.
   std::map<NodeId, RoutesBySerial> registrations_;  // By home.
   std::map<LookupKey, std::shared_ptr<Lookup>> lookups_;
+  std::multiset<std::pair<NodeId, NodeId>> subscribers_;  // A home and a node, once per lookup.
 };
 
 }  // namespace alate

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/membership/reconnection.h"
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
@@ -94,13 +95,29 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
   add_loss_mark(signal.sender, signal.target,
                 {.node = node,
                  .is_silent = signal.is_loss_silent || is_deferred,
-                 .sender_client = signal.sender_client});
+                 .sender_client = signal.sender_client,
+                 .is_backlog_complete = is_kept});
+  if (is_deferred && may_reconnect(context_.endpoint, context_.membership, node) &&
+      reconnecting_nodes_.insert(node).second)
+    check_reconnection(node);
+}
+
+void LossReporter::check_reconnection(NodeId node) {
+  constexpr std::chrono::milliseconds kCheckInterval{250};
+  if (may_reconnect(context_.endpoint, context_.membership, node)) {
+    context_.endpoint.start_timer(kCheckInterval, [this, node] { check_reconnection(node); });
+    return;
+  }
+  reconnecting_nodes_.erase(node);
+  for (const auto& [sender, target] : context_.undelivered.end_deferrals(node))
+    add_loss_mark(sender, target, {.node = node, .is_backlog_complete = true});
 }
 
 void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
                                           const UndeliveredMessages::Backlog& backlog,
                                           bool is_deliverable) {
   const auto [sender, target] = pair;
+  if (is_deliverable) unreported_losses_.erase(pair);
   for (const LostSignal& message : backlog.messages) {
     if (is_deliverable) {
       context_.sender.route_signal(message.signal, message.payload.bytes,
@@ -109,9 +126,14 @@ void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages
       context_.missed.record_failure(node, message);
     }
   }
-  if (const LossMark* mark = context_.losses.find_mark(sender, target);
-      mark != nullptr && mark->is_silent && backlog.is_loss_deferred)
-    is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
+  if (const LossMark* mark = context_.losses.find_mark(sender, target)) {
+    if (mark->is_silent && backlog.is_loss_deferred) {
+      is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
+    } else if (is_deliverable && mark->is_backlog_complete) {
+      if (!mark->is_silent) context_.host.withdraw_loss(sender, target);
+      clear_loss_mark(sender, target);
+    }
+  }
   context_.sender.wake_blocked_senders(node);
 }
 
@@ -166,6 +188,10 @@ void LossReporter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFail
 void LossReporter::report_watch_failure(const RoutedSignal& watch, NodeId node,
                                         SignalFailure failure) {
   using enum SignalKind;
+  // This report tells the watcher what its losses at `node` would.
+  for (auto loss = unreported_losses_.lower_bound({watch.sender, {}});
+       loss != unreported_losses_.end() && loss->first.first == watch.sender;)
+    loss = loss->second == node ? unreported_losses_.erase(loss) : std::next(loss);
   if (!starts_link(watch.kind) && watch.target.serial != 0) {
     const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
     context_.membership.is_down(node) ? context_.retries.park_signal(withdrawal, node)
@@ -185,6 +211,7 @@ void LossReporter::clear_loss_mark(GlobalId sender, GlobalId target) {
   if (mark == nullptr) return;
   const NodeId node = mark->node;
   context_.losses.remove_mark(sender, target);
+  unreported_losses_.erase({sender, target});
   context_.undelivered.abandon_backlog(node,
                                        {sender, target});  // The next message could overtake it.
   context_.resolver.update_direct_delivery(target);
@@ -232,7 +259,9 @@ void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
 bool LossReporter::may_defer_loss(const RoutedSignal& signal, NodeId node) {
   return signal.kind == SignalKind::kMessage && !signal.is_loss_silent &&
          context_.routes.get_route(signal.target).node == node &&
-         context_.host.find_client(signal.sender) == node && !context_.endpoint.is_abandoned(node);
+         !context_.endpoint.is_abandoned(node) &&
+         (context_.host.find_client(signal.sender) == node ||
+          may_reconnect(context_.endpoint, context_.membership, node));
 }
 
 std::vector<LostSignal> LossReporter::mark_losses(const std::vector<LostSignal>& lost,
@@ -272,6 +301,8 @@ void LossReporter::abandon_unsent_signals(const std::vector<LostSignal>& signals
 void LossReporter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {
   if (!is_enabled(Safeguard::kExitedSenderMark) && !context_.host.has_process(sender)) return;
   const bool must_report = context_.losses.add_mark(sender, target, mark);
+  if (must_report && mark.node != kNoNode && context_.membership.get_self().is_client)
+    unreported_losses_[{sender, target}] = mark.node;
   if (!context_.host.has_process(sender)) {
     exited_senders_.push_back(sender);
     context_.endpoint.request_flush(ServiceId::kSignals);

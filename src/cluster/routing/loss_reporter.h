@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/routing/routing_context.h"
@@ -41,10 +44,21 @@ class LossReporter {
   void fail_message_after_gap(const LostSignal& message, NodeId node);
   /// Installs the losses of a process that has arrived.
   void restore_losses(GlobalId pid, const SenderLosses& losses);
+  /// On a client: the pairs whose messages may be lost, unknown to the sender, with their nodes.
+  const auto& get_unreported_losses() const { return unreported_losses_; }
+  /// Whether messages wait for the network of this client, which has just woken.
+  bool is_reconnecting() const {
+    return std::ranges::any_of(reconnecting_nodes_, [this](NodeId node) {
+      return context_.undelivered.has_backlogs(node);
+    });
+  }
 
  private:
-  /// A client's processes outlast its sleep, so their messages to it wait instead of failing.
+  /// A client's processes outlast its sleep, so messages to it, and from it once it has woken, wait
+  /// instead of failing.
   bool may_defer_loss(const RoutedSignal& signal, NodeId node);
+  /// Reports the deferred losses at the server `node` once may_reconnect() is false.
+  void check_reconnection(NodeId node);
   /// Marks the pair of each message in `lost`. Removes and returns the held signals of those pairs.
   std::vector<LostSignal> mark_losses(const std::vector<LostSignal>& lost, NodeId node);
   void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
@@ -52,6 +66,8 @@ class LossReporter {
 
   RoutingContext& context_;
   std::vector<GlobalId> exited_senders_;  // Their marks apply to what they left in an outbox.
+  std::map<UndeliveredMessages::ProcessPair, NodeId> unreported_losses_;
+  std::set<NodeId> reconnecting_nodes_;
 };
 
 }  // namespace alate

@@ -50,6 +50,7 @@ bool LossTable::add_mark(GlobalId sender, GlobalId target, const LossMark& mark)
     return !mark.is_silent;
   }
   entry->second.has_told_target = false;
+  entry->second.is_backlog_complete &= mark.is_backlog_complete;
   return !mark.is_silent && std::exchange(entry->second.is_silent, false);
 }
 

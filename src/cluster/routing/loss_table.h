@@ -17,7 +17,8 @@ struct LossMark {
   bool is_silent = false;  ///< Every lost message was a `try-send`, or its loss is deferred.
   /// An answer to the target has been replaced by node-down, so later answers may pass.
   bool has_told_target = false;
-  NodeId sender_client = kNoNode;  ///< See RoutedSignal::sender_client.
+  NodeId sender_client = kNoNode;    ///< See RoutedSignal::sender_client.
+  bool is_backlog_complete = false;  ///< Every message that may be lost has joined a backlog.
 };
 
 /// Epoch `epoch` between `source` and `peer` has ended at `source`, but `peer` may not know it and

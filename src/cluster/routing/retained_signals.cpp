@@ -1,7 +1,5 @@
 #include "cluster/routing/retained_signals.h"
 
-#include <algorithm>
-
 #include "cluster/routing/hold_table.h"
 
 namespace alate {
@@ -56,24 +54,19 @@ bool RetainedSignals::may_have_signals_in_flight(GlobalId pid, NodeId node) {
   return is_found;
 }
 
-size_t RetainedSignals::count_unsettled_signals() {
+size_t RetainedSignals::count_unsettled_signals(const std::function<bool(SignalKind)>& is_counted) {
   size_t signal_count = 0;
   for (const NodeId peer : context_.endpoint.list_peers_with_retained_frames()) {
     const size_t previous_count = signal_count;
-    for_each_unacknowledged_signal(peer, [&](const RoutedSignal&) { ++signal_count; });
+    for_each_unacknowledged_signal(
+        peer, [&](const RoutedSignal& signal) { signal_count += is_counted(signal.kind); });
     if (signal_count != previous_count) await_acknowledgement(peer);
   }
-  for (const auto& [pid, hold] : context_.holds.get_holds())
-    signal_count += hold->bounced.size() + hold->queued.size();
+  for (const auto& [pid, hold] : context_.holds.get_holds()) {
+    for (const HeldSignal& held : hold->bounced) signal_count += is_counted(held.signal.kind);
+    for (const HeldSignal& held : hold->queued) signal_count += is_counted(held.signal.kind);
+  }
   return signal_count;
-}
-
-bool RetainedSignals::has_held_message() const {
-  const auto is_held_message = [](const HeldSignal& held) { return is_message(held.signal.kind); };
-  return std::ranges::any_of(context_.holds.get_holds(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second->bounced, is_held_message) ||
-           std::ranges::any_of(entry.second->queued, is_held_message);
-  });
 }
 
 void RetainedSignals::call_when_settled(GlobalId sender, std::function<void()> callback) {

@@ -20,9 +20,7 @@ class RetainedSignals {
   std::vector<LostSignal> read_lost_signals(NodeId peer);
   bool may_have_signals_in_flight(GlobalId pid, NodeId node);
   /// Also asks for the acknowledgements that are outstanding.
-  size_t count_unsettled_signals();
-  /// Whether a message or spawn waits for a transfer, a lookup or a migration.
-  bool has_held_message() const;
+  size_t count_unsettled_signals(const std::function<bool(SignalKind)>& is_counted);
   /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced, and none for
   /// it is held here. It ignores the answers that the node sends for `sender` from now on.
   void call_when_settled(GlobalId sender, std::function<void()> callback);

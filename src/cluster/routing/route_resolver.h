@@ -45,6 +45,9 @@ class RouteResolver {
   FrozenProcess& get_frozen_process(GlobalId pid) { return frozen_processes_.at(pid); }
   /// A drained node may be switched off at any moment, so its bounces cannot be relied on.
   bool needs_lookup(NodeId node) const;
+  /// Gossip does not list clients, so one that has no channel with this node may have stopped long
+  /// ago.
+  bool is_unconfirmed_client(NodeId node) const;
   /// Sets `route` to the best known route of `pid`, asking the registry if necessary.
   RouteStatus resolve_route(GlobalId pid, Route& route);
   /// Adopts `route` if it is newer than the known one. It must be committed.
@@ -60,9 +63,6 @@ class RouteResolver {
   void sweep_routes();
 
  private:
-  /// Gossip does not list clients, so one that has no channel with this node may have stopped long
-  /// ago.
-  bool is_unconfirmed_client(NodeId node) const;
   bool may_be_client(NodeId node) const;
   void unfreeze_process(GlobalId pid, Route route);
   void track_client_route(GlobalId pid, NodeId node);

@@ -48,6 +48,7 @@ void SignalHeader::write(HeaderBuffer& output, NodeId source, NodeId destination
     buffer.write_fixed(signal.ref.node);
     buffer.write_varint(signal.ref.serial);
   }
+  if (has_tag(signal.kind)) buffer.write_fixed(signal.tag);
   if ((flags & kHasSenderNode) != 0) buffer.write_fixed(signal.sender.node);
   if ((flags & kHasTargetNode) != 0) buffer.write_fixed(signal.target.node);
   if ((flags & kHasVersions) != 0) {
@@ -71,6 +72,7 @@ void SignalHeader::write(HeaderBuffer& output, NodeId source, NodeId destination
   signal.sender = {source, reader.read_varint()};
   signal.target = {destination, reader.read_varint()};
   if (has_ref(signal.kind)) signal.ref = {reader.read_fixed<NodeId>(), reader.read_varint()};
+  if (has_tag(signal.kind)) signal.tag = reader.read_fixed<WatchTag>();
   if ((flags & kHasSenderNode) != 0) signal.sender.node = reader.read_fixed<NodeId>();
   if ((flags & kHasTargetNode) != 0) signal.target.node = reader.read_fixed<NodeId>();
   if ((flags & kHasVersions) != 0) {

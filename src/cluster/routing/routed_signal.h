@@ -23,6 +23,8 @@ struct RoutedSignal {
   bool is_sent_during_pause = false;
   /// Of a message with blobs: the client that is told of a refusal if the sender exits. Not sent.
   NodeId sender_client = kNoNode;
+  bool may_block = false;  ///< Of a kReply: its sender can wait for the channel. Not sent.
+  WatchTag tag = 0;        ///< Set if has_tag(kind).
 };
 
 /// A signal that waits at a node.
@@ -75,6 +77,11 @@ constexpr bool is_bufferable(SignalKind kind) {
 
 /// Whether the signal must not arrive after an earlier message of its pair has been dropped.
 constexpr bool would_reveal_gap(SignalKind kind) { return is_message(kind) || is_answer(kind); }
+
+/// Whether the loss of the signal matters after its node has exited.
+constexpr bool must_precede_exit(SignalKind kind) {
+  return would_reveal_gap(kind) || kind == SignalKind::kKill || kind == SignalKind::kUnlink;
+}
 
 /// The signal that ends the watch `request` with `failure`.
 RoutedSignal make_failure_answer(const RoutedSignal& request, SignalFailure failure,

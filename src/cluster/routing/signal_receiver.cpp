@@ -181,6 +181,13 @@ bool SignalReceiver::apply_signal(const RoutedSignal& signal, NodeId source, Byt
     case SignalKind::kLink:
       accept_link(signal);
       break;
+    case SignalKind::kUnlink: {
+      const bool is_delivered = context_.host.deliver_signal(signal, bytes, dependencies);
+      // The target ignores an unlink that has crossed its later link.
+      if (!context_.host.is_watch_held({SignalKind::kLink, signal.target, signal.sender}))
+        context_.watches.remove_ended_watch(signal, /*is_outgoing=*/false);
+      return is_delivered;
+    }
     case SignalKind::kExit:
       return apply_exit(signal, bytes, dependencies);
     default:

@@ -13,6 +13,8 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxHeldByteCount = 1 << 20;
+/// Such a reply takes no more memory than its call, so it never makes a server wait for one caller.
+constexpr size_t kMaxUnblockedReplySize = 1 << 10;
 /// The end of a lookup visits every hold that awaits one.
 constexpr size_t kMaxLookupHoldCount = 256;
 
@@ -45,6 +47,11 @@ bool SignalSender::has_open_burst(GlobalId target) const {
 SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
                                      const Dependencies& dependencies, size_t expansion_factor) {
   if (!is_message(signal.kind)) {
+    if (signal.may_block && bytes.size() > kMaxUnblockedReplySize) {
+      const NodeId node = context_.routes.get_route(signal.target).node;
+      if (node != context_.self && context_.endpoint.is_congested(node))
+        return block_sender(signal.sender, node);
+    }
     if (!signal.is_sent_during_pause && context_.retained.is_settling(signal.sender)) {
       RoutedSignal marked = signal;
       marked.is_sent_during_pause = true;

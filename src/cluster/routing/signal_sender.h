@@ -30,7 +30,8 @@ class SignalSender {
   /// Sends `signal` once for each length-prefixed payload in `payloads`. They have no dependencies.
   void end_burst(const RoutedSignal& signal, ByteView payloads);
   bool has_open_burst(GlobalId target) const;
-  /// Sends a signal from a local process. Only is_message() kinds get another result than kSent.
+  /// Sends a signal from a local process. Only is_message() kinds and a signal with `may_block` get
+  /// another result than kSent.
   SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {},
                          const Dependencies& dependencies = {}, size_t expansion_factor = 1);
   /// Sends a signal that the SendGate admitted earlier, when its sender was told kSent.

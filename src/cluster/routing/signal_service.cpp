@@ -76,11 +76,26 @@ void SignalService::handle_flush() {
   retained_.check_settling_senders();
 }
 
+bool SignalService::continue_exit() {
+  context_.host.drain_outboxes();
+  return retained_.count_unsettled_signals(must_precede_exit) == 0 &&
+         context_.undelivered.count_reachable_backlogs() == 0 && !reporter_.is_reconnecting();
+}
+
+void SignalService::withdraw_monitors() {
+  for (const NodeId peer : context_.endpoint.list_peers()) {
+    for (const RoutedSignal& watch : context_.watches.list_watches(peer)) {
+      if (!starts_link(watch.kind) && watch.target.serial != 0)
+        sender_.route_signal({SignalKind::kDemonitor, watch.sender, watch.target, watch.ref});
+    }
+  }
+}
+
 void SignalService::continue_drain(std::vector<std::string>& remaining) {
   // If this node is switched off with an acknowledgement delayed, the sender is told of a loss.
   context_.endpoint.request_acknowledgement_flush();
   context_.undelivered.abandon_client_backlogs();
-  const size_t signal_count = retained_.count_unsettled_signals() +
+  const size_t signal_count = retained_.count_unsettled_signals([](SignalKind) { return true; }) +
                               context_.undelivered.count_reachable_backlogs() +
                               context_.missed.hand_over_notices();
   if (signal_count > 0) remaining.push_back(format_count(signal_count, "undelivered signal"));

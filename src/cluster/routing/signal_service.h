@@ -33,6 +33,12 @@ class SignalService final : public Service {
   LocationRegistry& get_registry() { return context_.registry; }
   Route get_route(GlobalId pid) { return context_.routes.get_route(pid); }
 
+  /// Returns whether every signal that must precede this node's exit has been applied or has
+  /// failed.
+  bool continue_exit();
+  /// Ends the monitors and calls of this node's processes at their targets, just before it exits.
+  void withdraw_monitors();
+
   void handle_frame(NodeId source, ByteView payload) override {
     receiver_.handle_signal_frame(source, payload);
   }

@@ -55,6 +55,20 @@ bool UndeliveredMessages::is_loss_deferred(NodeId node, const ProcessPair& pair)
   return backlog != nullptr && backlog->is_loss_deferred;
 }
 
+bool UndeliveredMessages::has_backlogs(NodeId node) const {
+  const auto entry = destinations_.find(node);
+  return entry != destinations_.end() && !entry->second.backlogs.empty();
+}
+
+std::vector<UndeliveredMessages::ProcessPair> UndeliveredMessages::end_deferrals(NodeId node) {
+  std::vector<ProcessPair> pairs;
+  if (!has_backlogs(node)) return pairs;
+  for (auto& [pair, backlog] : destinations_.at(node).backlogs) {
+    if (std::exchange(backlog.is_loss_deferred, false)) pairs.push_back(pair);
+  }
+  return pairs;
+}
+
 bool UndeliveredMessages::is_full(NodeId node) const {
   const auto entry = destinations_.find(node);
   return entry != destinations_.end() && entry->second.added_byte_count > kMaxByteCountPerNode;

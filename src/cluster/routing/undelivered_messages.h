@@ -51,7 +51,10 @@ class UndeliveredMessages {
   bool has_backlog(NodeId node, const ProcessPair& pair) const {
     return find_backlog(node, pair) != nullptr;
   }
+  bool has_backlogs(NodeId node) const;
   bool is_loss_deferred(NodeId node, const ProcessPair& pair) const;
+  /// Clears Backlog::is_loss_deferred for `node`, and returns the pairs that had it.
+  std::vector<ProcessPair> end_deferrals(NodeId node);
   /// Whether a sender to `node` should wait instead of adding a message.
   bool is_full(NodeId node) const;
   void add_message(NodeId node, LostSignal message, bool defers_loss);

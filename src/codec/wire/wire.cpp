@@ -22,14 +22,6 @@ constexpr ByteView kIndirectMarker = "\x01";
 constexpr char kRefusalMessage[] =
     "a value does not fit in this client's share of the receiving node's --max-memory";
 
-void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies) {
-  const auto& segment = SegmentInstance::create_bytevector(ByteView(output).substr(start_offset));
-  dependencies.blobs.emplace_back(&obtain_blob(segment));
-  output.resize(start_offset);
-  output += kIndirectMarker;
-  output.shrink_to_fit();
-}
-
 void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
                                      Dependencies& dependencies) {
   std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());
@@ -126,6 +118,14 @@ ByteView resolve_accepted_encoding(const Payload& payload) {
 }
 
 }  // namespace
+
+void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies) {
+  const auto& segment = SegmentInstance::create_bytevector(ByteView(output).substr(start_offset));
+  dependencies.blobs.emplace_back(&obtain_blob(segment));
+  output.resize(start_offset);
+  output += kIndirectMarker;
+  output.shrink_to_fit();
+}
 
 Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options) {
   char buffer[kSmallEncodingCapacity];

@@ -19,6 +19,9 @@ namespace alate {
 Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options = {});
 Payload encode_value(Heap& heap, Value value, SendOptions options = {});
 
+/// Replaces the encoding at `start_offset` in `output` by a reference to a blob that holds it.
+void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies);
+
 /// Encodes a shared pointer or non-pointer, such as a result of freeze_value, by reference: in a
 /// few bytes, with its segment as a dependency. It decodes to the node's one read-only copy.
 Payload encode_frozen(Value frozen);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/format_count.h"
 #include "base/log.h"
 #include "base/standard_streams.h"
 #include "node/proxy/proxy_component.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxRepeatCount = 20;
 constexpr size_t kMaxTrackedCount = 256;
+constexpr size_t kMaxUnwrittenByteCount = 1 << 20;
 constexpr Duration kSummaryInterval = std::chrono::seconds(1);
 
 /// Reports of one client, user and job have equal keys if they differ only in their pids.
@@ -59,11 +61,31 @@ void ErrorReporter::write_report(const OwnerId& owner, std::string_view event,
   const std::string text = report + "\n";
   if (owner.client == node_.get_id()) return write_log_line(text);
   const NodeLock lock;
-  if (node_.get_endpoint().is_congested(owner.client)) return;
+  if (UnwrittenReports& unwritten = unwritten_reports_[owner.client];
+      unwritten.byte_count > kMaxUnwrittenByteCount) {
+    ++unwritten.dropped_count;
+  } else {
+    send_text(owner.client, text);
+  }
+}
+
+void ErrorReporter::send_text(NodeId client, const std::string& text) {
+  unwritten_reports_[client].byte_count += text.size();
   const auto writer = static_cast<int64_t>(node_.get_endpoint().generate_random());
   node_.get_component<ProxyComponent>().get_console_relay().write_text(
-      {get_standard_port(StandardStream::kError, owner.client).get_reference(), text, writer},
-      [] {});
+      {get_standard_port(StandardStream::kError, client).get_reference(), text, writer},
+      [this, client, size = text.size()] {
+        post_to_node([=, this] { finish_write(client, size); });
+      });
+}
+
+void ErrorReporter::finish_write(NodeId client, size_t byte_count) {
+  if ((unwritten_reports_.at(client).byte_count -= byte_count) != 0) return;
+  const size_t dropped_count = unwritten_reports_.extract(client).mapped().dropped_count;
+  if (dropped_count == 0) return;
+  send_text(client,
+            fmt::format("alate: {} dropped {}, which arose faster than it could send them\n",
+                        node_.get_name(), format_count(dropped_count, "error report")));
 }
 
 }  // namespace alate

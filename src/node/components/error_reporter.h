@@ -22,13 +22,21 @@ class ErrorReporter {
     size_t count = 0;
     size_t suppressed_count = 0;  ///< Since the last summary.
   };
+  /// The reports for one client that are in transit. Their senders cannot be made to wait.
+  struct UnwrittenReports {
+    size_t byte_count = 0;
+    size_t dropped_count = 0;
+  };
 
   void schedule_summary(const std::string& key, const OwnerId& owner, const std::string& event,
                         const std::string& report);
   void write_report(const OwnerId& owner, std::string_view event, const std::string& report);
+  void send_text(NodeId client, const std::string& text);
+  void finish_write(NodeId client, size_t byte_count);
 
   Node& node_;
-  std::map<std::string, Repetitions> recent_reports_;  // Guarded by the NodeLock.
+  std::map<NodeId, UnwrittenReports> unwritten_reports_;  // Guarded by the NodeLock.
+  std::map<std::string, Repetitions> recent_reports_;     // Guarded by the NodeLock.
 };
 
 }  // namespace alate

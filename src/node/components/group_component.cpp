@@ -45,6 +45,31 @@ void GroupComponent::leave_group(const std::string& name, GlobalId pid,
   groups_.remove_member(name, pid, std::move(on_done));
 }
 
+void GroupComponent::list_members(const std::string& name, MembersCallback on_done) {
+  lookup_queues_[name].callbacks.push_back(std::move(on_done));
+  start_lookup(name);
+}
+
+void GroupComponent::start_lookup(const std::string& name) {
+  // Several, so that one that waits for a failed node does not double the delay of the next.
+  constexpr size_t kMaxLookupCount = 4;
+  LookupQueue& queue = lookup_queues_[name];
+  if (queue.callbacks.empty() || queue.lookup_count == kMaxLookupCount) {
+    if (queue.lookup_count == 0) lookup_queues_.erase(name);
+    return;
+  }
+  ++queue.lookup_count;
+  groups_.list_members(
+      name, [this, name, callbacks = std::exchange(queue.callbacks, {})](const auto& members) {
+        const MemberList list =
+            members ? std::make_shared<MemberList::element_type>(members->begin(), members->end())
+                    : nullptr;
+        for (const MembersCallback& callback : callbacks) callback(list);
+        --lookup_queues_[name].lookup_count;
+        start_lookup(name);
+      });
+}
+
 void GroupComponent::leave_all_groups(GlobalId pid) {
   if (Worker::get_current().get_process().flags.migration_phase == MigrationPhase::kCommitted)
     return;

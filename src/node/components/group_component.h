@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "cluster/groups/process_groups.h"
 #include "node/node.h"
@@ -13,9 +15,14 @@ namespace alate {
 /// with it and end when it exits. Every method needs the NodeLock.
 class GroupComponent {
  public:
+  /// Null if the members cannot be determined.
+  using MemberList = std::shared_ptr<const std::vector<GlobalId>>;
+  using MembersCallback = std::function<void(const MemberList&)>;
+
   explicit GroupComponent(Node& node);
 
-  ProcessGroups& get_groups() { return groups_; }
+  /// Calls that wait together share the next lookup, which starts after all of them.
+  void list_members(const std::string& name, MembersCallback on_done);
 
   // `pid` is a process of this node. `on_done` is as in ProcessGroups.
   void join_group(const std::string& name, GlobalId pid, std::function<void()> on_done);
@@ -31,13 +38,19 @@ class GroupComponent {
 
  private:
   using ChargesByName = std::map<std::string, MemoryCharge>;
+  struct LookupQueue {
+    std::vector<MembersCallback> callbacks;  ///< Those of the next lookup.
+    size_t lookup_count = 0;                 ///< In flight.
+  };
 
+  void start_lookup(const std::string& name);
   /// Runs without the NodeLock, on the worker of the exiting process.
   void leave_all_groups(GlobalId pid);
 
   ProcessGroups groups_;
   std::map<GlobalId, ChargesByName> memberships_;  // Each of these processes has an exit handler.
   size_t membership_bytes_ = 0;
+  std::map<std::string, LookupQueue> lookup_queues_;
 };
 
 }  // namespace alate

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/log.h"
+#include "base/standard_streams.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 #include "codec/wire/deferred_message.h"
@@ -19,6 +19,7 @@
 #include "node/event_loop.h"
 #include "process/accounting/memory_quota.h"
 #include "process/migration.h"
+#include "process/symbols.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -84,16 +85,27 @@ SignalComponent::SignalComponent(Node& node)
 }
 
 void SignalComponent::finish_sends() {
-  const auto is_finished = [this] {
-    if (!signal_service_.get_retained_signals().has_held_message()) return true;
+  constexpr std::chrono::milliseconds kKillDelay{100};
+  const auto is_finished = [this] { return signal_service_.continue_exit(); };
+  const auto kill_and_check = [&] {
     // This prevents further sends. The main process recovers in scope 0.
     scheduler_.kill_owners([](const OwnerId& owner) { return owner.scope != 0; });
-    return false;
+    return is_finished();
   };
-  if (!wait_until(is_finished, kAbandonmentTimeout)) log_error("messages_unsent_at_exit");
+  if (!wait_until(is_finished, kKillDelay) && !wait_until(kill_and_check, kAbandonmentTimeout))
+    report_lost_output("messages were still in transit 5 minutes after the end of the program");
   const NodeLock lock;
+  LossReporter& reporter = signal_service_.get_loss_reporter();
+  for (const auto& [pair, node] : reporter.get_unreported_losses()) {
+    if (node_.get_endpoint().has_exited(node)) continue;
+    report_lost_output(
+        fmt::format("a message from {} to {} may have been lost, because node {} was unreachable",
+                    format_value(make_pid(pair.first)), format_value(make_pid(pair.second)),
+                    node_.get_node_name(node)));
+  }
   for (const Scheduler::ListedProcess& process : scheduler_.list_processes())
-    signal_service_.get_loss_reporter().handle_sender_exit(get_global_id(process.pid));
+    reporter.handle_sender_exit(get_global_id(process.pid));
+  signal_service_.withdraw_monitors();
 }
 
 SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
@@ -139,6 +151,9 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
     routed.sender_client = find_client(routed.sender);
   const std::lock_guard lock(event_loop_);
   send_bursts(earlier_bursts);
+  char substitute[kSmallEncodingCapacity];
+  if (bytes.size() > kMaxSmallReasonBytes && is_exit_backlog_full(routed))
+    bytes = {substitute, try_encode_small_value(get_process_symbols().memory_limit, substitute)};
   const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
       routed, bytes, dependencies, compute_expansion_factor(bytes)));
   if (status == SendStatus::kSent && starts_burst) {
@@ -147,6 +162,12 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
     Worker::get_current().has_buffered_signals = true;
   }
   return status;
+}
+
+bool SignalComponent::is_exit_backlog_full(const RoutedSignal& signal) {
+  return (signal.kind == SignalKind::kExit || signal.kind == SignalKind::kDown) &&
+         node_.get_endpoint().get_retained_size(signal_service_.get_route(signal.target).node) >
+             static_cast<size_t>(get_runtime().owners.get_budget()->max_bytes / 8);
 }
 
 bool SignalComponent::try_buffer_signal(const Signal& signal, ByteView bytes) {
@@ -235,6 +256,13 @@ std::string SignalComponent::find_node_name(Value pid) {
   return node_.get_node_name(signal_service_.get_route(get_global_id(pid)).node);
 }
 
+bool SignalComponent::is_node_unreachable(Value pid) {
+  const std::lock_guard lock(event_loop_);
+  const NodeId node = signal_service_.get_route(get_global_id(pid)).node;
+  return node != node_.get_id() && (!node_.get_membership().may_answer(node) ||
+                                    signal_service_.get_resolver().is_unconfirmed_client(node));
+}
+
 void SignalComponent::clear_loss_mark(Value sender, Value target) {
   const NodeLock lock;
   flush_signals();
@@ -275,6 +303,8 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
     message = wrap_encoded_value(bytes);
   } else if (signal.kind == SignalKind::kReply && dependencies.is_refused) {
     message = make_refused_message();
+  } else if (dependencies.is_refused && is_answer(signal.kind)) {
+    message = make_message(get_process_symbols().memory_limit);
   } else if (!bytes.empty()) {
     message = signal.kind == SignalKind::kResult
                   ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
@@ -360,6 +390,10 @@ void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(mak
 void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
   scheduler_.report_loss(make_pid(sender), make_pid(target),
                          node == kNoNode ? kFalse : intern_node_name(node));
+}
+
+void SignalComponent::withdraw_loss(GlobalId sender, GlobalId target) {
+  scheduler_.withdraw_loss(make_pid(sender), make_pid(target));
 }
 
 void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) {

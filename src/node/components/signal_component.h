@@ -24,11 +24,13 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void set_exit_listener(std::function<void(GlobalId)> listener) {
     exit_listener_ = std::move(listener);
   }
-  /// For a client that exits, since a `send` returns before a large value has crossed. Blocks until
-  /// each held message is sent, refused or lost, and reports the refusals. Not for a worker thread.
+  /// For a client that exits, since a `send` returns before its message has arrived. Blocks until
+  /// each message is applied, refused or lost, and reports the last two. Not for a worker thread.
   void finish_sends();
 
   SendStatus send_signal(const Signal& signal, Value payload) override;
+  SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
+                                 const Dependencies& dependencies) override;
   void flush_signals() override;
   SpawnResult spawn_remote(Value node_name, Value parent, const OwnerId& owner, Value start,
                            const Signal* watch) override;
@@ -36,6 +38,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void demonitor_node(Value ref) override;
   void find_remote_name(Value requester, Value ref, Value node_name, Value name) override;
   std::string find_node_name(Value pid) override;
+  bool is_node_unreachable(Value pid) override;
   void clear_loss_mark(Value sender, Value target) override;
   void handle_process_exit(Value pid) override;
 
@@ -53,6 +56,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
+  void withdraw_loss(GlobalId sender, GlobalId target) override;
   void report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
@@ -63,8 +67,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
 
  private:
   SendStatus encode_and_send(const Signal& signal, Value payload);
-  SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
-                                 const Dependencies& dependencies);
+  /// Whether `signal` is a kExit or kDown, whose sender cannot wait, for a channel that holds an
+  /// eighth of --max-memory. Needs the NodeLock.
+  bool is_exit_backlog_full(const RoutedSignal& signal);
   /// Returns false, having sent nothing, if `signal` needs the lock.
   bool try_buffer_signal(const Signal& signal, ByteView bytes);
   /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.

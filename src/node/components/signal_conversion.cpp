@@ -17,7 +17,9 @@ RoutedSignal convert_to_routed_signal(const Signal& signal) {
           .ref = has_ref(signal.kind) ? get_global_id(signal.ref) : GlobalId(),
           .failure = signal.failure,
           .failed_node = has_failed_node ? find_node(signal.failed_node) : kNoNode,
-          .is_loss_silent = signal.is_loss_silent};
+          .is_loss_silent = signal.is_loss_silent,
+          .may_block = signal.may_block,
+          .tag = signal.tag};
 }
 
 Signal convert_to_local_signal(const RoutedSignal& signal) {
@@ -28,7 +30,8 @@ Signal convert_to_local_signal(const RoutedSignal& signal) {
           .target = make_pid(signal.target),
           .ref = has_ref(signal.kind) ? make_ref(signal.ref) : kFalse,
           .failure = signal.failure,
-          .failed_node = has_failed_node ? intern_node_name(signal.failed_node) : kFalse};
+          .failed_node = has_failed_node ? intern_node_name(signal.failed_node) : kFalse,
+          .tag = signal.tag};
 }
 
 Value intern_node_name(NodeId node) { return intern_symbol(get_node().get_node_name(node)); }

@@ -1,5 +1,6 @@
 #include "node/proxy/proxy_component.h"
 
+#include "cluster/membership/reconnection.h"
 #include "node/components/statistics_component.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/reference_component.h"
@@ -13,6 +14,9 @@ ProxyComponent::ProxyComponent(Node& node)
       home_(node.get_endpoint(), service_),
       console_relay_(node.get_endpoint(), node.get_membership(), node.get_requests(), service_),
       job_log_relay_(node.get_endpoint(), console_relay_) {
+  service_.set_reconnection_test([&node](NodeId home) {
+    return may_reconnect(node.get_endpoint(), node.get_membership(), home);
+  });
   const ReferenceService& references = node.get_component<ReferenceComponent>().get_service();
   auto& statistics = node.get_component<StatisticsComponent>();
   statistics.add_statistic("proxy-requests-served",

@@ -192,6 +192,14 @@ bool check_watch_flood(Runtime& runtime, Process& target) {
   return count * Process::kWatchBytes > account.get_memory_limit() / 2;
 }
 
+bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {
+  if (reason.get_size() <= kMaxSmallReasonBytes) return true;
+  const MemoryShare& share = receiver.get_account().get_share();
+  const size_t limit = share.get_limit();
+  return get_backlog_bytes(receiver.mailbox) + receiver.mailbox.get_taken_bytes() < limit / 4 ||
+         share.get_used_bytes() + reason.get_size() < kMaxSpawnPressure * limit;
+}
+
 void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal) {
   if (signal.kind != SignalKind::kThrottle) {
     // This may be the only answer to a refused request, so it must not be taken for a repetition.

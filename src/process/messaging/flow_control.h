@@ -16,6 +16,9 @@ namespace alate {
 /// A smaller mailbox needs no flow control.
 inline constexpr size_t kMinBacklogBytes = 64 << 10;
 
+/// An exit reason of at most this size is never replaced by `memory-limit`.
+inline constexpr size_t kMaxSmallReasonBytes = 1 << 10;
+
 /// check_backlog for a long mailbox.
 std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t message_bytes);
 
@@ -45,6 +48,10 @@ void apply_mailbox_state(Runtime& runtime, const Signal& signal);
 /// Called under the lock of `target` for a new link or monitor. Returns whether its links and
 /// monitors take half of its share, so that kStopFlood is due to the sender.
 bool check_watch_flood(Runtime& runtime, Process& target);
+
+/// Called under the lock of `receiver`. Returns false if `reason` is large, and the mailbox is
+/// about to exhaust the share of `receiver`.
+bool has_room_for_exit_reason(const Process& receiver, const Message& reason);
 
 /// Applies kThrottle, kStopFlood or kMailboxFlooded to the locked process `sender`.
 void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal);

@@ -2,6 +2,7 @@
 
 #include "codec/flat_graph.h"
 #include "codec/wire/encoded_messages.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -11,6 +12,12 @@ size_t count_list_elements(const FlatGraph& list) {
   for (Value rest = list.root; rest.is_pair(); ++count)
     rest = get_cdr(resolve_offset(rest, list.words.data()));
   return count;
+}
+
+Value unpack_list(Heap& heap, const Message& first) {
+  const Value element = unpack_message(heap, first);
+  return heap.make_pair(
+      element, first.kind == Mailbox::kListPrefix ? unpack_list(heap, *first.next) : kNull);
 }
 
 }  // namespace
@@ -25,22 +32,34 @@ void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
 }
 
 Value Mailbox::unpack_special(Heap& heap) {
-  if (taken_->kind == kListPrefix) return unpack_list(heap);
   static_assert(kBatch != kEncodedMessagesKind);
   if (taken_->kind == kBatch) {
     const Value entry = examine_batch(heap);
     remove_entry(heap, kFalse, entry);
     return get_car(entry);
   }
-  const ByteView encoding = take_encoded_value(*taken_);
-  const MessagePtr exhausted = taken_->get_raw_bytes().empty() ? pop_taken() : nullptr;
-  return decode_received_value(heap, encoding);
+  try {
+    const Value value = unpack_oldest(heap);
+    remove_oldest();
+    return value;
+  } catch (const SchemeError& error) {
+    if (error.kind != ErrorKind::kLimit) remove_oldest();  // It can never be decoded.
+    throw;
+  }
 }
 
-[[gnu::noinline]] Value Mailbox::unpack_list(Heap& heap) {
-  const bool is_last = taken_->kind != kListPrefix;
-  const Value element = unpack_message(heap, *pop_taken());
-  return heap.make_pair(element, is_last ? kNull : unpack_list(heap));
+Value Mailbox::unpack_oldest(Heap& heap) const {
+  if (taken_->kind == kEncodedMessagesKind)
+    return decode_received_value(heap, ByteReader(taken_->get_raw_bytes()).read_bytes());
+  return taken_->kind == kListPrefix ? unpack_list(heap, *taken_) : unpack_message(heap, *taken_);
+}
+
+void Mailbox::remove_oldest() {
+  if (taken_->kind == kEncodedMessagesKind) {
+    take_encoded_value(*taken_);
+    if (!taken_->get_raw_bytes().empty()) return;
+  }
+  while (pop_taken()->kind == kListPrefix) continue;
 }
 
 Value Mailbox::examine_batch(Heap& heap) {
@@ -64,8 +83,9 @@ Value Mailbox::examine_batch(Heap& heap) {
 Value Mailbox::append_entries(Heap& heap) {
   if (taken_->kind == kBatch) return examine_batch(heap);
   const Value* const first_word = heap.registers.top;
-  const Value entry = heap.make_pair(unpack_taken(heap), kNull);
-  const size_t byte_count = sizeof(Message) + (entry.get_address() - first_word) * sizeof(Value);
+  const Value entry = unpack_entry(heap);
+  // That excludes the entry, which is a pair.
+  const size_t byte_count = sizeof(Message) + (heap.registers.top - first_word - 2) * sizeof(Value);
   heap.store_cdr(last_entry_, entry);
   set_examined_bytes(get_examined_bytes() + byte_count);
   ++examined_count_;

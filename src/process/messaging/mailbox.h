@@ -70,9 +70,12 @@ class Mailbox {
   }
   bool has_taken() const { return taken_ != nullptr; }
   const Message& get_oldest_taken() const { return *taken_; }
-  /// Removes the oldest taken message and returns its value.
+  /// Removes the oldest taken message and returns its value. After a limit error the message stays.
   Value unpack_taken(Heap& heap) {
-    return taken_->kind != 0 ? unpack_special(heap) : unpack_message(heap, *pop_taken());
+    if (taken_->kind != 0 || !taken_->is_small()) return unpack_special(heap);
+    const Value value = unpack_message(heap, *taken_);
+    pop_taken();
+    return value;
   }
 
   /// The entry after `previous`, or () if there is none. Starts again from the first entry if
@@ -84,7 +87,7 @@ class Mailbox {
   /// returns that entry.
   Value examine_taken(Heap& heap) {
     if (!first_entry_.is_null() || taken_->kind == kBatch) return append_entries(heap);
-    return first_entry_ = last_entry_ = heap.make_pair(unpack_taken(heap), kNull);
+    return first_entry_ = last_entry_ = unpack_entry(heap);
   }
   /// Adopts the entries of a migrated process, with its get_examined_bytes.
   void set_entries(Value entries, size_t examined_bytes);
@@ -133,8 +136,16 @@ class Mailbox {
   void set_examined_bytes(size_t byte_count) {
     examined_units_.store(byte_count / alignof(Message), std::memory_order_relaxed);
   }
+  /// Allocates the entry first, so that a limit error loses no message.
+  Value unpack_entry(Heap& heap) {
+    const Value entry = heap.make_pair(kFalse, kNull);
+    initialize_car(entry, unpack_taken(heap));
+    return entry;
+  }
   Value unpack_special(Heap& heap);
-  Value unpack_list(Heap& heap);
+  /// These two are for a message that is no batch.
+  Value unpack_oldest(Heap& heap) const;
+  void remove_oldest();
   Value append_entries(Heap& heap);
   Value examine_batch(Heap& heap);
   void unlink_entry(Heap& heap, Value previous, Value entry);

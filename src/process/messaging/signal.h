@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "base/payload.h"
 #include "base/signal_kind.h"
 #include "process/accounting/owner.h"
 #include "value/value.h"
@@ -21,6 +22,9 @@ struct Signal {
   bool is_loss_silent = false;
   /// The message has come from another node with code or segments.
   bool has_blobs = false;
+  /// Set by `reply`, whose sender can be suspended.
+  bool may_block = false;
+  WatchTag tag = 0;  ///< If has_tag(kind).
 };
 
 enum class SendStatus : uint8_t {
@@ -50,9 +54,13 @@ class RemoteTransport {
   /// those to Scheduler::answer_no_process.
   ///
   /// `payload` is in the running heap, or is an immediate or a node object, and is valid only
-  /// during the call. Only kMessage, kAcknowledgedMessage and kCall may get kBufferFull. After
-  /// kNodeDown the scheduler fails the monitor, link or request itself. May throw SchemeError.
+  /// during the call. Only kMessage, kAcknowledgedMessage, kCall and a signal with `may_block` may
+  /// get kBufferFull. After kNodeDown the scheduler fails the monitor, link or request itself. May
+  /// throw SchemeError.
   virtual SendStatus send_signal(const Signal& signal, Value payload) = 0;
+  /// As send_signal, for a payload that has been encoded.
+  virtual SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
+                                         const Dependencies& dependencies) = 0;
 
   /// Sends the messages that send_signal has buffered on this worker. Due, if it has set
   /// Worker::has_buffered_signals, at the next service and before the process is descheduled.
@@ -78,6 +86,10 @@ class RemoteTransport {
 
   /// The name of the node that is believed to run `pid`, for an error.
   virtual std::string find_node_name(Value pid) = 0;
+
+  /// Whether the node that is believed to run `pid` is down, or is a client that has long been
+  /// silent.
+  virtual bool is_node_unreachable(Value pid) = 0;
 
   /// A `recv` of `sender` has raised the loss from Scheduler::report_loss: clear the mark.
   virtual void clear_loss_mark(Value sender, Value target) = 0;

@@ -1,5 +1,6 @@
 #include "process/messaging/signal_delivery.h"
 
+#include "codec/wire/deferred_message.h"
 #include "process/messaging/flow_control.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
@@ -16,6 +17,14 @@ MessagePtr get_reason(const Signal& signal, MessagePtr payload) {
   if (signal.failure == SignalFailure::kNone) return payload;
   const ProcessSymbols& symbols = get_process_symbols();
   return make_message(is_node_down(signal.failure) ? symbols.node_down : symbols.no_process);
+}
+
+/// The sender has exited, so flow control cannot stop it. It gets the reason that it would have had
+/// if it had sent `reason` to a full mailbox.
+void push_exit_notice(Process& process, std::span<const Value> prefix, MessagePtr reason) {
+  if (!has_room_for_exit_reason(process, *reason))
+    reason = make_message(get_process_symbols().memory_limit);
+  process.mailbox.push_list(prefix, std::move(reason));
 }
 
 /// A node-down `down` or `exit` message has told the process what a loss would.
@@ -49,7 +58,7 @@ void apply_down(Runtime& runtime, Process& process, const Signal& signal, Messag
   if (!watch) return apply_answer(runtime, process, signal, std::move(payload));
   remove_reported_losses(process, signal, watch->peer);
   const Value prefix[] = {get_process_symbols().down, signal.ref, watch->peer};
-  process.mailbox.push_list(prefix, get_reason(signal, std::move(payload)));
+  push_exit_notice(process, prefix, get_reason(signal, std::move(payload)));
 }
 
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
@@ -58,7 +67,7 @@ void apply_exit(Runtime& runtime, Process& process, const Signal& signal, Messag
   MessagePtr reason = get_reason(signal, std::move(payload));
   if (process.flags.traps_exits) {
     const Value prefix[] = {get_process_symbols().exit, signal.sender};
-    process.mailbox.push_list(prefix, std::move(reason));
+    push_exit_notice(process, prefix, std::move(reason));
   } else if (!reason->is_atom(get_process_symbols().normal)) {
     runtime.request_exit(process, ExitKind::kExited, std::move(reason));
   }
@@ -83,8 +92,9 @@ bool is_early_signal(const Process& process, const Signal& signal) {
     case kMonitor:
       return process.accept_watch(signal);
     case kUnlink:
+      return process.accept_unlink(signal);
     case kDemonitor:
-      process.remove_watch(signal.kind == kUnlink ? signal.sender : signal.ref);
+      process.remove_watch(signal.ref);
       return;
     case kExit:
       return apply_exit(runtime, process, signal, std::move(payload));
@@ -147,7 +157,7 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   process->drain_send_buffers();
   const bool is_message = signal.kind <= kCall;
   // A killed process may run until its next safepoint, but must not see a later message.
-  const bool is_accepted = is_message && !process->flags.must_exit;
+  const bool is_accepted = is_message && !process->is_exit_pending();
   if (signal.kind == kCall) process->accept_watch(signal);
   std::optional<SignalKind> flow_signal;
   if (is_accepted) {
@@ -189,7 +199,7 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
 std::optional<SignalKind> deliver_remote_message(Runtime& runtime, Value sender, Value target,
                                                  MessagePtr message) {
   const LockedProcess process = runtime.processes.find_process(target);
-  if (!process || process->flags.must_exit) return std::nullopt;
+  if (!process || process->is_exit_pending()) return std::nullopt;
   process->drain_send_buffers();
   return enqueue_message(runtime, *process, sender, std::move(message));
 }
@@ -231,6 +241,14 @@ SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, H
   const SendStatus status = runtime.transport->send_signal(signal, payload);
   if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
   return status;
+}
+
+void route_encoded_signal(Runtime& runtime, const Signal& signal, const Payload& payload) {
+  if (runtime.processes.may_contain(signal.target) &&
+      deliver_signal(runtime, signal, defer_payload(payload), true) == DeliveryStatus::kDelivered)
+    return;
+  Worker::get_current().get_process().flags.has_used_transport = true;
+  runtime.transport->send_encoded_signal(signal, payload.bytes, payload.dependencies);
 }
 
 std::optional<Signal> make_failure_answer(const Signal& signal, SignalFailure failure) {

@@ -10,6 +10,9 @@ namespace alate {
 SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload = kFalse,
                         Heap* heap = nullptr);
 
+/// As route_signal, for a kExit or kDown of the running process. Needs a transport.
+void route_encoded_signal(Runtime& runtime, const Signal& signal, const Payload& payload);
+
 /// Scheduler::deliver_signal. With `is_direct`, a target that must be reached through the transport
 /// gives kRetry.
 DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr&& payload,

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "base/signal_kind.h"
 #include "value/value.h"
 
 namespace alate {
@@ -15,7 +16,16 @@ struct Watch {
     kWatcher,      ///< `peer` monitors this process, or has called it.
     kNodeMonitor,  ///< This process monitors the node whose name is `peer`.
   };
-  Kind kind;
+
+  Watch() = default;
+  Watch(Kind kind, Value peer, WatchTag own_tag = 0, WatchTag peer_tag = 0)
+      : kind(kind), own_tag(own_tag), peer_tag(peer_tag), peer(peer) {}
+
+  bool is_passive() const { return kind == Kind::kWatcher && peer_tag == kPassiveMonitorTag; }
+
+  Kind kind = Kind::kLink;
+  WatchTag own_tag = 0;   ///< Of the last kLink that this process has sent.
+  WatchTag peer_tag = 0;  ///< Of the last kLink or kMonitor that it has received.
   Value peer;
 };
 

@@ -1,6 +1,7 @@
 // One activation: from claiming a process until it suspends, yields or exits.
 
 #include "heap/condition.h"
+#include "heap/unlimited_allocation.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
@@ -33,7 +34,9 @@ Process* Worker::claim_next_process() {
     process.flags.is_claimed = true;
     process.flags.is_ready = false;
     process.flags.wakes_on_message = false;
-    if (!process.mailbox.has_taken()) process.take_incoming_messages(std::move(guard));
+    // A `recv` that skips messages decides itself whether later ones are in time.
+    if (!process.mailbox.has_taken() && process.mailbox.get_heap_root().is_null())
+      process.take_incoming_messages(std::move(guard));
     return &process;
   }
   return nullptr;
@@ -121,7 +124,10 @@ void Worker::cancel_handoff() {
       on_paused = std::exchange(extension.on_paused, nullptr);
     }
     guard.unlock();
-    for (const ProcessAction& action : actions) action(&machine_);
+    for (const ProcessAction& action : actions) {
+      const UnlimitedAllocation unlimited_allocation(get_heap());  // Nothing could handle an error.
+      action(&machine_);
+    }
     if (on_paused) on_paused(PauseStatus::kPaused);
     guard.lock();
   }

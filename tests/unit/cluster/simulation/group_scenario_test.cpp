@@ -137,17 +137,24 @@ TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
-TEST_F(GroupScenario, CachedLookupTakesOneRoundTrip) {
+TEST_F(GroupScenario, CachedLookupTakesASecondRoundTripOnlyForMembers) {
+  fill_cache();
+  Instant start = network_.get_now();
+  EXPECT_EQ(list_members(first_client_), Members());
+  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
   const Members expected{create_member(get_server(0)), create_member(second_client_)};
   fill_cache();
-  const Instant start = network_.get_now();
+  start = network_.get_now();
   EXPECT_EQ(list_members(first_client_), expected);
-  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
+  EXPECT_LT(network_.get_now() - start, 5 * network_.conditions.max_delay);
 }
 
 TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
-  Members expected{create_member(second_client_)};
+  set_membership(create_member(second_client_), false);  // A node with members is asked directly.
   fill_cache();
+  stall_links_to_servers(second_client_);
+  Members expected{create_member(second_client_)};
+  EXPECT_EQ(list_members(first_client_), expected);
   stall_links_to_servers(second_client_);
   expected.insert(create_member(second_client_));
   EXPECT_EQ(list_members(first_client_), expected);

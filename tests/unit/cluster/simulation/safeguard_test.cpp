@@ -132,7 +132,6 @@ constexpr SafeguardCase kCases[] = {
     {"NoticeDelegation", kNoticeDelegation, "MovedCellScenario.HolderThatMissesTheDrainFollows"},
     {"GroupChangeWait", kGroupChangeWait, "GroupScenario.JoinReturnsOnceEveryNodeListsTheMember"},
     {"GroupForwarding", kGroupForwarding, "GroupScenario.MemberIsListedBeforeTheCommitArrives"},
-    {"GroupLeaveVersion", kGroupLeaveVersion, "GroupScenario.LeaveOverridesAFormerNodesRecord"},
     {"DistinctMachines", kDistinctMachines, "Datasets.HaveHoldersOnTwoMachinesAlsoAfterOneIsLost"},
     {"StaleHintRetry", kStaleHintRetry, "Datasets.AreReportedAsDroppedToAClientThatHasLocatedThem"},
     {"Majority", kMajority,
