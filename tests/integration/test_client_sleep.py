@@ -70,6 +70,39 @@ def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send
     assert repl.evaluate("(begin (spawn 'n1 (lambda () (send parent 'next))) (recv))") == "next"
 
 
+@pytest.mark.xfail(reason="a spawn fails with the epoch of its lease", strict=True)
+def test_spawn_that_has_not_started_outlasts_a_sleep(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(f"(define parent (self)) {SPAWN_AND_WAIT} (spawn-and-wait 'n1 list)")
+    cluster.signal_node("n1", signal.SIGSTOP)
+    repl.evaluate("""
+        (let ((prices (make-f64vector 1000000 1.5)))
+          (spawn 'n1 (lambda () (send parent (f64vector-length prices)))))""")
+    repl.process.send_signal(signal.SIGSTOP)
+    cluster.signal_node("n1", signal.SIGCONT)
+    suspend_client(repl)
+    assert repl.evaluate("(recv (length length) (after 5 'timeout))") == "1000000"
+
+
+@pytest.mark.xfail(reason="only the crashed node knew of the undelivered message", strict=True)
+def test_recv_raises_if_the_sending_node_crashes_in_a_sleep(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define parent (self))
+        (spawn 'n1 (lambda () (monitor parent) (send parent 'ready) (recv) (send parent 'late)
+                     (register! 'has-sent (spawn-daemon 'n1 (lambda () (recv))))))
+        (recv)""")
+    repl.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: cluster.evaluate("(pid? (whereis 'has-sent 'n1))") == "#t")
+    cluster.signal_node("n1", signal.SIGKILL)
+    wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
+    repl.process.send_signal(signal.SIGCONT)
+    assert repl.evaluate("""
+        (guard (raised ((node-down-error? raised) (error-node raised)))
+          (spawn (lambda () (sleep 8) (send parent 'timeout)))
+          (recv))""") == "n1"
+
+
 def test_recv_raises_if_the_sending_node_is_drained_in_a_sleep(cluster):
     repl = cluster.start_repl()
     repl.evaluate("""

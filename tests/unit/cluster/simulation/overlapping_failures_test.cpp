@@ -1,5 +1,7 @@
 // A failure report does not wait for two failure timeouts in sequence.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -109,6 +111,18 @@ TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartOnANodeThatHasJustStarte
   network_.run_for(100ms);
   migrate_process(watcher, destination);
   EXPECT_TRUE(wait_for_report(watcher, 2400ms));
+}
+
+// An expected failure: the inherited timeout omits the time that the snapshot was in transit.
+TEST_F(OverlappingFailures, FailureTimeoutRunsWhileTheWatchersSnapshotIsInTransit) {
+  const GlobalId watcher = create_process(get_server(0));
+  start_monitor(watcher, create_process(first_client_));
+  network_.run_for(1s);
+  network_.stall_link(get_server(0), third_client_, 2600ms);
+  crash_node(first_client_);
+  ASSERT_TRUE(start_migration(watcher, third_client_));
+  network_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_process(watcher).watches.empty()), "watches");
 }
 
 }  // namespace
