@@ -171,14 +171,6 @@ void Scheduler::report_loss(Value sender, Value target, Value node_name) {
   runtime_->make_ready(*process);
 }
 
-void Scheduler::withdraw_loss(Value sender, Value target) {
-  const LockedProcess process = runtime_->processes.find_process(sender);
-  if (!process) return;
-  std::vector<Loss>& losses = process->get_extension().losses;
-  const auto loss = std::ranges::find(losses, target, &Loss::target);
-  if (loss != losses.end()) losses.erase(loss);
-}
-
 Value Scheduler::find_name(Value name) const { return runtime_->names.find_name(name); }
 
 size_t Scheduler::get_runnable_count() const { return runtime_->pool.get_runnable_count(); }

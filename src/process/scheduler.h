@@ -156,8 +156,6 @@ class Scheduler {
   /// so that a `recv` without `after` raises, unless a monitor or link of `sender` reports the
   /// failure.
   void report_loss(Value sender, Value target, Value node_name);
-  /// Undoes a report_loss whose messages have been delivered after all.
-  void withdraw_loss(Value sender, Value target);
 
   /// Returns the pid registered under the symbol `name`, or #f.
   Value find_name(Value name) const;

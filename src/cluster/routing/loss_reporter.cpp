@@ -126,12 +126,11 @@ void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages
       context_.missed.record_failure(node, message);
     }
   }
-  if (const LossMark* mark = context_.losses.find_mark(sender, target)) {
+  if (LossMark* mark = context_.losses.find_mark(sender, target)) {
     if (mark->is_silent && backlog.is_loss_deferred) {
       is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
     } else if (is_deliverable && mark->is_backlog_complete) {
-      if (!mark->is_silent) context_.host.withdraw_loss(sender, target);
-      clear_loss_mark(sender, target);
+      mark->is_redelivered = true;
     }
   }
   context_.sender.wake_blocked_senders(node);
@@ -301,7 +300,7 @@ void LossReporter::abandon_unsent_signals(const std::vector<LostSignal>& signals
 void LossReporter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {
   if (!is_enabled(Safeguard::kExitedSenderMark) && !context_.host.has_process(sender)) return;
   const bool must_report = context_.losses.add_mark(sender, target, mark);
-  if (must_report && mark.node != kNoNode && context_.membership.get_self().is_client)
+  if (!mark.is_silent && mark.node != kNoNode && context_.membership.get_self().is_client)
     unreported_losses_[{sender, target}] = mark.node;
   if (!context_.host.has_process(sender)) {
     exited_senders_.push_back(sender);

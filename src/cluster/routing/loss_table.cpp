@@ -19,7 +19,8 @@ void merge_fence(std::vector<EpochFence>& fences, const EpochFence& fence) {
 void SenderLosses::write(ByteWriter& writer) const {
   writer.write_varint(marks.size());
   for (const auto& [target, mark] : marks) {
-    writer.write_raw(encode_fields(target, mark.node, mark.is_silent, mark.has_told_target));
+    writer.write_raw(encode_fields(target, mark.node, mark.is_silent, mark.has_told_target,
+                                   mark.is_redelivered));
   }
   write_fixed_list(writer, fences);
 }
@@ -30,6 +31,7 @@ SenderLosses SenderLosses::read(ByteReader& reader) {
     const auto target = reader.read_fixed<GlobalId>();
     losses.marks[target] = {reader.read_fixed<NodeId>(), reader.read_byte() != 0,
                             reader.read_byte() != 0};
+    losses.marks[target].is_redelivered = reader.read_byte() != 0;
   }
   losses.fences = read_fixed_list<EpochFence>(reader);
   return losses;
@@ -50,6 +52,7 @@ bool LossTable::add_mark(GlobalId sender, GlobalId target, const LossMark& mark)
     return !mark.is_silent;
   }
   entry->second.has_told_target = false;
+  entry->second.is_redelivered = false;
   entry->second.is_backlog_complete &= mark.is_backlog_complete;
   return !mark.is_silent && std::exchange(entry->second.is_silent, false);
 }

@@ -44,8 +44,6 @@ class SignalHost {
   /// A message from `sender` to `target` on `node` may have been lost. If `node` is kNoNode, the
   /// message was refused for its size.
   virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
-  /// The messages of that report have been sent again, and none is missing.
-  virtual void withdraw_loss(GlobalId /*sender*/, GlobalId /*target*/) {}
   /// `sender` has exited without learning that its message to `target` was refused for its size.
   /// `client` is that of `sender`, or kNoNode.
   virtual void report_unraised_refusal(GlobalId /*sender*/, GlobalId /*target*/,

@@ -59,7 +59,7 @@ SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
     }
     context_.watches.remove_ended_watch(signal, /*is_outgoing=*/true);
     LossMark* mark = context_.losses.find_mark(signal.sender, signal.target);
-    if (mark != nullptr && is_answer(signal.kind) &&
+    if (mark != nullptr && !mark->is_redelivered && is_answer(signal.kind) &&
         is_enabled(Safeguard::kMarkedAnswerSubstitute) && signal.kind != SignalKind::kResult &&
         !(signal.kind == SignalKind::kReply && std::exchange(mark->has_told_target, true))) {
       route_signal(make_node_down_substitute(signal, context_.self));

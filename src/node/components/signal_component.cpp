@@ -392,10 +392,6 @@ void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node)
                          node == kNoNode ? kFalse : intern_node_name(node));
 }
 
-void SignalComponent::withdraw_loss(GlobalId sender, GlobalId target) {
-  scheduler_.withdraw_loss(make_pid(sender), make_pid(target));
-}
-
 void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) {
   const NodeId target_node = signal_service_.get_route(target).node;
   get_runtime().log_error(

@@ -56,7 +56,6 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
-  void withdraw_loss(GlobalId sender, GlobalId target) override;
   void report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;

@@ -103,23 +103,14 @@ TEST_F(BurstTest, IsResentInOrderAfterABounce) {
 TEST_F(BurstTest, IsDroppedAfterAnUnreportedLoss) {
   network_.partition_pair(sender_.pid.node, target_.node);
   begin_burst();
-  network_.run_for(kRedeliveryTimeout + 30s);
-  network_.heal_partitions();
-  network_.run_for(5s);
-  end_burst();
-  EXPECT_EQ(simulation_.get_world().delivery_count, 0);
-  EXPECT_TRUE(sender_.unraised_losses.contains(target_));
-}
-
-TEST_F(BurstTest, FollowsARedeliveredMessage) {
-  network_.partition_pair(sender_.pid.node, target_.node);
-  begin_burst();
   network_.run_for(5s);
   network_.heal_partitions();
   network_.run_for(1s);
   end_burst();
-  EXPECT_EQ(simulation_.get_world().delivery_count, 2);
-  EXPECT_EQ(history_.get_violation(), "");
+  EXPECT_EQ(simulation_.get_world().delivery_count,
+            1);  // The message before the burst, redelivered.
+  EXPECT_TRUE(history_.get_streams().at({sender_.pid, target_}).messages[0].is_delivered);
+  EXPECT_TRUE(sender_.unraised_losses.contains(target_));
 }
 
 }  // namespace

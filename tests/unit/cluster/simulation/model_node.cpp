@@ -332,10 +332,6 @@ void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId /*node*/) {
   process.unraised_losses.insert(target);
 }
 
-void ModelNode::withdraw_loss(GlobalId sender, GlobalId target) {
-  if (ModelProcess* process = find_process(sender)) process->unraised_losses.erase(target);
-}
-
 void ModelNode::set_direct_delivery(GlobalId pid, bool is_enabled) {
   if (ModelProcess* process = find_process(pid)) process->accepts_direct_delivery = is_enabled;
 }

@@ -129,7 +129,6 @@ class ModelNode final : private SignalHost, private MigrationHost {
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
-  void withdraw_loss(GlobalId sender, GlobalId target) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;

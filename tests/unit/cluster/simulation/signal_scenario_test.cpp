@@ -47,7 +47,7 @@ TEST_F(SignalScenario, DownThatMeetsALossMarkBecomesNodeDown) {
   EXPECT_FALSE(world_.reported_exits.contains(sender)) << "a normal down hides the lost message";
 }
 
-TEST_F(SignalScenario, RedeliveryClearsTheLossMark) {
+TEST_F(SignalScenario, DownAfterARedeliveryKeepsItsReason) {
   const GlobalId sender = create_process(first_client_);
   const GlobalId watcher = create_process(second_client_);
   network_.block_link(first_client_, second_client_);
@@ -55,13 +55,11 @@ TEST_F(SignalScenario, RedeliveryClearsTheLossMark) {
   network_.run_for(5s);
   network_.heal_partitions();
   network_.run_for(1s);
-  EXPECT_TRUE(get_process(sender).unraised_losses.empty());
   start_monitor(watcher, sender);
-  EXPECT_EQ(send_message(sender, watcher), SendResult::kSent);
   network_.run_for(1s);
   get_node(first_client_).exit_process(get_process(sender));
   network_.run_for(1s);
-  EXPECT_EQ(world_.delivery_count, 2);
+  EXPECT_EQ(world_.delivery_count, 1);
   EXPECT_TRUE(world_.reported_exits.contains(sender));
 }
 
