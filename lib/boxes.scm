@@ -2,11 +2,19 @@
 ;; On a shared box, `procedure` runs once, at the home node, and may not block or use another proxy.
 ;; If the home is another node, the data that it captures is read-only.
 (define (box-update! box procedure)
-  (%update-box! box procedure %serve-box-update))
+  (%update-box-without-read! box procedure %serve-box-update))
 
 (define (%update-box-without-result! box procedure)
-  (%update-box! box procedure %serve-box-update-without-result)
+  (%update-box-without-read! box procedure %serve-box-update-without-result)
   #f)
+
+;;; An atomic form is no read, also of a box that is not shared yet.
+(define (%update-box-without-read! box procedure update!)
+  (if (or (%shared-cell? box) (%has-read-flag? box))
+      (%update-box! box procedure update!)
+      (let ((content (%update-box! box procedure update!)))
+        (%clear-box-read-flag box)
+        content)))
 
 ;;; The home of a proxy runs this, in a process that continues the caller's default random source.
 (define (%report-box-update update! box procedure generator-state)

@@ -125,24 +125,55 @@ bool is_atomic_call(const Expression& expression) {
          expression.operands.size() == 3;
 }
 
-/// Whether `form` binds, tests or passes on the value of operand `index`, and not only returns it.
-bool uses_operand(const Expression& form, size_t index) {
+/// Whether `form` binds, tests or passes on the value of operand `index`.
+bool may_use_operand(const Expression& form, size_t index) {
   if (form.kind == kIf) return index == 0;
-  if (form.kind != kLet) {
-    return form.kind != kSequence && form.kind != kFix && !form.is_lambda() &&
-           get_called_builtin_name(form) != kResultUseName;
-  }
-  return index < form.variables.size() && form.get_body().kind != kLocalReference &&
+  if (form.kind == kLet) return index < form.variables.size();
+  return form.kind != kSequence && form.kind != kFix && !form.is_lambda() &&
+         get_called_builtin_name(form) != kResultUseName;
+}
+
+/// Whether the body of the kLet `form` uses variable `index`, and does not only return it.
+bool uses_variable(const Expression& form, size_t index) {
+  return form.get_body().kind != kLocalReference &&
          contains_expression(form.get_body(), [&](const Expression& part) {
            return part.variable == form.variables[index];
          });
 }
 
+/// Adds the atomic forms whose result can be the value of `expression`.
+void find_result_sources(Expression*& expression, std::vector<Expression**>& calls) {
+  check_stack_depth(expression->position);
+  std::vector<Expression*>& operands = expression->operands;
+  const ExpressionKind kind = expression->kind;
+  if (is_atomic_call(*expression)) {
+    calls.push_back(&expression);
+  } else if (kind == kIf) {
+    find_result_sources(operands[1], calls);
+    find_result_sources(operands[2], calls);
+  } else if (kind == kSequence || kind == kLet || kind == kFix) {
+    for (size_t index = 0; index < expression->variables.size(); ++index) {
+      if (operands.back()->kind == kLocalReference &&
+          operands.back()->variable == expression->variables[index]) {
+        find_result_sources(operands[index], calls);
+      }
+    }
+    find_result_sources(operands.back(), calls);
+  }
+}
+
 /// Makes each result of an atomic form that `form` uses count as a read.
 void mark_used_results(Arena& arena, Expression& form) {
+  std::vector<Expression**> calls;
   for (size_t index = 0; index < form.operands.size(); ++index) {
-    Expression*& call = form.operands[index];
-    if (!is_atomic_call(*call) || !uses_operand(form, index)) continue;
+    const size_t old_count = calls.size();
+    if (!may_use_operand(form, index)) continue;
+    find_result_sources(form.operands[index], calls);
+    if (calls.size() > old_count && form.kind == kLet && !uses_variable(form, index))
+      calls.resize(old_count);
+  }
+  for (Expression** operand : calls) {
+    Expression*& call = *operand;
     const ExpressionBuilder builder(arena, call->position);
     Variable* box = builder.make_variable("box");
     Expression* initializer = std::exchange(call->operands[1], builder.make_reference(box));

@@ -86,7 +86,8 @@ class CellAnalysis {
 
 class CellConversion {
  public:
-  CellConversion(Arena& arena, VariableSet cells) : arena_(arena), cells_(std::move(cells)) {}
+  CellConversion(Arena& arena, VariableSet cells, CodeOrigin origin)
+      : arena_(arena), cells_(std::move(cells)), origin_(origin) {}
 
   Expression* convert_expression(Expression* expression) const {
     check_stack_depth(expression->position);
@@ -152,8 +153,8 @@ class CellConversion {
   }
 
   /// Only its own process can see a cell that is not shared, so a read and a write suffice for it.
-  static Expression* make_atomic_update(const ExpressionBuilder& builder,
-                                        const Expression& assignment, Expression* target) {
+  Expression* make_atomic_update(const ExpressionBuilder& builder, const Expression& assignment,
+                                 Expression* target) const {
     std::vector<Variable*> operands(assignment.operands.size());
     for (Variable*& operand : operands) operand = builder.make_variable("operand");
     Variable* cell = builder.make_variable("cell");
@@ -165,8 +166,9 @@ class CellConversion {
       arguments.insert(arguments.begin(), builder.make_reference(cell));
       return builder.make_builtin_call(name, std::move(arguments));
     };
-    Expression* new_value =
-        make_operation(builder, assignment, make_arguments({}), call_on_cell("%variable-ref"));
+    Expression* new_value = make_operation(
+        builder, assignment, make_arguments({}),
+        call_on_cell(origin_ == CodeOrigin::kProgram ? "%variable-load" : "%variable-ref"));
     Expression* shared_update = call_on_cell(
         "%cell-combine!", make_arguments({builder.make_builtin(*assignment.builtin),
                                           builder.make_integer(assignment.cell_operand_index)}));
@@ -180,6 +182,7 @@ class CellConversion {
 
   Arena& arena_;
   VariableSet cells_;
+  CodeOrigin origin_;
 };
 
 }  // namespace
@@ -189,7 +192,7 @@ Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin ori
   const bool has_stores = add_store_checks(arena, expression, cells, origin);
   remove_guard_markers(*expression);
   if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));
-  return CellConversion(arena, std::move(cells)).convert_expression(expression);
+  return CellConversion(arena, std::move(cells), origin).convert_expression(expression);
 }
 
 }  // namespace alate

@@ -454,6 +454,11 @@ class StoreChecker {
     const bool is_box = store.kind == kCall;
     Expression* plain_store = builder.make_builtin_call(is_box ? "set-box!" : "%variable-set!",
                                                         {make_cell(), make_value()});
+    if (procedure == kLiteralStoreName) {
+      Expression* clear_flag = builder.make_builtin_call(
+          is_box ? "%clear-box-read-flag" : "%clear-variable-read-flag", {make_cell()});
+      plain_store = builder.make_sequence({clear_flag, plain_store});
+    }
     return finish_let(binding, make_sharing_branch(store, make_cell(), shared_store, plain_store));
   }
 

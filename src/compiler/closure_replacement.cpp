@@ -5,7 +5,9 @@
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
+#include "data/hash_table.h"
 #include "data/lists.h"
+#include "objects/ephemeron_table.h"
 
 namespace alate {
 namespace {
@@ -23,23 +25,31 @@ bool is_writable(Value object) {
   return segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite;
 }
 
-std::vector<ClosureSlot> list_closure_slots(BindingTable bindings, Value programs) {
-  std::vector<ClosureSlot> closure_slots;
+bool is_searched(Value object) {
+  return is_writable(object) && !EnvironmentRef::matches(object) &&
+         !has_type(object, ObjectType::kFrames);
+}
+
+struct ClosureUses {
+  std::vector<ClosureSlot> slots;
+  std::vector<HashTableRef> tables;  ///< Their keys may be among the slots.
+};
+
+ClosureUses find_closure_uses(BindingTable bindings, Value programs) {
+  ClosureUses uses;
   const auto add_slots = [&](Value object, Value) {
-    if (!is_writable(object) || EnvironmentRef::matches(object) ||
-        has_type(object, ObjectType::kFrames)) {
-      return false;
-    }
+    if (!is_searched(object)) return false;
+    if (HashTableRef::matches(object)) uses.tables.emplace_back(object);
     const std::span<const Value> slots = get_sent_slots(object);
     for (size_t index = 0; index < slots.size(); ++index) {
       if (slots[index].is_closure())
-        closure_slots.push_back({object, index, ClosureRef(slots[index])});
+        uses.slots.push_back({object, index, ClosureRef(slots[index])});
     }
     return true;
   };
   visit_with_variable_names(bindings, add_slots);
   if (programs.is_pair()) visit_with_variable_names(programs, add_slots);
-  return closure_slots;
+  return uses;
 }
 
 bool have_same_signature(const Code& left_code, const Code& right_code) {
@@ -80,15 +90,22 @@ class ClosureReplacer {
       match_lambdas(*children[index], find_new_child(children, index, new_lambda));
   }
 
-  Value replace_closures(BindingTable bindings, Value programs) {
-    const std::vector<ClosureSlot> slots = list_closure_slots(bindings, programs);
+  Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
+    auto [slots, tables] = find_closure_uses(bindings, programs);
     for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
+    std::erase_if(tables, [&](HashTableRef table) { return !reaches_replaced_closure(table); });
     std::vector<BindingRef> replaced_bindings;
     for (const Value binding : bindings.get_elements()) {
       if (!binding.is_false() && new_closures_.contains(BindingRef(binding).get_content()))
         replaced_bindings.emplace_back(binding);
     }
     // These may throw a request to retry, so they precede every store.
+    if (!weak_entries.is_false()) copy_weak_entries(EphemeronTable(weak_entries));
+    for (const HashTableRef table : tables) {
+      Heap::ensure_writable(table);
+      Heap::ensure_writable(table.get_entries());
+      Heap::ensure_writable(table.get_buckets());
+    }
     for (const BindingRef binding : replaced_bindings) binding.ensure_dependents_writable();
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) Heap::ensure_writable(slot.object);
@@ -100,6 +117,7 @@ class ClosureReplacer {
     }
     for (const auto& [old_closure, new_closure] : new_closures_)
       copy_free_variables(ClosureRef(old_closure), ClosureRef(new_closure));
+    for (const HashTableRef table : tables) table.rehash_keys(heap_);
     return heap_.make_list(stale_names_);
   }
 
@@ -132,6 +150,22 @@ class ClosureReplacer {
     new_closures_[closure] = heap_.make_object(ObjectType::kClosure, slots);
   }
 
+  bool reaches_replaced_closure(HashTableRef table) const {
+    bool is_found = false;
+    visit_with_variable_names(table.get_entries(), [&](Value object, Value) {
+      is_found |= new_closures_.contains(object);
+      return !is_found && is_searched(object);
+    });
+    return is_found;
+  }
+
+  void copy_weak_entries(EphemeronTable table) {
+    for (const auto& [old_closure, new_closure] : new_closures_) {
+      const Value entries = table.find_value(heap_, old_closure);
+      if (entries != kAbsent) table.set_value(heap_, new_closure, entries);
+    }
+  }
+
   void store_closure(const ClosureSlot& slot, Value closure) {
     if (!slot.object.is_pair()) return heap_.store_slot(slot.object, slot.index, closure);
     slot.index == 0 ? heap_.store_car(slot.object, closure) : heap_.store_cdr(slot.object, closure);
@@ -159,12 +193,13 @@ class ClosureReplacer {
 
 std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) {
   std::set<const Code*> codes;
-  for (const ClosureSlot& slot : list_closure_slots(bindings, programs))
+  for (const ClosureSlot& slot : find_closure_uses(bindings, programs).slots)
     codes.insert(&slot.closure.get_code());
   return codes;
 }
 
-Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements) {
+Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
+                       Value weak_entries) {
   ClosureReplacer replacer(heap);
   for (const Value replacement : ListElements(replacements)) {
     ClosureReplacer::Lambda lambda;
@@ -172,7 +207,7 @@ Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value 
       lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
     replacer.match_lambdas(Code::from_value(get_car(replacement)), lambda);
   }
-  return replacer.replace_closures(bindings, programs);
+  return replacer.replace_closures(bindings, programs, weak_entries);
 }
 
 }  // namespace alate

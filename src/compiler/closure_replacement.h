@@ -15,7 +15,9 @@ std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs);
 /// `replacements` is a list of (old code . new thunk) for top-level forms. Replaces each closure of
 /// a lambda inside an old code with one of the same lambda inside the thunk, over the same captured
 /// values. Running calls keep their closures. Returns a list of the names of the procedures that
-/// have no counterpart, as when the thunk is #f.
-Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements);
+/// have no counterpart, as when the thunk is #f. In `weak_entries`, an EphemeronTable or #f, each
+/// new closure gets the entry of the old one.
+Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
+                       Value weak_entries);
 
 }  // namespace alate

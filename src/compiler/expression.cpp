@@ -55,11 +55,12 @@ std::string format_expression(const Expression& expression) {
   return "(" + text + ")";
 }
 
-Expression* clone_expression(Arena& arena, const Expression& expression, SourcePosition position) {
+Expression* clone_expression(Arena& arena, const Expression& expression,
+                             std::optional<SourcePosition> position) {
   std::unordered_map<const Variable*, Variable*> copies;
   Expression* root = arena.create(expression);
   visit_expressions(*root, [&](Expression& part) {
-    part.position = position;
+    if (position) part.position = *position;
     if (copies.contains(part.variable)) part.variable = copies[part.variable];
     for (Variable*& variable : part.variables) {
       Variable*& copy = copies[variable];

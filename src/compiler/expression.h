@@ -112,9 +112,10 @@ void visit_expressions(Expression& expression, const Visitor& visit) {
   for (Expression* operand : expression.operands) visit_expressions(*operand, visit);
 }
 
-/// Returns a copy of `expression` with new bound variables, located at `position`. It shares the
-/// literals and the free variables.
-Expression* clone_expression(Arena& arena, const Expression& expression, SourcePosition position);
+/// Returns a copy of `expression` with new bound variables, located at `position` if that is given.
+/// It shares the literals and the free variables.
+Expression* clone_expression(Arena& arena, const Expression& expression,
+                             std::optional<SourcePosition> position = {});
 
 /// Returns `expression` as an S-expression on one line.
 std::string format_expression(const Expression& expression);

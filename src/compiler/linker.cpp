@@ -8,6 +8,7 @@
 #include "compiler/namespace.h"
 #include "compiler/optimizer.h"
 #include "compiler/top_level_context.h"
+#include "data/equality.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -92,10 +93,18 @@ class Namespace::Linker {
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
       if (source->expand_form) {
-        Expression* form = (*source->expand_form)();
-        RedefinitionTracker::add_references(*form, source->references);
+        const bool has_replaced_name = source->uses_any(replaced);
+        Expression* form = has_replaced_name ? (*source->expand_form)()
+                                             : clone_expression(arena_, *source->expansion);
+        if (has_replaced_name) {
+          RedefinitionTracker::add_references(*form, source->references);
+          source->record_expansion(*form);
+        }
         analyze_expression(*form, true);
         thunk = link_form(form);
+        // The new summaries guard none of its stores, so its closures keep their identity.
+        if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
+          continue;
         source->code = Pinned(ClosureRef(thunk).get_code());
       }
       replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);

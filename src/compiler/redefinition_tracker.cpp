@@ -21,6 +21,13 @@ bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
 
 }  // namespace
 
+void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
+  stores_literal = contains_expression(form, [](const Expression& part) {
+    return is_non_atomic_store(part) && part.operands.back()->kind == ExpressionKind::kLiteral;
+  });
+  expansion = stores_literal || defined_variable ? clone_expression(*arena, form) : nullptr;
+}
+
 void RedefinitionTracker::add_references(Expression& expression, std::set<Denotation>& references) {
   visit_expressions(expression, [&](const Expression& part) {
     if (part.builtin) references.insert(part.builtin);
@@ -35,16 +42,14 @@ RedefinitionTracker::FormSource RedefinitionTracker::describe_form(const TopLeve
   const auto* expand_form = context.find_form_source(&form);
   if (!expand_form || !(form.position.file || source.defined_variable)) return source;
   add_references(form, source.references);
-  source.stores_literal = contains_expression(form, [](const Expression& part) {
-    return is_non_atomic_store(part) && part.operands.back()->kind == ExpressionKind::kLiteral;
-  });
   source.scope = &context.get_expander().get_scope();
   Arena& arena = context.get_expander().get_arena();
-  source.arena_bytes = arena.get_allocated_bytes();
   if (form.position.file) {
     source.arena = arena.shared_from_this();
     source.expand_form = expand_form;
+    source.record_expansion(form);
   }
+  source.arena_bytes = arena.get_allocated_bytes();
   return source;
 }
 
@@ -81,8 +86,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
   std::vector<FormSource*> dependents;
   if (replaced.empty()) return dependents;
   const auto add_if_dependent = [&](FormSource& source) {
-    if (std::ranges::find_first_of(replaced, source.references) != replaced.end())
-      dependents.push_back(&source);
+    if (source.uses_any(replaced)) dependents.push_back(&source);
   };
   for (auto& [variable, source] : definitions_) add_if_dependent(source);
   std::ranges::for_each(older_sources_, add_if_dependent);
@@ -97,7 +101,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_literal_
   std::set<const FormSource*> visited;
   for (std::vector<Denotation> pending = resummarized; !pending.empty();) {
     for (FormSource* source : list_users(std::exchange(pending, {}))) {
-      if (!source->expand_form || !visited.insert(source).second) continue;
+      if (!source->expansion || !visited.insert(source).second) continue;
       if (source->stores_literal) stores.push_back(source);
       const auto entry = definitions_.find(source->defined_variable);
       if (entry == definitions_.end() || &entry->second != source) continue;
@@ -109,8 +113,10 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_literal_
   }
   if (stores.empty()) return stores;
   std::vector<Expression*> forms;
+  Arena arena;
   forms.reserve(definitions.size());
-  for (const FormSource* source : definitions) forms.push_back((*source->expand_form)());
+  for (const FormSource* source : definitions)
+    forms.push_back(clone_expression(arena, *source->expansion));
   summarize_exits(forms);
   return stores;
 }

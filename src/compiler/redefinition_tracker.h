@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -30,9 +31,18 @@ class RedefinitionTracker {
     std::shared_ptr<Arena> arena;
     /// Null for a form from `eval`, which may point into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
+    /// A copy of its latest expansion, which later macro definitions must not change. Null unless
+    /// it has `expand_form`, and is a definition or stores a literal.
+    const Expression* expansion = nullptr;
     Pinned code;  ///< Of its thunk.
     size_t arena_bytes = 0;
     bool stores_literal = false;  ///< Only the summaries of its callees can check such a store.
+
+    bool uses_any(const std::vector<Denotation>& variables) const {
+      return std::ranges::find_first_of(variables, references) != variables.end();
+    }
+    /// Call it before `form`, the result of `expand_form`, is compiled.
+    void record_expansion(const Expression& form);
   };
 
   /// Describes the expanded `form`. The caller sets FormSource::code.

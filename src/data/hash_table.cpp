@@ -263,6 +263,20 @@ void HashTableRef::refresh_address_hashes(Heap& heap) const {
   heap.charge_fuel(4 * (end - start));
 }
 
+void HashTableRef::rehash_keys(Heap& heap) const {
+  if (get_equivalence() == KeyEquivalence::kCustom) return;
+  std::vector<std::pair<size_t, uint64_t>> hashes;
+  for (size_t entry = 0; entry < get_entry_limit(); ++entry) {
+    if (!has_entry(entry)) continue;
+    const Value key = get_entry_key(entry);
+    const bool is_structural = key.is_pointer() && !is_symbol(key) && !is_hashed_by_address(key);
+    hashes.emplace_back(entry, is_structural ? compute_equal_hash(key) : get_entry_hash(entry));
+  }
+  std::ranges::fill(Heap::get_writable_elements(get_buckets()), 0);
+  for (const auto& [entry, hash] : hashes) link_entry(heap, entry, hash);
+  if (get_field(kOwnAddress) != 0) set_field(heap, kOwnAddress, 1);  // The next lookup rehashes.
+}
+
 void HashTableRef::record_epochs(Heap& heap) const {
   set_field(heap, kOwnAddress, value_.get_bits());
   set_field(heap, kOldEpoch, heap.get_old_epoch());

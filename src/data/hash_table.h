@@ -52,6 +52,9 @@ class HashTableRef : public ValueRef {
   void store_value(Heap& heap, Value key, Value value) const;
   void delete_key(Heap& heap, Value key) const;
   void delete_all(Heap& heap) const;
+  /// Call it when keys, or parts of them, have been replaced in place. The table and its storage
+  /// must be writable. Custom hashes stay as they are.
+  void rehash_keys(Heap& heap) const;
 
   /// Calls `visit(key, value)` in insertion order. `visit` must not change the table.
   void visit_entries(auto&& visit) const {

@@ -138,6 +138,21 @@ bool compile_setter(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+void store_cell_flags(Compiler& compiler, int cell, uint64_t flags) {
+  constexpr int kFlagByteIndex = 2;
+  compiler.code.mov(x86::byte_ptr(compiler.state.load_gpr(cell),
+                                  kFlagByteIndex - static_cast<int>(Value::kObjectTag)),
+                    flags >> 8 * kFlagByteIndex);
+}
+
+template <Type kType>
+bool compile_read_flag_reset(Compiler& compiler, const Operation& operation) {
+  if (!expect_type(compiler, operation[0], kType)) return false;
+  store_cell_flags(compiler, operation[0], 0);
+  compiler.define_constant(operation.result, kUnspecified);
+  return true;
+}
+
 template <Type kType>
 bool compile_cell_getter(Compiler& compiler, const Operation& operation) {
   if (!expect_type(compiler, operation[0], kType)) return false;
@@ -145,9 +160,10 @@ bool compile_cell_getter(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+template <bool (*kCompileGetter)(Compiler&, const Operation&)>
 bool compile_variable_load(Compiler& compiler, const Operation& operation) {
   const int content = compiler.get_temporary();
-  if (!compile_cell_getter<Type::kVariable>(compiler, {operation.arguments, content})) return false;
+  if (!kCompileGetter(compiler, {operation.arguments, content})) return false;
   guard_bound(compiler, content);
   compiler.define_copy(operation.result, content);
   return true;
@@ -355,7 +371,10 @@ constexpr Intrinsic kIntrinsics[] = {
     {"car", 1, compile_getter<Type::kPair, 0>},
     {"cdr", 1, compile_getter<Type::kPair, 1>},
     {"unbox", 1, compile_cell_getter<Type::kBox>},
-    {"%variable-ref", 1, compile_variable_load},
+    {"%variable-ref", 1, compile_variable_load<compile_cell_getter<Type::kVariable>>},
+    {"%variable-load", 1, compile_variable_load<compile_getter<Type::kVariable, 1>>},
+    {"%clear-box-read-flag", 1, compile_read_flag_reset<Type::kBox>},
+    {"%clear-variable-read-flag", 1, compile_read_flag_reset<Type::kVariable>},
     {"set-car!", 2, compile_setter<Type::kPair, 0>},
     {"set-cdr!", 2, compile_setter<Type::kPair, 1>},
     {"set-box!", 2, compile_setter<Type::kBox, 1>},
@@ -403,10 +422,7 @@ void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag,
 }
 
 void compile_cell_load(Compiler& compiler, int result, int cell) {
-  constexpr int kFlagByteIndex = 2;
-  compiler.code.mov(x86::byte_ptr(compiler.state.load_gpr(cell),
-                                  kFlagByteIndex - static_cast<int>(Value::kObjectTag)),
-                    Header::kReadFlag >> 8 * kFlagByteIndex);
+  store_cell_flags(compiler, cell, Header::kReadFlag);
   compile_word_load(compiler, result, cell, Value::kObjectTag, 1);
 }
 

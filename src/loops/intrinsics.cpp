@@ -118,6 +118,9 @@ Term store_field(IntrinsicCall& call) {
   return make_constant_term(call.graph, kUnspecified);
 }
 
+/// A vectorized loop does not maintain Header::kReadFlag.
+Term skip_call(IntrinsicCall& call) { return make_constant_term(call.graph, kUnspecified); }
+
 std::vector<Term> spread_values(IntrinsicCall& call) {
   const Term& values = call.arguments[0];
   const NodeId is_multiple = test_type<kMultipleValues>(call).get_node();
@@ -192,6 +195,9 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"unbox", load_cell<kBox>},
     {"set-box!", store_field<kBox, 0>},
     {"%variable-ref", load_cell<kVariable>},
+    {"%variable-load", load_cell<kVariable>},
+    {"%clear-box-read-flag", skip_call},
+    {"%clear-variable-read-flag", skip_call},
     {"%variable-set!", store_field<kVariable, 0>},
     {"%parameter-key", load_parameter_field<0>},
     {"%parameter-converter", load_parameter_field<2>},

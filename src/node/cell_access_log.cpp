@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "codec/variable_names.h"
 #include "data/hashing.h"
 #include "data/lists.h"
 #include "objects/shared_cell.h"
@@ -25,6 +26,12 @@ int64_t advance_read_clock(CallContext& call) {
 }
 
 Value get_table_key() { return get_process_symbols().cell_access_log; }
+
+uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
+
+bool was_read_before_sharing(const BoundObject& cell) {
+  return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();
+}
 
 using Interval = std::pair<int64_t, int64_t>;
 
@@ -80,6 +87,23 @@ class CellAccessLog::Table {
       if (version && entry.last_read_time > reply_time) reads[entry.cell_hash] = *version;
     }
     return reads;
+  }
+
+  /// Adds the reads that preceded the sharing of cells in `reply`, since the previous reply.
+  void add_unshared_reads(Value reply, int64_t time, TaskReads& reads) {
+    const int64_t reply_time = get_integer(kReplyTime);
+    // A cell by itself holds no value that was read.
+    if (update_sharing_time(time) <= reply_time || is_shared_cell(reply)) return;
+    visit_with_variable_names(reply, [&](Value object, Value) {
+      if (!is_shared_cell(object)) return !is_in_shared_space(object);
+      const BoundObject& cell = BoundObject::from_value(object);
+      const Entry& entry = find_slot(hash_cell(cell));
+      const bool is_last_read =
+          !entry.has_own_access || (entry.first_read_time < 0 && entry.creation_time > reply_time);
+      if (is_last_read && was_read_before_sharing(cell))
+        reads.try_emplace(hash_cell(cell), entry.own_write_count);
+      return false;
+    });
   }
   void set_reply_time(int64_t time) { set_integer(kReplyTime, time); }
 
@@ -182,12 +206,13 @@ void CellAccessLog::Entry::observe_version(int64_t version) {
 }
 
 CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell)
-    : CellAccessLog(call, fold_multiply(hash_value(cell.get_id())) | 1) {
-  const bool is_new = entry_->read_times[0] == 0 && entry_->own_write_count == 0;
+    : CellAccessLog(call, hash_cell(cell)) {
+  if (std::exchange(entry_->has_own_access, true)) return;
   // After an eviction, a new entry may replace one with a later read.
-  if (is_new && eviction_time_ == 0 && !cell.is_proxy() &&
-      static_cast<const SharedCell&>(cell).was_read_before_sharing()) {
+  if (eviction_time_ == 0 && was_read_before_sharing(cell)) {
     entry_->first_read_time = -1;
+    entry_->last_read_foreign_write_count = 0;
+    entry_->is_last_read_imported = false;
   }
 }
 
@@ -207,6 +232,11 @@ void CellAccessLog::record_read(int64_t version) {
 void CellAccessLog::record_result(int64_t version) {
   entry_->observe_version(version);
   append_read(version - entry_->own_write_count);
+}
+
+void CellAccessLog::record_write(int64_t version) {
+  entry_->observe_version(version - 1);
+  ++entry_->own_write_count;
 }
 
 void CellAccessLog::set_last_read() {
@@ -244,11 +274,14 @@ TaskReads CellAccessLog::export_reads(const CallContext& call) {
   return state.is_false() ? TaskReads() : Table::export_reads(state);
 }
 
-TaskReads CellAccessLog::export_reply_reads(CallContext& call) {
-  if (!Table::exists(call)) return {};
-  const Table table(call);
+TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
+  const int64_t time = get_read_clock(call);
+  if (time == 0) return {};
+  Table table(call);
   table.ensure_writable();  // For record_reply.
-  return table.export_reply_reads(get_read_clock(call));
+  TaskReads reads = table.export_reply_reads(time);
+  if (reply.is_pointer()) table.add_unshared_reads(reply, time, reads);
+  return reads;
 }
 
 void CellAccessLog::record_reply(CallContext& call) {
@@ -269,7 +302,8 @@ void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
 }
 
 void CellAccessLog::import_read(int64_t version) {
-  // The process may have written the cell since the task read it, so `version` gives only a bound.
+  // The process may have written the cell since the task read it. Those writes have observed
+  // whether another process wrote in between.
   entry_->observe_version(version);
   const bool is_current = version >= entry_->foreign_write_version;
   append_read(is_current ? entry_->min_foreign_write_count : entry_->foreign_write_count);

@@ -57,15 +57,17 @@ class CellAccessLog {
   void consume_reads(Value reads);
   /// Returns the reads of the running process, which is a task.
   static TaskReads export_reads(const CallContext& call);
-  /// Returns the last reads of the running process since its previous reply.
-  static TaskReads export_reply_reads(CallContext& call);
+  /// Returns the last reads of the running process since its previous reply. Those of the cells
+  /// that `reply` reaches include reads from before the cells were shared.
+  static TaskReads export_reply_reads(CallContext& call, Value reply);
   /// Call it once the reply has been sent.
   static void record_reply(CallContext& call);
   /// May throw a request to retry, so that import_reads will not.
   static void prepare_import(CallContext& call);
   /// May throw a request to retry, and is idempotent.
   static void import_reads(CallContext& call, const TaskReads& reads);
-  void record_write() { ++entry_->own_write_count; }
+  /// The process's own write has given the cell `version`.
+  void record_write(int64_t version);
 
   /// Returns the version that the cell has unless another process wrote it after a read in the read
   /// set `reads`; a negative one if that is known. Returns nothing if there was no such read.
@@ -92,6 +94,7 @@ class CellAccessLog {
     int64_t last_read_time = 0;
     int64_t last_read_foreign_write_count = 0;  ///< Negative if it was stale on arrival.
     bool is_last_read_imported = false;
+    bool has_own_access = false;  ///< Otherwise it has only imported reads.
 
     std::optional<int64_t> find_last_read_version() const;
     void observe_version(int64_t version);

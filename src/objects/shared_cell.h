@@ -31,11 +31,13 @@ struct CellTransition {
 /// The result is kUnbound if the operation reads a variable before its definition. Throws
 /// SchemeError.
 CellTransition compute_transition(Heap& heap, CellState state, const Operation& operation);
-/// Whether an operation on a shared cell returns (result . version), because its result is a
-/// content.
+/// Whether `kind` applies to cells. A shared one returns (result . version).
 inline bool returns_version(OperationKind kind) {
   return kind == OperationKind::kRead || kind == OperationKind::kSwap ||
-         kind == OperationKind::kAdd;
+         kind == OperationKind::kAdd || kind == OperationKind::kWrite ||
+         kind == OperationKind::kCombine || kind == OperationKind::kCompareAndSwap ||
+         kind == OperationKind::kWriteIfUnchanged ||
+         kind == OperationKind::kWriteIfUnchangedOrEqual;
 }
 /// The result of `transition` as a shared cell returns it; see returns_version.
 Value make_shared_result(Heap& heap, OperationKind kind, CellTransition transition);

@@ -8,6 +8,7 @@ namespace alate {
 struct ProcessSymbols {
   Value cell_access_log = intern_permanent_symbol("%cell-access-log");  ///< A process-local key.
   Value supervisor = intern_permanent_symbol("%supervisor");            ///< Likewise.
+  Value weak_entries = intern_permanent_symbol("%weak-entries");        ///< Likewise.
   Value normal = intern_permanent_symbol("normal");
   Value killed = intern_permanent_symbol("killed");
   Value no_process = intern_permanent_symbol("no-process");

@@ -15,6 +15,7 @@
 #include "data/lists.h"
 #include "node/proxy/operations.h"
 #include "objects/input_port.h"
+#include "process/symbols.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -119,7 +120,8 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
 Value replace_top_level_closures(CallContext& call, Value replacements) {
   const ProcessTopLevel top_level(call);
   return replace_closures(call.get_heap(), top_level.get_bindings(),
-                          top_level.get_execution_state().programs, replacements);
+                          top_level.get_execution_state().programs, replacements,
+                          call.get_process_local(get_process_symbols().weak_entries));
 }
 
 constexpr Builtin kTopLevelBuiltins[] = {

@@ -170,7 +170,7 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
   const Value payload =
-      attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call));
+      attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call, value));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

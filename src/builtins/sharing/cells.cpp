@@ -44,12 +44,14 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
   if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
-  const Value result = perform_operation(call, cell, operation);
-  if (result == kSignal || !has_written_cell(operation.kind, result)) return result;
-  log.record_write();
-  if (!returns_version(operation.kind)) return result;
-  log.record_result(get_cdr(result).get_fixnum());
-  return get_car(result);
+  const Value versioned_result = perform_operation(call, cell, operation);
+  if (versioned_result == kSignal) return kSignal;
+  const Value result = get_car(versioned_result);
+  if (!has_written_cell(operation.kind, result)) return result;
+  const int64_t version = get_cdr(versioned_result).get_fixnum();
+  log.record_write(version);
+  if (operation.kind == kSwap || operation.kind == kAdd) log.record_result(version);
+  return result;
 }
 
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
@@ -73,6 +75,20 @@ Value make_box(Heap& heap, Value content) { return heap.make_object(ObjectType::
 Value read_cell(CallContext& call, CellRef cell) {
   return has_type(cell, ObjectType::kBox) ? read_private_cell(cell)
                                           : apply_to_cell(call, cell, {kRead});
+}
+
+/// For the unshared path of an atomic form, which is no read.
+Value load_variable(CallContext& call, CellRef cell) {
+  const bool is_bound = is_private_cell(cell) && load_slot(cell, 0) != kUnbound;
+  return is_bound ? load_slot(cell, 0) : read_cell(call, cell);
+}
+
+bool has_read_flag(Value cell) {
+  return is_private_cell(cell) && get_header(cell).has_flag(Header::kReadFlag);
+}
+
+void clear_read_flag(Value cell) {
+  if (has_read_flag(cell)) *cell.get_address() = get_header(cell).remove_flags(Header::kReadFlag);
 }
 
 template <OperationKind kKind>
@@ -188,7 +204,7 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   const auto [value, version, generator_state] = std::tuple(fields[0], fields[1], fields[2]);
   restore_default_generator(call, generator_state);
   if (!version.is_fixnum()) return call.raise(value);
-  log.record_write();
+  log.record_write(version.get_fixnum());
   log.record_result(version.get_fixnum());
   return value;
 }
@@ -234,7 +250,7 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});
   count_cell_operations(cell, 1);
-  log.record_write();
+  log.record_write(version);
   log.record_result(version);
   return content;
 }
@@ -262,6 +278,15 @@ constexpr Builtin kCellBuiltins[] = {
      BuiltinEffect::kReadsCell},
     {"(%variable-set! cell value)", "Assigns a variable.", invoke_builtin<store_computed_value>,
      BuiltinEffect::kWritesObject},
+    {"(%variable-load cell)",
+     "As `%variable-ref`, but does not count as a read of an unshared cell.",
+     invoke_builtin<load_variable>, BuiltinEffect::kReadsCell},
+    {"(%has-read-flag? cell)", "Returns whether `cell` is unshared and has been read.",
+     invoke_builtin<has_read_flag>},
+    {"(%clear-box-read-flag box)", "Forgets the reads of `box`, if it is unshared.",
+     invoke_builtin<clear_read_flag>},
+    {"(%clear-variable-read-flag cell)", "Forgets the reads of a variable, if it is unshared.",
+     invoke_builtin<clear_read_flag>},
     {"(%shared-cell? value)", "Returns whether `value` is a cell that has been sent.",
      invoke_builtin<is_shared_cell>},
     {"(%cell-combine! cell operator position operand ...)",

@@ -5,8 +5,8 @@
 #include "objects/private_weak_table.h"
 #include "objects/weak_table.h"
 #include "process/scheduler.h"
+#include "process/symbols.h"
 #include "value/identity.h"
-#include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -33,9 +33,8 @@ Value apply_to_table(CallContext& call, WeakTableRef table, std::optional<Value>
 
 /// The running process's entries, for all of its weak tables, under keys in its heap.
 EphemeronTable get_private_entries(CallContext& call) {
-  static const Value name = intern_permanent_symbol("%weak-entries");
-  return EphemeronTable(
-      call.ensure_process_local(name, [&] { return EphemeronTable::create(call.get_heap()); }));
+  return EphemeronTable(call.ensure_process_local(
+      get_process_symbols().weak_entries, [&] { return EphemeronTable::create(call.get_heap()); }));
 }
 
 Value find_key_entries(CallContext& call, WeakTableRef table, Value key) {

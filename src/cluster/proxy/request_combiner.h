@@ -42,6 +42,8 @@ class RequestCombiner {
   }
 
  private:
+  /// Removes the operations of the next request from `queued`. Runs under the `Lock`.
+  virtual Batch extract_batch(Batch& queued) { return std::exchange(queued, {}); }
   /// Returns nothing if `batch` cannot be encoded, which fails it as not applied.
   virtual std::optional<EncodedBatch> encode_batch(Batch& batch) = 0;
   /// Called once for each batch.
@@ -51,7 +53,7 @@ class RequestCombiner {
   Batch take_queued_batch() {
     const std::lock_guard guard(lock_);
     is_sending_ = !queued_batch_.is_empty();
-    return std::exchange(queued_batch_, {});
+    return extract_batch(queued_batch_);
   }
 
   void send_batch(ProxyService& service, const BoundReference& proxy, Batch batch) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/proxy/request_combiner.h"
 #include "node/proxy/batch.h"
 #include "process/accounting/owner.h"
@@ -13,6 +15,7 @@ struct RemoteUpdate {
   OwnerId owner;
   RequestToken token;
   std::shared_ptr<void> unanswered;  ///< From withdraw_if_abandoned.
+  bool travels_alone = false;        ///< The home had no memory for a request that included it.
 };
 
 /// The updates that travel in one request.
@@ -20,7 +23,7 @@ struct UpdateBatch {
   bool is_empty() const { return updates.empty(); }
   bool has_writes() const { return true; }
 
-  std::vector<RemoteUpdate> updates;
+  std::deque<RemoteUpdate> updates;
   OperationBatch operations;  ///< Filled when the batch is sent.
 };
 
@@ -35,9 +38,13 @@ class UpdateCombiner final : private RequestCombiner<UpdateBatch, SpinLock> {
 
  private:
   // These run under the NodeLock.
+  UpdateBatch extract_batch(UpdateBatch& queued) override;
   std::optional<EncodedBatch> encode_batch(UpdateBatch& batch) override;
   void complete_batch(const BoundReference& proxy, const UpdateBatch& batch,
                       const ProxyReply& reply) override;
+
+  /// Both nodes hold all results of a batch at once, so this follows the size of the replies.
+  size_t max_batch_size_ = 16;
 };
 
 }  // namespace alate

@@ -64,7 +64,7 @@
                         (let ((content variable))
                           (vector-ref content (- (vector-length content) 1)))))
       (register-write ,(lambda (value)
-                         (let ((content (make-vector (if (zero? (remainder value 7)) 20 2) value)))
+                         (let ((content (make-vector (if (zero? (remainder value 7)) 20000 2) value)))
                            (overwrite-cell! (lambda () variable)
                                             (lambda () (set! variable content)))))))))
 
