@@ -21,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kFullQueueSize = size_t{256} << 10;
-constexpr size_t kMaxQueueSizeForLogs = size_t{4} << 20;
+constexpr size_t kMaxQueuedLogSize = size_t{4} << 20;
 /// A burst of writes then costs one system call.
 constexpr auto kBatchingDelay = 1ms;
 /// A log line usually precedes what its writer does next, such as a crash.
@@ -54,15 +54,12 @@ class OutputQueue {
 
   void write_log_line(std::string_view line) {
     std::unique_lock lock(mutex_);
-    if (unwritten_size_ > kMaxQueueSizeForLogs) {
+    if (queued_log_size_ > kMaxQueuedLogSize) {
       ++dropped_line_count_;
       return;
     }
-    if (const size_t count = std::exchange(dropped_line_count_, 0); count != 0) {
-      append_text(STDERR_FILENO,
-                  fmt::format("alate: dropped {} log lines while stderr was blocked\n", count));
-    }
     append_text(STDERR_FILENO, line);
+    queued_log_size_ += line.size();
     const uint64_t line_number = ++queued_line_count_;
     const bool is_stalled = written_line_count_ < overdue_line_number_;
     wake_thread(std::move(lock));
@@ -77,6 +74,11 @@ class OutputQueue {
   int write_in_order(int descriptor, std::string_view text) {
     const std::lock_guard write_lock(write_mutex_);
     std::unique_lock lock(mutex_);
+    if (const size_t count = std::exchange(dropped_line_count_, 0); count != 0) {
+      append_text(STDERR_FILENO,
+                  fmt::format("alate: dropped {} log lines while stderr was blocked\n", count));
+    }
+    queued_log_size_ = 0;
     const std::vector<Chunk> chunks = std::exchange(chunks_, {});
     const uint64_t line_count = queued_line_count_;
     lock.unlock();
@@ -179,6 +181,7 @@ class OutputQueue {
   uint64_t queued_line_count_ = 0;
   uint64_t written_line_count_ = 0;
   uint64_t overdue_line_number_ = 0;
+  size_t queued_log_size_ = 0;  // The bytes of the log lines in `chunks_`.
   size_t dropped_line_count_ = 0;
   bool has_thread_ = false;
   bool is_thread_idle_ = false;
