@@ -62,9 +62,31 @@ bool ConsolePort::record_write(int64_t writer, int64_t ordinal) {
   int64_t& next_ordinal =
       recent_writers_.try_emplace(writer, older == older_writers_.end() ? 0 : older->second)
           .first->second;
-  if (ordinal < next_ordinal) return false;
+  if (ordinal < next_ordinal) return fill_gap(writer, ordinal);
+  record_gap(writer, next_ordinal, ordinal);
   next_ordinal = ordinal + 1;
   return true;
+}
+
+void ConsolePort::record_gap(int64_t writer, int64_t first_ordinal, int64_t end_ordinal) {
+  constexpr size_t kGapsPerGeneration = size_t{1} << 16;
+  if (first_ordinal == end_ordinal) return;
+  if (recent_gaps_.size() == kGapsPerGeneration) older_gaps_ = std::exchange(recent_gaps_, {});
+  recent_gaps_.emplace(std::pair(writer, end_ordinal - 1), first_ordinal);
+}
+
+bool ConsolePort::fill_gap(int64_t writer, int64_t ordinal) {
+  for (GapMap* gaps : {&recent_gaps_, &older_gaps_}) {
+    const auto gap = gaps->lower_bound({writer, ordinal});
+    if (gap == gaps->end() || gap->first.first != writer || gap->second > ordinal) continue;
+    const int64_t first_ordinal = gap->second;
+    const int64_t last_ordinal = gap->first.second;
+    gaps->erase(gap);
+    record_gap(writer, first_ordinal, ordinal);
+    record_gap(writer, ordinal + 1, last_ordinal + 1);
+    return true;
+  }
+  return false;
 }
 
 }  // namespace alate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "objects/output_port.h"
 
@@ -57,12 +58,20 @@ class ConsolePort : public OutputPort {
   void write_text(ByteView text);
   /// Returns whether the write is new.
   bool record_write(int64_t writer, int64_t ordinal);
+  void record_gap(int64_t writer, int64_t first_ordinal, int64_t end_ordinal);
+  /// Removes `ordinal` from its gap. Returns false if it is in none.
+  bool fill_gap(int64_t writer, int64_t ordinal);
 
   Sink sink_;
   std::atomic<bool> has_unfinished_line_ = false;
   // The next ordinal of each writer. Two generations bound the memory.
   boost::unordered_flat_map<int64_t, int64_t> recent_writers_;
   boost::unordered_flat_map<int64_t, int64_t> older_writers_;
+  /// The ranges of ordinals that later writes have overtaken, or that went to another port: from
+  /// the writer and the last ordinal to the first. Two generations bound the memory.
+  using GapMap = std::map<std::pair<int64_t, int64_t>, int64_t>;
+  GapMap recent_gaps_;
+  GapMap older_gaps_;
 };
 
 }  // namespace alate

@@ -134,6 +134,11 @@ void ConsoleRelay::await_position(const BacklogPosition& position, std::function
   std::prev(later)->flush_callbacks.push_back(std::move(on_done));
 }
 
+bool ConsoleRelay::has_buffered_output(NodeId home, GlobalId pid) const {
+  const auto backlog = backlogs_.find(home);
+  return backlog != backlogs_.end() && backlog->second.writer_pids.contains(pid);
+}
+
 void ConsoleRelay::write_backlog_positions(ByteWriter& writer, GlobalId pid) const {
   std::vector<BacklogPosition> positions;
   for (const auto& [home, backlog] : backlogs_) {

@@ -41,6 +41,8 @@ class ConsoleRelay {
   /// written or abandoned.
   void call_when_flushed(NodeId node, std::function<void()> on_done);
 
+  /// Whether this node or a former node of `pid` may still buffer its output for `home`.
+  bool has_buffered_output(NodeId home, GlobalId pid) const;
   // The source of a migration writes which output of `pid` it has buffered into the snapshot, and
   // the destination makes later output wait for that.
   void write_backlog_positions(ByteWriter& writer, GlobalId pid) const;

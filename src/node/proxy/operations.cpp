@@ -102,6 +102,19 @@ void send_console_write(ConsoleWrite write, RequestToken token) {
   proxies.get_console_relay().write_text(std::move(write), [complete] { complete(true); });
 }
 
+/// Returns whether the process must wait, because it has migrated to the home of a console while a
+/// former node still buffers its output.
+bool begin_backlog_wait() {
+  ConsoleRelay& relay = get_node().get_component<ProxyComponent>().get_console_relay();
+  if (const NodeLock lock;
+      !relay.has_buffered_output(get_local_node_id(), get_global_id(get_current_pid())))
+    return false;
+  const RequestToken token = begin_request({.is_restartable = true});
+  const NodeLock lock;
+  relay.call_when_flushed(get_local_node_id(), [token] { token.complete({}); });
+  return true;
+}
+
 /// A daemon may keep the standard port of a server that it has left. Once that server is down, its
 /// output goes to the log of its present node instead of being dropped.
 BoundObject& redirect_log_port(BoundObject& port) {
@@ -198,7 +211,12 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   // A request that has started is a wait for the reader.
   if (!port.is_proxy() && has_started_request()) return wait_until_ready(call, port);
   const bool may_wait = can_suspend();
-  if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
+  static const Value ordinal_key = intern_permanent_symbol("%console-write-count");
+  const Value count = is_console ? call.get_process_local(ordinal_key) : kFalse;
+  // A process that has migrated to the port may be repeating a write that it had sent.
+  const bool is_numbered =
+      is_console && (count.is_fixnum() || get_current_owner().get_id().is_task());
+  if (!port.is_proxy() && !is_numbered) {
     return static_cast<OutputPort&>(port).try_write_bytes(heap, bytes, may_wait)
                ? kUnspecified
                : wait_until_ready(call, port);
@@ -207,8 +225,6 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
     return perform_operation(call, port, {OperationKind::kWriteBytes, heap.make_bytevector(bytes)});
   }
 
-  static const Value ordinal_key = intern_permanent_symbol("%console-write-count");
-  const Value count = call.get_process_local(ordinal_key);
   const int64_t ordinal = count.is_fixnum() ? count.get_fixnum() : 0;
   const auto writer = static_cast<int64_t>(get_current_lineage());
   const auto start = [&](RequestToken token) {
@@ -219,10 +235,12 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
         {port.get_reference(), Bytes(bytes), writer, ordinal, get_global_id(token.pid)}, token);
   };
   if (!port.is_proxy()) {
+    if (may_wait && count.is_fixnum() && begin_backlog_wait()) return call.suspend();
     if (!static_cast<ConsolePort&>(port).try_write_once(bytes, writer, ordinal, may_wait))
       return wait_until_ready(call, port);
   } else {
     // The port ignores a repetition, so the write can start again after a migration.
+    if (!count.is_fixnum()) call.set_process_local(ordinal_key, Value::from_fixnum(0));
     const std::optional<Answer> answer = await_request(start, {.is_restartable = true});
     if (!answer) return call.suspend();
     const bool* is_finished = std::any_cast<bool>(&answer->data);
