@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kAdoptMethod = "names.adopt";
 constexpr std::string_view kAnnounceMethod = "names.announce";
+constexpr std::string_view kLocateMethod = "names.locate";
 /// An announcement ends after this time, because its source may have failed.
 constexpr std::chrono::seconds kAnnouncementLifetime{4};
 constexpr std::chrono::seconds kAnnouncementInterval{1};
@@ -28,6 +29,8 @@ NameComponent::NameComponent(Node& node) : node_(node) {
                                       std::bind_front(&NameComponent::adopt_name, this));
   node.get_requests().register_method(std::string(kAnnounceMethod),
                                       std::bind_front(&NameComponent::handle_announcement, this));
+  node.get_requests().register_method(std::string(kLocateMethod),
+                                      std::bind_front(&NameComponent::reply_with_routes, this));
 }
 
 Bytes NameComponent::encode_names(GlobalId pid) {
@@ -83,8 +86,40 @@ void NameComponent::schedule_departure_check() {
     for (auto [pid, down_time] : std::exchange(departed_pids_, {})) {
       if (check_departed_process(pid, down_time)) departed_pids_.emplace(pid, down_time);
     }
+    refresh_departed_routes();
     schedule_departure_check();
   });
+}
+
+void NameComponent::refresh_departed_routes() {
+  SignalService& signals = node_.get_component<SignalComponent>().get_signal_service();
+  std::map<NodeId, Bytes> requests;
+  for (const auto& [pid, down_time] : departed_pids_)
+    ByteWriter(requests[signals.get_route(pid).node]).write_fixed(pid);
+  for (const auto& entry : requests) {
+    const NodeId peer = entry.first;
+    if (node_.get_membership().is_down(peer) || !locating_nodes_.insert(peer).second) continue;
+    node_.get_requests().send_request(
+        peer, kLocateMethod, entry.second, [this, &signals, peer](std::optional<ByteView> reply) {
+          locating_nodes_.erase(peer);
+          for (ByteReader reader(reply.value_or(ByteView())); !reader.is_at_end();) {
+            const auto location = reader.read_fixed<Location>();
+            signals.get_resolver().update_route(location.pid, location.route);
+          }
+        });
+  }
+}
+
+/// Replies with the route of each requested process that has left this node.
+void NameComponent::reply_with_routes(ReplyAddress address, ByteView request) {
+  SignalService& signals = node_.get_component<SignalComponent>().get_signal_service();
+  Bytes reply;
+  for (ByteReader reader(request); !reader.is_at_end();) {
+    const auto pid = reader.read_fixed<GlobalId>();
+    if (const Route route = signals.get_route(pid); route.node != node_.get_id())
+      ByteWriter(reply).write_fixed(Location{pid, route});
+  }
+  node_.get_requests().send_reply(address, reply);
 }
 
 bool NameComponent::check_departed_process(GlobalId pid, std::optional<Instant>& down_time) {

@@ -53,6 +53,9 @@ class NameComponent {
   void send_announcement(NodeId destination, Bytes names);
   void handle_announcement(ReplyAddress address, ByteView request);
   void schedule_departure_check();
+  /// Asks the last known node of each departed process whether it has migrated again.
+  void refresh_departed_routes();
+  void reply_with_routes(ReplyAddress address, ByteView request);
   /// Returns false once `pid` needs no further check.
   bool check_departed_process(GlobalId pid, std::optional<Instant>& down_time);
 
@@ -60,6 +63,7 @@ class NameComponent {
   /// The processes that have left names here, each with the time since which its node is down.
   std::map<GlobalId, std::optional<Instant>> departed_pids_;
   bool is_departure_check_scheduled_ = false;
+  std::set<NodeId> locating_nodes_;  // The peers of the requests of refresh_departed_routes().
   NodeId announcement_destination_ = kNoNode;
   Bytes announced_names_;
   Instant announcement_renewal_time_;
