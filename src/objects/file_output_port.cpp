@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -42,6 +43,9 @@ struct FileRegistry {
   size_t closing_file_count = 0;
   std::condition_variable flush_ended;
 };
+
+/// Whether the flush thread has work. Changed under the lock of the registry.
+std::atomic<bool> has_recent_writes = false;
 
 FileRegistry& get_registry() {
   static auto* const registry = new FileRegistry;
@@ -150,6 +154,7 @@ void FileOutputPort::schedule_flush() {
   if (!registry.has_flush_thread) std::thread(run_flush_thread).detach();
   registry.has_flush_thread = is_flush_scheduled_ = true;
   registry.unflushed_ports.insert(this);
+  has_recent_writes = true;
   registry.port_written.notify_one();
 }
 
@@ -161,6 +166,7 @@ void FileOutputPort::run_flush_thread() {
   for (;;) {
     {
       std::unique_lock lock(registry.mutex);
+      has_recent_writes = !registry.unflushed_ports.empty();
       registry.port_written.wait(lock, [&] { return !registry.unflushed_ports.empty(); });
     }
     std::this_thread::sleep_for(kFlushDelay);
@@ -170,6 +176,19 @@ void FileOutputPort::run_flush_thread() {
       if (port.write_buffer() == EAGAIN) port.schedule_flush();
     });
   }
+}
+
+void FileOutputPort::flush_recent_writes() {
+  if (!has_recent_writes) return;
+  const auto select = [](std::vector<FileOutputPort*>& ports) {
+    const auto is_selected = [](const FileOutputPort* port) {
+      return port->file_id_ != FileId() && has_payer(current_payer, *port);
+    };
+    std::ranges::copy_if(get_registry().unflushed_ports, std::back_inserter(ports), is_selected);
+    std::ranges::copy_if(get_registry().flushing_ports, std::back_inserter(ports), is_selected);
+    ports.erase(std::unique(ports.begin(), ports.end()), ports.end());
+  };
+  visit_ports(select, [](FileOutputPort& port) { port.write_buffer(); });
 }
 
 bool FileOutputPort::has_files(std::optional<PayerId> payer) {

@@ -26,6 +26,10 @@ class FileOutputPort final : public OutputPort {
   /// Returns a message for each of them that fails, and for each that failed when it was collected.
   static std::vector<std::string> flush_all_files(bool may_wait,
                                                   std::optional<PayerId> payer = std::nullopt);
+  /// Writes now what the flush thread would write to the regular files of the current payer. Call
+  /// it before contacting another node, because a process there may rewrite such a file in
+  /// response.
+  static void flush_recent_writes();
 
   bool append_single_byte(char byte) override;
   void call_when_ready(std::function<void()>&& callback) override;
