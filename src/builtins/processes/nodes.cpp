@@ -85,6 +85,23 @@ Value find_node_of(CallContext& call, Value value) {
   return get_local_node_name();
 }
 
+bool is_node_draining(NodeId node) {
+  const NodeLock lock;
+  const Member* member = get_node().get_membership().find_member(node);
+  return member != nullptr && member->is_draining;
+}
+
+Value request_migration(CallContext& call, Value pid, Value name, NodeId destination) {
+  try {
+    return request_location(call, SignalKind::kMigrate, pid, encode_fields(destination));
+  } catch (SchemeError& error) {
+    if (error.kind == ErrorKind::kNodeDown && error.node_name == get_symbol_name(name) &&
+        is_node_draining(destination))
+      error.message = "node " + error.node_name + " is draining, and accepts no process";
+    throw;
+  }
+}
+
 Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef> second) {
   const Value pid = second ? convert_argument<PidRef>(first).get_value() : get_current_pid();
   const Value name = second ? *second : convert_argument<NodeNameRef>(first);
@@ -93,8 +110,7 @@ Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef>
     if (destination == kNoNode) throw_unreachable_node(name);
     if (!acquire_signal_permission(call, pid)) return call.suspend();
   }
-  const Value location =
-      request_location(call, SignalKind::kMigrate, pid, encode_fields(destination));
+  const Value location = request_migration(call, pid, name, destination);
   if (location == kSignal) return kSignal;
   if (location != name) {
     throw SchemeError("the main process of a client cannot migrate; spawn a process to migrate",

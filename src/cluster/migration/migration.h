@@ -44,7 +44,7 @@ class MigrationHost {
 ///
 /// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
 /// is. That differs from the requested one if the process cannot migrate. A draining destination
-/// refuses the process, and the answer is as if the process had arrived and been evicted at once.
+/// refuses the process, and the request fails with kNodeDownNotApplied.
 ///
 /// Invariants:
 /// 1. Only the source decides, and it never changes a decision.
@@ -110,9 +110,7 @@ class Migration final : public Service, private RouteListener {
 
   // migration_source.cpp
   void add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests);
-  /// `location` defaults to this node.
-  void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure,
-                      NodeId location = kNoNode);
+  void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure);
   void take_snapshot(GlobalId pid);
   MigrationState::Watch export_watch(const RoutedSignal& watch);
   void send_state(GlobalId pid, Departure& departure);
@@ -120,8 +118,8 @@ class Migration final : public Service, private RouteListener {
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
   void release_watches(GlobalId pid, Route route, const Departure& departure);
-  /// Answers the first request with `failure` and `location`.
-  void abort_departure(GlobalId pid, SignalFailure failure, NodeId location = kNoNode);
+  /// Answers the first request with `failure`.
+  void abort_departure(GlobalId pid, SignalFailure failure);
 
   // migration_destination.cpp
   void handle_state(NodeId source, ByteReader& reader);

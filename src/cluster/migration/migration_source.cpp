@@ -52,12 +52,12 @@ void Migration::add_requests(GlobalId pid, const std::vector<MigrationRequest>& 
   }
 }
 
-void Migration::answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure,
-                               NodeId location) {
+void Migration::answer_request(GlobalId pid, const MigrationRequest& request,
+                               SignalFailure failure) {
   if (request.requester.node == kNoNode) return;
   signal_service_.get_sender().send_signal(
       {SignalKind::kResult, pid, request.requester, request.ref, failure, request.destination},
-      encode_fields(location != kNoNode ? location : self_));
+      encode_fields(self_));
 }
 
 void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
@@ -151,7 +151,7 @@ void Migration::handle_vote(NodeId destination, const Location& location, FrameT
     return;
   }
   if (vote == FrameType::kRefused)
-    return abort_departure(location.pid, SignalFailure::kNone, destination);
+    return abort_departure(location.pid, SignalFailure::kNodeDownNotApplied);
   if (vote == FrameType::kTooLarge) {
     recently_refused_pids_.insert(location.pid);
     endpoint_.start_timer(kEvictionRetryDelay,
@@ -220,7 +220,7 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
   }
 }
 
-void Migration::abort_departure(GlobalId pid, SignalFailure failure, NodeId location) {
+void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   Departure departure = std::move(departures_.extract(pid).mapped());
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
   const Route route{self_, signal_service_.get_route(pid).version + increment};
@@ -235,7 +235,7 @@ void Migration::abort_departure(GlobalId pid, SignalFailure failure, NodeId loca
   host_.resume_process(pid);
   signal_service_.get_resolver().update_route(pid, route);
 
-  answer_request(pid, departure.requests.front(), failure, location);
+  answer_request(pid, departure.requests.front(), failure);
   departure.requests.erase(departure.requests.begin());
   // A watcher that learns of the new version fails its watch unless a notice confirms it.
   notify_watchers(pid, route, departure);
