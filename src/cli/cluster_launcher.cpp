@@ -17,6 +17,7 @@
 #include "net/node_id.h"
 #include "net/private_files.h"
 #include "net/socket.h"
+#include "node/joiner.h"
 
 namespace alate {
 namespace {
@@ -117,11 +118,16 @@ void designate_executors(ClusterConfiguration& configuration) {
       std::min(total_bytes, kMemoryOvercommitFactor * total_bytes / executor_count);
 }
 
-/// A machine that has stored data keeps its default names, with or without --join.
-std::string select_name_prefix(const ClusterDirectory& directory, const ServerOptions& server) {
+std::string make_host_prefix() {
   std::string host_prefix = get_host_name();
   // Otherwise node 10 of host1 and node 0 of host11 would have one name.
   if (std::isdigit(host_prefix.back()) != 0) host_prefix += '-';
+  return host_prefix;
+}
+
+/// A machine that has stored data keeps its default names, with or without --join.
+std::string select_name_prefix(const ClusterDirectory& directory, const ServerOptions& server) {
+  const std::string host_prefix = make_host_prefix();
   if (directory.has_configuration() && StoreDirectory(directory.get_path()).has_joined_cluster()) {
     std::string previous_prefix = directory.read_configuration().name_prefix;
     if (previous_prefix == "n" || previous_prefix == host_prefix) return previous_prefix;
@@ -208,23 +214,14 @@ fs::path create_temporary_directory() {
   return path;
 }
 
-}  // namespace
+/// Whether the store has been prepared by `cluster recover --follow`, and has not joined since.
+bool is_following_recovery(const StoreDirectory& store) {
+  return store.has_joined_cluster() && store.read_identity().cluster_id == 0;
+}
 
-std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
-                                 ClusterConfiguration configuration, ByteView secret) {
-  apply_defaults(directory, configuration);
-  validate_configuration(configuration);
-  create_private_directory(directory.get_path());
-  const FileDescriptor lock = acquire_launcher_lock(directory);
-  if (directory.has_configuration()) {
-    if (!directory.find_running_nodes(directory.read_configuration()).empty()) {
-      throw std::runtime_error("a cluster is already running in " + directory.get_path().string() +
-                               "; run `alate cluster stop`, or pass another --dir");
-    }
-    stop_cluster(directory);
-  }
-  fs::remove(directory.get_machine_load_path());
-  store_router_secret(directory, secret);
+/// Starts the router and all nodes. Needs the launcher lock.
+std::vector<pid_t> launch_processes(const ClusterDirectory& directory,
+                                    const ClusterConfiguration& configuration) {
   directory.write_configuration(configuration);
   try {
     start_router_process(directory);
@@ -240,6 +237,39 @@ std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
     stop_cluster(directory);
     throw;
   }
+}
+
+}  // namespace
+
+std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
+                                 ClusterConfiguration configuration, ByteView secret) {
+  const bool may_change_prefix = configuration.name_prefix.empty() &&
+                                 is_following_recovery(StoreDirectory(directory.get_path()));
+  apply_defaults(directory, configuration);
+  validate_configuration(configuration);
+  create_private_directory(directory.get_path());
+  const FileDescriptor lock = acquire_launcher_lock(directory);
+  if (directory.has_configuration()) {
+    if (!directory.find_running_nodes(directory.read_configuration()).empty()) {
+      throw std::runtime_error("a cluster is already running in " + directory.get_path().string() +
+                               "; run `alate cluster stop`, or pass another --dir");
+    }
+    stop_cluster(directory);
+  }
+  fs::remove(directory.get_machine_load_path());
+  store_router_secret(directory, secret);
+  try {
+    return launch_processes(directory, configuration);
+  } catch (const std::runtime_error& error) {
+    // A backup that was recovered in a new directory has the first machine's default names.
+    const std::string conflict = describe_name_conflict(configuration.get_node_name(0));
+    if (!may_change_prefix || configuration.name_prefix != "n" ||
+        std::string_view(error.what()).find(conflict) == std::string_view::npos)
+      throw;
+  }
+  configuration.name_prefix = make_host_prefix();
+  configuration.router_id = generate_router_id();
+  return launch_processes(directory, configuration);
 }
 
 void restart_cluster_node(const ClusterDirectory& directory, const std::string& name) {

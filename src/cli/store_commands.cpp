@@ -101,12 +101,7 @@ void reset_store(const ClusterDirectory& directory) {
     return fmt::print("{} has no stored data\n", directory.get_path().string());
   const OwnerRestorer owner_restorer(directory.get_path());
   const FileDescriptor lock = directory.lock_store();
-  // An interrupted deletion must not leave a part of the store.
-  const fs::path deleted_path = data_path.string() + ".deleted";
-  fs::remove_all(deleted_path);
-  if (fs::exists(data_path)) fs::rename(data_path, deleted_path);
-  sync_path(directory.get_path());
-  fs::remove_all(deleted_path);
+  store.delete_data();
   fmt::print("Deleted {}\n", data_path.string());
 }
 

@@ -40,6 +40,16 @@ std::optional<ChangeRequest> encode_change(const MemberChange& change) {
   }
 }
 
+/// etcd receives INDEX.snap.db, syncs a .snap file and its log, and then renames the former to db.
+bool has_installed_snapshot(const StoreDirectory& directory) {
+  const auto has_file = [&](std::string_view extension) {
+    return std::ranges::any_of(
+        fs::directory_iterator(directory.get_etcd_path() / "member/snap"),
+        [&](const fs::directory_entry& entry) { return entry.path().extension() == extension; });
+  };
+  return has_file(".snap") && !has_file(".db");
+}
+
 }  // namespace
 
 LocalEtcd::LocalEtcd(Reactor& reactor, StoreDirectory directory)
@@ -68,12 +78,27 @@ void LocalEtcd::start_process(const LocalMemberState& member) {
       sync_path(created.parent_path());
     }
   }
+  arguments_ = std::move(arguments);
+  awaits_first_snapshot_ = !member.has_log && self->is_learner;
+  spawn_process();
+}
+
+void LocalEtcd::spawn_process() {
   for (const char* name : {kPeerSocketName, kClientSocketName})
     fs::remove(directory_.get_sockets_path() / name);
-  process_.emplace(directory_, EtcdProcess::kServerProgram, std::move(arguments));
+  process_.emplace(directory_, EtcdProcess::kServerProgram, arguments_);
+}
+
+// etcd serves only once it has applied its own start-up proposal. If a snapshot covers that entry,
+// etcd waits 7 s before it proposes again, whereas a new process proposes at once.
+void LocalEtcd::restart_after_first_snapshot() {
+  if (!awaits_first_snapshot_ || !has_installed_snapshot(directory_) || has_exited()) return;
+  stop_process();
+  spawn_process();
 }
 
 void LocalEtcd::stop_process() {
+  awaits_first_snapshot_ = false;
   operation_.reset();
   process_.reset();
   client_.close_connections();
@@ -154,6 +179,7 @@ void LocalEtcd::read_status() {
     const ProtobufMessage status = response.body;
     health.is_ready = response.error.empty();
     health.is_serving &= health.is_ready;
+    awaits_first_snapshot_ &= !health.is_ready;
     for (const ProtobufMessage error : status.list_messages(StatusResponse::kErrors))
       health.is_full |= error.bytes.find("NOSPACE") != ByteView::npos;
     health.term = status.get_integer(StatusResponse::kRaftTerm);

@@ -29,6 +29,8 @@ class LocalEtcd {
 
   /// Discards any files unless `member.has_log`. Throws if the process cannot be created.
   void start_process(const LocalMemberState& member);
+  /// Restarts a new learner that is not ready, once, with its files. Throws like start_process().
+  void restart_after_first_snapshot();
   void stop_process();
   bool is_started() const { return process_.has_value(); }
   bool has_exited() { return process_ && process_->poll_exit_status(); }
@@ -46,6 +48,7 @@ class LocalEtcd {
     EtcdObservation observation;
   };
 
+  void spawn_process();
   void connect_to_process(const StreamConnectionPtr& connection) const;
   void send_step(std::string_view method, ByteView request, EtcdClient::Callback callback);
   void persist_commit_index();
@@ -56,6 +59,8 @@ class LocalEtcd {
   StoreDirectory directory_;
   EtcdClient client_;
   RecordVerifier verifier_;
+  std::vector<std::string> arguments_;
+  bool awaits_first_snapshot_ = false;
   std::optional<EtcdProcess> process_;
   std::shared_ptr<Operation> operation_;
 };

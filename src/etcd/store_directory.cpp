@@ -17,6 +17,25 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = size_t{256} << 10;
 
+namespace {
+
+/// All ids are zero if `path` is missing or corrupt.
+StoreIdentity read_optional_identity(const fs::path& path) {
+  try {
+    return decode_checked_json<StoreIdentity>(read_private_file(path));
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+/// Includes temporary files, such as etcd.restored.
+bool is_store_entry(const std::string& name) {
+  const std::string stem = name.substr(0, name.find('.'));
+  return stem == "identity" || stem == "member" || stem == "etcd" || stem == "files";
+}
+
+}  // namespace
+
 uint64_t generate_random_id() {
   uint64_t id = 0;
   while (id == 0) ALATE_CHECK(::getentropy(&id, sizeof(id)) == 0);
@@ -58,6 +77,31 @@ StoreIdentity StoreDirectory::read_identity() const {
     throw std::runtime_error(get_identity_path().string() + " is unreadable (" + error.what() +
                              "); restore it from a backup, or run `alate cluster reset`");
   }
+}
+
+void StoreDirectory::delete_data() const {
+  const fs::path data_path = get_data_path();
+  if (!fs::exists(data_path)) return;
+  const StoreIdentity identity = read_optional_identity(get_identity_path());
+  // What an interrupted deletion leaves has no identity, so no node starts with it.
+  fs::remove(get_identity_path());
+  sync_path(data_path);
+  // `data_path` may be a mount point or a symbolic link, and have other entries such as lost+found.
+  for (const fs::directory_entry& entry : fs::directory_iterator(data_path)) {
+    if (is_store_entry(entry.path().filename())) fs::remove_all(entry);
+  }
+  sync_path(data_path);
+  ::rmdir(data_path.c_str());
+  if (identity.cluster_id == 0) return;
+  try {
+    replace_file_durably(get_former_identity_path(), encode_checked_json(identity));
+  } catch (const std::system_error& error) {  // The disk may still be full.
+    log_error("catalog_state_not_saved", {{"reason", error.what()}});
+  }
+}
+
+StoreId StoreDirectory::read_former_store_id() const {
+  return read_optional_identity(get_former_identity_path()).store_id;
 }
 
 SupervisorState StoreDirectory::load_state() const {
@@ -145,7 +189,7 @@ std::vector<fs::path> StoreDirectory::list_etcd_files() const {
 bool StoreDirectory::is_disk_full() const {
   constexpr uint64_t kLogSegmentBytes = 64'000'000;
   std::error_code ignored;  // The result is then the maximum.
-  return fs::space(root_, ignored).available < kLogSegmentBytes;
+  return fs::space(get_data_path(), ignored).available < kLogSegmentBytes;
 }
 
 uint64_t StoreDirectory::seal_etcd_files() const {

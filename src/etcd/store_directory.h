@@ -9,11 +9,12 @@ namespace alate {
 
 /// The durable data of one `--dir`, and the sockets of its supervisor. Failures throw.
 ///
-///   data/identity.json  StoreIdentity
-///   data/member.json    LocalMemberState, with a checksum
-///   data/etcd/          etcd's data directory, if the store is a member
-///   data/files/         stored values
-///   sockets/            etcd's working directory
+///   data/identity.json    StoreIdentity
+///   data/member.json      LocalMemberState, with a checksum
+///   data/etcd/            etcd's data directory, if the store is a member
+///   data/files/           stored values
+///   former_identity.json  StoreIdentity before the last `cluster reset`
+///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
   explicit StoreDirectory(std::filesystem::path state_directory)
@@ -33,6 +34,9 @@ class StoreDirectory {
   /// Whether the store has a cluster id, or has had one.
   bool has_joined_cluster() const;
   StoreIdentity read_identity() const;
+  void delete_data() const;
+  /// The id of the last store with a cluster id that delete_data() deleted, or zero.
+  StoreId read_former_store_id() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
   /// stop, and `is_copy` if the member file is not the one that was saved.
   SupervisorState load_state() const;
@@ -56,6 +60,7 @@ class StoreDirectory {
 
  private:
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
+  std::filesystem::path get_former_identity_path() const { return root_ / "former_identity.json"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
   bool are_etcd_files_intact(const LocalMemberState& member) const;
 

@@ -37,8 +37,9 @@ class Supervisor final : public CatalogSupervisor {
         join_addresses_(options.join_addresses),
         lineage_(state.identity.get_lineage()),
         connector_(reactor_, options.secret, kWireVersion, this),
-        member_({options.machine, options.address, join_addresses_, generate_random_id}, state,
-                Clock::now()) {}
+        member_({options.machine, options.address, join_addresses_, generate_random_id,
+                 directory_.read_former_store_id()},
+                state, Clock::now()) {}
 
   ~Supervisor() override { stop_threads(); }
 
@@ -190,6 +191,7 @@ class Supervisor final : public CatalogSupervisor {
     try {
       peers_.listen_for_members(should_run ? state.member_list : MemberList{});
       if (should_run && !etcd_.is_started()) etcd_.start_process(state);
+      etcd_.restart_after_first_snapshot();
     } catch (const std::exception& error) {
       log_error("etcd_failed", {{"reason", error.what()}});
       member_.handle_etcd_failure(now);

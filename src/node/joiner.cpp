@@ -90,9 +90,7 @@ void Joiner::handle_member_change(const Member& member) {
 
 std::optional<std::string> Joiner::find_permanent_error() const {
   const JoinState state = membership_.get_join_state();
-  if (state == JoinState::kRefused) {
-    return "the name " + membership_.get_self().name + " is already used by a live node";
-  }
+  if (state == JoinState::kRefused) return describe_name_conflict(membership_.get_self().name);
   const auto has_failed = [](const auto& entry) { return entry.second.is_error_permanent; };
   if (state == JoinState::kJoining && !may_found_ && std::ranges::all_of(seeds_, has_failed)) {
     return describe_attempts();

@@ -10,6 +10,11 @@
 
 namespace alate {
 
+/// The error of a node whose `name` the cluster has refused.
+inline std::string describe_name_conflict(const std::string& name) {
+  return "the name " + name + " is already used by a live node";
+}
+
 /// Connects membership, which knows only node ids, to the transport's addresses. It joins through
 /// the configured addresses, and keeps trying any at which no live member listens, so that a seed
 /// that restarts alone merges with the cluster again. Needs the NodeLock.

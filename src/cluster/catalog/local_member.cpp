@@ -26,6 +26,7 @@ constexpr size_t kMaxRecordCount = 32;
 bool is_old_disk(const std::vector<MemberRun>& runs, const MemberRun& recorded_run) {
   const auto run = std::ranges::find(runs, recorded_run.run_id, &MemberRun::run_id);
   if (run != runs.end()) return run->progress < recorded_run.progress;
+  if (recorded_run == MemberRun{}) return false;  // The store was never a member.
   return runs.empty() || recorded_run.start_count >= runs.front().start_count;
 }
 
@@ -49,7 +50,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   if (peer_id == identity.store_id || status.identity.cluster_id == 0) return;
   if (!identity.get_lineage().accepts_cluster(status.identity.get_lineage())) return;
   if (identity.cluster_id == 0) {
-    if (dialed_address.empty() && !may_join_dialing_peer(now)) return;
+    if (dialed_address.empty() && !may_join_dialing_peer(status, now)) return;
     identity.cluster_id = status.identity.cluster_id;
     identity.previous_cluster_id = status.identity.previous_cluster_id;
     identity.earlier_cluster_ids = status.identity.earlier_cluster_ids;
@@ -94,11 +95,14 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
 }
 
 void LocalMember::forget_address(StoreId store_id) {
-  const auto record = state_.member.records.find(store_id);
-  if (record != state_.member.records.end() && !peers_.contains(store_id) &&
-      !state_.member.member_list.has_store(store_id)) {
-    record->second.address.clear();
+  if (store_id == state_.identity.store_id || peers_.contains(store_id) ||
+      state_.member.member_list.has_store(store_id)) {
+    return;
   }
+  // A store that was never a member gets a record too, for may_join_dialing_peer().
+  PeerRecords& records = state_.member.records;
+  if (records.contains(store_id) || records.size() < kMaxRecordCount / 2)
+    records[store_id].address.clear();
 }
 
 void LocalMember::check_own_record(const MemberRun& recorded_run) {
@@ -169,8 +173,11 @@ void LocalMember::update_state(Instant now) {
 }
 
 // A cluster also dials the address of a former member that was reset in order to join another.
-bool LocalMember::may_join_dialing_peer(Instant now) const {
+bool LocalMember::may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const {
   if (state_.identity.previous_cluster_id != 0) return true;
+  // The peer has decommissioned the former store, and dials only because of its join addresses.
+  const auto former = peer.records.find(options_.former_store_id);
+  if (former != peer.records.end() && former->second.address.empty()) return false;
   const auto is_own_address = [this](const auto& entry) { return entry.second == state_.identity; };
   return now >= earliest_start_time_ + kJoinPriorityDelay &&
          std::ranges::any_of(identities_by_address_, is_own_address);

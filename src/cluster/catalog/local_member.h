@@ -16,6 +16,7 @@ struct LocalMemberOptions {
   std::string address;
   std::vector<std::string> join_addresses;
   std::function<uint64_t()> generate_random;  ///< Never returns zero.
+  StoreId former_store_id = 0;                ///< That of the same directory before it was reset.
 };
 
 /// Decides which cluster a store belongs to, and when its etcd may run and with whom. It does no
@@ -84,7 +85,7 @@ class LocalMember {
   bool can_elect_leader(const SupervisorStatus& own_status) const;
   void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
-  bool may_join_dialing_peer(Instant now) const;
+  bool may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const;
   bool has_met_all_members() const;
   bool may_bootstrap(Instant now) const;
   void bootstrap_cluster();
