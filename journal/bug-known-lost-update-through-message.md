@@ -7,9 +7,5 @@
   the receiver's reads, as a task's do. The value is wrapped only if there are such reads, so stored results keep their format
   otherwise.
 - **Cost:** A reply after a read scans the log of its sender.
-- **Still open:** A value in a plain `send`, or captured by a task. A reply answers one expression, as a callee does, but a plain
-  message has no such scope: it would carry whatever its sender had read. Each store in a `recv` clause depends on the message, so
-  `(recv (('add n) (set! total (add total n))))`, which is atomic and right, would raise in a server because a client had
-  displayed `total`. An exact answer needs a mark on each value, numbers included. `lost_update_through_plain_message` is an
-  expected failure.
+- **Plain messages:** See bug-lost-update-through-plain-message.md.
 - **Test:** The case `known_lost_update_through_message`, and `tests/scheme/cluster/lost_updates_test.scm`.

@@ -144,6 +144,7 @@ class Namespace::Linker {
   /// Converts an existing binding to a cell, unless it has been sent as a constant.
   void add_assignment(GlobalVariable& variable, bool may_run_later) {
     assigned_variables_.insert(&variable);
+    variable.is_assigned = true;
     const BindingRef binding = get_binding(variable);
     if (may_run_later) binding.set_always_cell(heap_);
     if (is_constant(binding) && !binding.is_sent()) {

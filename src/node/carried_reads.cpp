@@ -14,13 +14,20 @@ Value get_carrier_tag() {
   return tag;
 }
 
+}  // namespace
+
 bool is_carrier(Value value) {
   return VectorRef::matches(value) && VectorRef(value).get_length() == kSlotCount &&
          load_slot(value, kTag) == get_carrier_tag() &&
          BytevectorRef::matches(load_slot(value, kReads));
 }
 
-}  // namespace
+Value replace_carried_value(Heap& heap, Value carrier, Value value) {
+  return heap.make_object(ObjectType::kVector,
+                          {get_carrier_tag(), load_slot(carrier, kReads), value});
+}
+
+Value get_carried_value(Value carrier) { return load_slot(carrier, kValue); }
 
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
   if (reads.empty()) return value;
@@ -35,7 +42,7 @@ Value detach_reads(CallContext& call, Value carrier) {
   TaskReads reads;
   parse_read_trailer(get_raw_bytes(load_slot(carrier, kReads)), reads);
   CellAccessLog::import_reads(call, reads);
-  return load_slot(carrier, kValue);
+  return get_carried_value(carrier);
 }
 
 }  // namespace alate

@@ -3,13 +3,20 @@
 #include "node/task_reads.h"
 #include "vm/call_context.h"
 
-// A reply or a job's result carries the reads of shared cells that preceded it, so that they count
-// as reads of its receiver; see node/cell_access_log.h.
+// A message, a reply or a job's result carries the reads of shared cells that it may depend on, so
+// that they count as reads of its receiver; see node/cell_access_log.h.
 
 namespace alate {
 
 /// Returns `value` itself if `reads` is empty.
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads);
+
+/// Whether `value` is a result of attach_reads that has reads.
+bool is_carrier(Value value);
+
+/// Returns `value` with the reads of `carrier`, which satisfies is_carrier.
+Value replace_carried_value(Heap& heap, Value carrier, Value value);
+Value get_carried_value(Value carrier);
 
 /// Imports the reads of a result of attach_reads, and returns its value. It throws no request to
 /// retry after CellAccessLog::prepare_import.

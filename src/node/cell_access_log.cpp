@@ -69,6 +69,18 @@ class CellAccessLog::Table {
     return reads;
   }
 
+  static TaskReads export_last_reads(Value state, Value read_set) {
+    TaskReads reads;
+    for (const Value interval : ListElements(read_set)) {
+      const auto [start, end] = convert_interval(interval);
+      for (const Entry& entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
+        if (start < entry.last_read_time && entry.last_read_time <= end)
+          entry.export_last_read(reads);
+      }
+    }
+    return reads;
+  }
+
   static bool exists(const CallContext& call) {
     return !call.get_process_local(get_table_key()).is_false();
   }
@@ -267,6 +279,16 @@ void CellAccessLog::consume_reads(Value reads) {
   }
   if (entry_->exported_read_time > start) entry_->exported_read_time = 0;
   if (entry_->first_read_time > start) clear_last_read();
+}
+
+void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
+  const std::optional<int64_t> version = find_last_read_version();
+  if (version && !is_last_read_imported) reads[cell_hash] = *version;
+}
+
+TaskReads CellAccessLog::export_last_reads(const CallContext& call, Value read_set) {
+  const Value state = read_set.is_null() ? kFalse : call.get_process_local(get_table_key());
+  return state.is_false() ? TaskReads() : Table::export_last_reads(state, read_set);
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call) {

@@ -20,7 +20,7 @@
 //    error but never a lost update.
 // 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
 //    updates. So does receiving the result of a job, or a reply, for the last reads since the
-//    sender's previous reply.
+//    sender's previous reply, or a message, for those that its expression depends on.
 // 7. Any other store of a computed value depends on the process's *last read* of the cell. That is
 //    no read of an atomic update, unless the program uses its result, and none before a store of a
 //    literal.
@@ -55,6 +55,10 @@ class CellAccessLog {
   }
   /// An atomic update has used the reads of the latest interval in the read set `reads`.
   void consume_reads(Value reads);
+  /// Adds the last read to `reads`, if the process made it itself.
+  void export_last_read(TaskReads& reads) const { entry_->export_last_read(reads); }
+  /// Returns those of the same last reads that are in `read_set`, which has only intervals.
+  static TaskReads export_last_reads(const CallContext& call, Value read_set);
   /// Returns the reads of the running process, which is a task.
   static TaskReads export_reads(const CallContext& call);
   /// Returns the last reads of the running process since its previous reply. Those of the cells
@@ -97,6 +101,7 @@ class CellAccessLog {
     bool has_own_access = false;  ///< Otherwise it has only imported reads.
 
     std::optional<int64_t> find_last_read_version() const;
+    void export_last_read(TaskReads& reads) const;
     void observe_version(int64_t version);
     int64_t get_last_use_time() const { return std::max(creation_time, read_times[0]); }
     /// A lower bound on the time of the first read after `time`, or INT64_MAX.

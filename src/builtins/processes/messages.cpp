@@ -60,6 +60,8 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   if (sender.is_throttled || !sender.owner->may_cause_effects() ||
       worker.get_runtime().full_mailboxes.may_contain(target))
     return false;
+  // `recv` does not search a batch for carriers.
+  if (VectorRef::matches(value) && is_carrier(value)) return false;
   SendBuffer& buffer = worker.get_send_buffer();
   const bool is_buffered = buffer.has_target(target);
   Process* record = is_buffered ? buffer.get_receiver() : worker.find_likely_record(target);
@@ -98,6 +100,14 @@ bool has_sent_request(const Process& process) {
   return process.request && process.request->mobility == Request::Mobility::kPortable;
 }
 
+Value make_call_message(Heap& heap, const RequestToken& token, Value request) {
+  const bool has_reads = is_carrier(request);
+  const Value message =
+      heap.make_list({get_process_symbols().call, heap.make_pair(token.pid, token.ref),
+                      has_reads ? get_carried_value(request) : request});
+  return has_reads ? replace_carried_value(heap, request, message) : message;
+}
+
 /// Sends a signal that has an answer, once, and waits for that.
 Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value payload,
                        std::optional<Duration> timeout = std::nullopt) {
@@ -114,10 +124,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   SendStatus status = SendStatus::kNodeDown;
   try {
     Heap& heap = call.get_heap();
-    if (kind == SignalKind::kCall) {
-      payload = heap.make_list(
-          {get_process_symbols().call, heap.make_pair(token.pid, token.ref), payload});
-    }
+    if (kind == SignalKind::kCall) payload = make_call_message(heap, token, payload);
     status = send_payload(
         call, {.kind = kind, .sender = token.pid, .target = target, .ref = token.ref}, payload);
   } catch (...) {

@@ -3,6 +3,8 @@
 
 #include "builtins/processes/process_support.h"
 #include "codec/wire/wire.h"
+#include "heap/unlimited_allocation.h"
+#include "node/carried_reads.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -116,25 +118,52 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
   return call.suspend();
 }
 
+bool has_reads(Value message) { return VectorRef::matches(message) && is_carrier(message); }
+
+/// Imports the reads that the message of `entry` carries, and returns `entry`. After a request to
+/// retry, the entry still has them.
+Value detach_entry_reads(CallContext& call, Value entry) {
+  if (has_reads(get_car(entry))) [[unlikely]] {
+    const UnlimitedAllocation allocation(call.get_heap());
+    call.get_heap().store_car(entry, detach_reads(call, get_car(entry)));
+  }
+  return entry;
+}
+
+Value accept_entry(CallContext& call, Value entry) {
+  get_process(call).mailbox.remove_entry(call.get_heap(), kFalse, detach_entry_reads(call, entry));
+  return get_car(entry);
+}
+
+/// `carrier` becomes the only entry of the mailbox, so that a request to retry does not lose it.
+[[gnu::noinline]] Value accept_carrier(CallContext& call, Value carrier) {
+  const UnlimitedAllocation allocation(call.get_heap());
+  const Value entry = call.get_heap().make_pair(carrier, kNull);
+  get_process(call).mailbox.set_entries(entry, 0);
+  return accept_entry(call, entry);
+}
+
 [[gnu::flatten]] Value receive_message(CallContext& call) {
   Mailbox& mailbox = get_process(call).mailbox;
-  if (const Value entry = mailbox.get_next_entry(kFalse); !entry.is_null()) {
-    mailbox.remove_entry(call.get_heap(), kFalse, entry);
-    return get_car(entry);
-  }
-  return await_message(call, kFalse) == kTrue ? mailbox.unpack_taken(call.get_heap()) : kSignal;
+  if (const Value entry = mailbox.get_next_entry(kFalse); !entry.is_null())
+    return accept_entry(call, entry);
+  if (await_message(call, kFalse) != kTrue) return kSignal;
+  const Value message = mailbox.unpack_taken(call.get_heap());
+  return has_reads(message) ? accept_carrier(call, message) : message;
 }
 
 [[gnu::flatten]] Value get_next_entry(CallContext& call, Value previous, Value deadline) {
   Process& process = get_process(call);
   Mailbox& mailbox = process.mailbox;
   if (previous.is_false()) process.flags.has_taken_final_messages = false;
-  if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null()) return entry;
+  if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null())
+    return detach_entry_reads(call, entry);
   if (!previous.is_false() && deadline.is_fixnum() && !mailbox.has_taken() &&
       process.has_incoming_messages() && has_scan_expired(process, deadline.get_fixnum()))
     return kFalse;
   const Value status = await_message(call, deadline);
-  return status == kTrue ? mailbox.examine_taken(call.get_heap()) : status;
+  return status == kTrue ? detach_entry_reads(call, mailbox.examine_taken(call.get_heap()))
+                         : status;
 }
 
 void remove_entry(CallContext& call, Value previous, Value entry) {

@@ -179,6 +179,14 @@ Value attach_task_reads(CallContext& call, Value value) {
   return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call));
 }
 
+Value attach_last_reads(CallContext& call, Value message, Value read_set, RestArguments cells) {
+  TaskReads reads = CellAccessLog::export_last_reads(call, read_set);
+  for (const Value cell : cells) {
+    if (is_shared_cell(cell)) CellAccessLog(call, get_shared_cell(cell)).export_last_read(reads);
+  }
+  return attach_reads(call.get_heap(), message, reads);
+}
+
 bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
@@ -314,6 +322,9 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<has_read_cell>},
     {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
      invoke_builtin<attach_task_reads>},
+    {"(%attach-last-reads message reads cell ...)",
+     "Adds the last reads in the read set `reads`, and that of each `cell`, to `message`.",
+     invoke_builtin<attach_last_reads>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",

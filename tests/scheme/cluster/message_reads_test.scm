@@ -1,0 +1,73 @@
+;; A message carries the reads of shared cells that its expression depends on, and no others. A store
+;; by the receiver raises if another process has written the cell since.
+
+(load "tests/scheme/cluster/support.scm")
+
+(define total (box 0))
+(define (get-total) (unbox total))
+
+;; Returns the content after a store of the value that `receive-value` gets from `send-value`, or
+;; `conflict`.
+(define (run-update sender-node send-value receive-value is-contended?)
+  (set-box! total 1)
+  (run-on (get-server 0)
+          (lambda ()
+            (let ((receiver (self)))
+              (spawn sender-node (lambda () (send-value receiver))))
+            (let ((value (receive-value)))
+              (when is-contended? (run-on (get-server 1) (lambda () (box-add! total 100) #t)))
+              (guard (raised ((string-contains (error-object-message raised) "would be lost")
+                              'conflict))
+                (set-box! total (+ value 1))
+                (unbox total))))))
+
+(define (check-update send-value receive-value expected-contended)
+  (for-each (lambda (node)
+              (check-equal (run-update node send-value receive-value #f) 2)
+              (check-equal (run-update node send-value receive-value #t) expected-contended))
+            (list (get-server 0) (get-server 1))))
+
+(define (receive-any) (recv))
+(define (receive-number) (recv ((? number? value) value)))
+(define (receive-after-migration) (sleep 0.02) (migrate! (get-server 1)) (recv))
+
+(for-each
+ (lambda (send-value)
+   (for-each (lambda (receive-value) (check-update send-value receive-value 'conflict))
+             (list receive-any receive-number receive-after-migration)))
+ (list (lambda (receiver) (send receiver (unbox total)))
+       (lambda (receiver) (try-send receiver (* 1 (get-total))))
+       (lambda (receiver) (send/ack receiver (unbox (car (list total)))))
+       (lambda (receiver)
+         (let* ((old (unbox total)) (copy (* old 1)) (is-sent? (try-send receiver copy)))
+           (list old copy is-sent?)))
+       (lambda (receiver)
+         (let ((old (get-total)))
+           (for-each (lambda (target) (send target old)) (list receiver))))))
+
+;; The request of a call, and a message within a burst.
+(check-update (lambda (receiver) (call receiver (unbox total)))
+              (lambda () (recv (('call from value) (reply from #t) value)))
+              'conflict)
+(check-update (lambda (receiver)
+                (let ((old (unbox total)))
+                  (do ((index 0 (+ index 1))) ((= index 100))
+                    (if (= index 50) (send receiver old) (send receiver 'other)))))
+              receive-number
+              'conflict)
+
+;; A message that does not depend on the read leaves the store a plain write.
+(check-update (lambda (receiver) (get-total) (send receiver 1)) receive-any 2)
+(check-update (lambda (receiver) (when (positive? (unbox total)) (send receiver 1))) receive-any 2)
+
+;; An assigned variable, which was read before its first send.
+(let* ((count 0)
+       (old count)
+       (parent (self))
+       (writer (spawn (lambda ()
+                        (let ((value (recv)))
+                          (send parent (guard (raised (#t 'conflict)) (set! count (+ value 1)))))))))
+  (run-on (get-server 0) (lambda () (set! count (+ count 100)) #t))
+  (send writer old)
+  (check-equal (recv) 'conflict)
+  (check-equal count 100))
