@@ -8,6 +8,8 @@
 - **Fix:** Sharing a cell and storing in one mark each binding that the content reaches. The next `define` of a marked
   binding prints a warning that names the cell.
 - **Cost:** A store of a closure traverses it twice. The warning also appears if the cell has been overwritten since.
-- **Limits:** The procedure still keeps the old definition. Updating it would make `define` a write to a cell of any
-  node, and would change running processes.
-- **Test:** `tests/cases/values/redefinition_misses_shared_cell.py`.
+- **Still open:** The procedure keeps the old definition. Three promises conflict: a running process that holds the cell keeps its
+  definitions, the owner's procedures follow `define`, and both read one content. Rewriting the content breaks the first, and makes
+  the new definition's data read-only. Raising in `define` would stop every reload of a file that defines a procedure before it
+  defines the variable again. Neither was built.
+- **Test:** `tests/cases/values/redefinition_warns_of_shared_cell.py`. `redefinition_misses_shared_cell.py` is an expected failure.

@@ -31,10 +31,7 @@ Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
 
 void BindingRef::ensure_dependents_writable() const {
   // An environment that a large graph reaches may have moved into a copy-on-write segment.
-  for (const Value dependent : ListElements(load_slot(kDependents))) {
-    const Value environment = alate::load_slot(dependent, 0);
-    if (environment != kAbsent) Heap::ensure_writable(environment);
-  }
+  for (const Value environment : list_dependents()) Heap::ensure_writable(environment);
 }
 
 void BindingRef::set_content(Heap& heap, Value content) const {
@@ -57,6 +54,15 @@ void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t sl
   const Value dependent = heap.make_object(
       ObjectType::kEphemeron, {environment, Value::from_fixnum(static_cast<int64_t>(slot_index))});
   heap.store_slot(*this, kDependents, heap.make_pair(dependent, load_slot(kDependents)));
+}
+
+std::vector<Value> BindingRef::list_dependents() const {
+  std::vector<Value> environments;
+  for (const Value dependent : ListElements(load_slot(kDependents))) {
+    const Value environment = alate::load_slot(dependent, 0);
+    if (environment != kAbsent) environments.push_back(environment);
+  }
+  return environments;
 }
 
 void BindingRef::prune_dependents(Heap& heap) const {

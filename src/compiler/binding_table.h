@@ -35,6 +35,8 @@ class BindingRef : public VectorRef {
   void set_content(Heap& heap, Value content) const;
   /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
   void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
+  /// The environments that follow the content.
+  std::vector<Value> list_dependents() const;
 
  private:
   friend class BindingTable;

@@ -19,6 +19,7 @@ struct LibraryVersion {
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
   ExportMap exports;
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.
+  bool has_restored_exports = false;                ///< See Namespace::restore_failed_exports.
 
   /// Libraries of one name in different files are unrelated.
   bool has_same_origin(const std::string& other_path) const {

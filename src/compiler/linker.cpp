@@ -1,6 +1,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "compiler/builtin_library.h"
 #include "compiler/code_generator.h"
 #include "compiler/datum.h"
 #include "compiler/exit_guards.h"
@@ -23,6 +24,13 @@ bool contains_private_object(const Syntax& datum, std::unordered_set<const Synta
   check_stack_depth(datum.position);
   auto has_object = [&](const Syntax* part) { return contains_private_object(*part, visited); };
   return std::ranges::any_of(datum.items, has_object) || (datum.tail && has_object(datum.tail));
+}
+
+/// Whether `expression` is a built-in that can run a definition outside the program's order.
+bool may_run_definitions(const Expression& expression) {
+  constexpr std::string_view kNames[] = {"eval", "load", "environment", "call/cc",
+                                         "call-with-current-continuation"};
+  return expression.kind == kBuiltin && std::ranges::count(kNames, expression.builtin->name) > 0;
 }
 
 using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ExitSummary>>;
@@ -132,6 +140,7 @@ class Namespace::Linker {
 
   void analyze_expression(const Expression& expression, bool may_run_later) {
     check_stack_depth(expression.position);
+    names_.has_dynamic_definitions_ |= may_run_definitions(expression);
     if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
     if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
       add_initial_definition(*expression.global);
@@ -172,6 +181,7 @@ class Namespace::Linker {
     const ExpressionBuilder builder(arena_, expression.position);
     GlobalVariable* global = expression.global;
     if (expression.kind == kGlobalDefinition) {
+      names_.pending_definitions_.insert(get_binding_index(*global));
       const Value is_assigned = Value::from_boolean(assigned_variables_.contains(global));
       expression = *builder.make_builtin_call(
           "%define!",

@@ -1,5 +1,7 @@
 #include "compiler/namespace.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "compiler/builtin_library.h"
 #include "compiler/top_level_context.h"
 #include "value/generated_symbol.h"
@@ -54,6 +56,8 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
                                        const Syntax* import_sets,
                                        std::optional<size_t> replay_index) {
   replay_index_ = replay_index;
+  has_dynamic_definitions_ |= !variables_.empty();
+  pending_definitions_.clear();
   if (replay_index) bind_variable_names(*replay_index);
   const size_t old_scope_count = libraries_.scopes.size();
   const size_t first_index = variables_.size();
@@ -97,13 +101,47 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
 }
 
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,
-                                Value value, bool is_assigned) const {
+                                Value value, bool is_assigned) {
   const GlobalVariable* variable = variables_.at(binding_index);
   const BindingRef binding = bindings.get_binding(heap, binding_index);
   // The content of another binding may already be a cell, which both then share.
   if ((is_assigned || binding.is_always_cell()) && !is_variable_cell(value) && value != kUnbound)
     value = make_variable_cell(heap, variable ? variable->name : "", value);
   binding.set_content(heap, value);
+  pending_definitions_.extract(binding_index);
+}
+
+bool Namespace::may_update_environments(BindingTable bindings,
+                                        std::span<const Value> environments) const {
+  if (!is_program_complete_ || has_dynamic_definitions_) return true;
+  const boost::unordered_flat_set<Value> candidates(environments.begin(), environments.end());
+  return std::ranges::any_of(pending_definitions_, [&](size_t index) {
+    return std::ranges::any_of(BindingRef(bindings.get_elements()[index]).list_dependents(),
+                               [&](Value dependent) { return candidates.contains(dependent); });
+  });
+}
+
+void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
+  const auto get_content = [&](const GlobalVariable& variable) {
+    return variable.binding_index
+               ? bindings.get_binding(heap, *variable.binding_index).get_content()
+               : kUnbound;
+  };
+  for (auto& [key, versions] : libraries_.versions) {
+    if (versions.empty()) continue;
+    LibraryVersion& latest = versions.back();
+    if (latest.has_restored_exports || get_content(*latest.completion_flag) != kUnbound) continue;
+    for (const LibraryVersion& earlier : std::span(versions).first(versions.size() - 1)) {
+      if (!earlier.has_same_origin(latest.path)) continue;
+      for (const auto& [name, variable] : latest.exported_variables) {
+        const auto entry = earlier.exported_variables.find(name);
+        if (entry == earlier.exported_variables.end() || !variable->binding_index) continue;
+        if (const Value content = get_content(*entry->second); content != kUnbound)
+          define_variable(heap, bindings, *variable->binding_index, content, false);
+      }
+    }
+    latest.has_restored_exports = true;
+  }
 }
 
 }  // namespace alate

@@ -42,7 +42,16 @@ class Namespace {
   /// Executes a compiled definition. The binding is a cell if `is_assigned` or
   /// BindingRef::is_always_cell.
   void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
-                       bool is_assigned) const;
+                       bool is_assigned);
+
+  /// Declares that the latest compilation was of the process's whole program.
+  void mark_program_complete() { is_program_complete_ = true; }
+  /// Whether a later definition may update one of `environments`.
+  bool may_update_environments(BindingTable bindings, std::span<const Value> environments) const;
+
+  /// Gives the exports of each library version whose body did not finish their previous values.
+  /// No library body may be running.
+  void restore_failed_exports(Heap& heap, BindingTable bindings);
 
  private:
   class Linker;
@@ -67,6 +76,11 @@ class Namespace {
   size_t unnamed_variable_count_ = 0;
   std::optional<size_t> replay_index_;  ///< Where the search for the next null variable starts.
   bool needs_replay_ = true;
+  bool is_program_complete_ = false;
+  /// Its code can compile more code, or repeat a definition by calling a continuation.
+  bool has_dynamic_definitions_ = false;
+  /// The binding index of each compiled definition that has not run.
+  std::multiset<size_t> pending_definitions_;
   /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
   /// of later compilations.
   size_t retained_bytes_ = 0;

@@ -79,8 +79,10 @@ Value compile_evaluation(CallContext& call) {
   if (request->is_program && !request->forms.empty() && request->forms[0]->has_head("import")) {
     scope.hide_builtins();
   }
+  top_level.get_namespace().restore_failed_exports(call.get_heap(), top_level.get_bindings());
   const size_t name_count = scope.get_binding_count();
   const Value program = top_level.compile_forms(*request->arena, request->forms);
+  if (request->is_program) top_level.get_namespace().mark_program_complete();
   if (scope.get_binding_count() != name_count) {
     get_main_channel()->set_defined_names(scope.list_bound_names());
   }

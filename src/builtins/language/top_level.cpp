@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
@@ -39,6 +40,12 @@ class NamespaceTable {
     return entry->second;
   }
 
+  const Namespace* find_namespace(Value id) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = namespaces_.find(id.get_bits());
+    return entry == namespaces_.end() ? nullptr : &entry->second;
+  }
+
   void erase_namespace(Value id) {
     const std::lock_guard lock(mutex_);
     namespaces_.erase(id.get_bits());
@@ -48,6 +55,11 @@ class NamespaceTable {
   std::mutex mutex_;
   std::unordered_map<uint64_t, Namespace> namespaces_;
 };
+
+Value get_top_level_key() {
+  static const Value key = intern_permanent_symbol("%top-level");
+  return key;
+}
 
 std::shared_ptr<Arena> make_limited_arena(const Heap& heap) {
   auto arena = std::make_shared<Arena>();
@@ -74,6 +86,7 @@ Value compile_file(CallContext& call, StringRef path, Value import_sets, Value f
   const ProcessTopLevel top_level(call);
   const Value program =
       top_level.compile_source({.path = path, .import_sets = import_sets, .files = files});
+  if (files.is_pair()) top_level.get_namespace().mark_program_complete();  // It is a job.
   return top_level.retain_program(ProgramOrigin::kLoadedFile, program);
 }
 
@@ -139,18 +152,28 @@ const BuiltinTopic kTopic("Evaluation", kTopLevelBuiltins);
 [[gnu::constructor]] void install_compiler_hooks() {
   install_library_resolver();
   set_datum_parser(parse_port_datum);
+  set_redefinition_test(ProcessTopLevel::may_update_environments);
 }
 
 }  // namespace
 
 ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
-  static const Value key = intern_permanent_symbol("%top-level");
-  state_ = call.ensure_process_local(key, [&] {
+  state_ = call.ensure_process_local(get_top_level_key(), [&] {
     return heap_.make_object(ObjectType::kVector,
                              {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
                               kFalse, kFalse, kNull});
   });
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
+}
+
+bool ProcessTopLevel::may_update_environments(std::span<const Value> environments) {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr) return true;
+  const Value state = worker->get_machine().get_process_local(get_top_level_key());
+  if (state.is_false()) return false;
+  const Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
+  return names == nullptr ||
+         names->may_update_environments(BindingTable(load_slot(state, kBindings)), environments);
 }
 
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {

@@ -21,6 +21,9 @@ class ProcessTopLevel {
  public:
   explicit ProcessTopLevel(CallContext& call);
 
+  /// Implements RedefinitionTest for the running process.
+  static bool may_update_environments(std::span<const Value> environments);
+
   Namespace& get_namespace() const { return *namespace_; }
   BindingTable get_bindings() const { return BindingTable(load_slot(state_, kBindings)); }
   Value get_id() const { return load_slot(state_, kId); }

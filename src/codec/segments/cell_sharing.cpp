@@ -19,6 +19,8 @@ namespace {
 constexpr size_t kMaxNamedCellCount = 4;
 constexpr size_t kMaxNameSearchSlotCount = 4096;
 
+RedefinitionTest may_be_redefined = [](std::span<const Value>) { return true; };
+
 /// What becomes read-only when `cell` is shared.
 std::vector<Value> list_contents(Value cell) {
   if (PrivateWeakTable::matches(cell)) return PrivateWeakTable(cell).list_values();
@@ -78,8 +80,9 @@ std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMa
 }
 
 /// Whether the owner's other references to `object` are redirected to its read-only copy. Closures
-/// that read top-level variables are not, because the owner's procedures must keep seeing `define`.
-bool is_redirected(Value object) {
+/// that read top-level variables are not if the owner's procedures must still see a `define`.
+bool is_redirected(Value object, bool redirects_closures) {
+  if (object.is_closure() && redirects_closures) return true;
   const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : object;
   return is_in_shared_space(environment) || !EnvironmentRef::matches(environment);
 }
@@ -99,7 +102,62 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
   }
 }
 
+/// Returns the private environments that `contents` reach, unless a `define` may update one.
+std::vector<Value> list_final_environments(std::span<const Value> contents,
+                                           const GraphCopy::CellMap& shared_cells) {
+  GraphCopy copy({});
+  copy.set_cell_map(shared_cells);
+  for (const Value content : contents) copy.add_root(content);
+  if (!copy.has_copied_environment()) return {};
+  std::vector<Value> environments = list_source_objects(copy);
+  copy.restore_source();
+  std::erase_if(environments, [](Value object) { return !EnvironmentRef::matches(object); });
+  return may_be_redefined(environments) ? std::vector<Value>() : environments;
+}
+
+/// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level
+/// procedures, which are in the prefix, do not keep the rest alive.
+class ContentSegments {
+ public:
+  ContentSegments(std::span<const Value> words, size_t prefix_word_count, std::string_view subject)
+      : prefix_size_(prefix_word_count * sizeof(Value)),
+        prefix_base_(create_segment(words.first(prefix_word_count), subject)) {
+    std::vector<Value> rest;
+    if (prefix_word_count != 0) {
+      rest.assign(words.begin() + static_cast<ptrdiff_t>(prefix_word_count), words.end());
+      scan_slots(rest, [&](Value& slot) { slot = resolve_prefix_offset(slot); });
+      words = rest;
+    }
+    rest_base_ = create_segment(words, subject);
+  }
+
+  Value resolve_value(Value value) const {
+    return resolve_offset(resolve_prefix_offset(value), rest_base_);
+  }
+
+ private:
+  static const Value* create_segment(std::span<const Value> words, std::string_view subject) {
+    if (words.empty()) return nullptr;
+    auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent, subject);
+    segment.has_identity = true;
+    return segment.get_base();
+  }
+
+  /// An offset into the prefix becomes a pointer, and any other one an offset into the rest.
+  Value resolve_prefix_offset(Value value) const {
+    if (!is_offset(value)) return value;
+    return value.get_bits() < prefix_size_ ? resolve_offset(value, prefix_base_)
+                                           : Value::from_bits(value.get_bits() - prefix_size_);
+  }
+
+  size_t prefix_size_;
+  const Value* prefix_base_;
+  const Value* rest_base_ = nullptr;
+};
+
 }  // namespace
+
+void set_redefinition_test(RedefinitionTest test) { may_be_redefined = test; }
 
 void mark_stored_bindings(Heap& heap, Value content, std::string_view subject) {
   GraphCopy copy({});
@@ -116,8 +174,11 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
 
+  const std::vector<Value> final_environments = list_final_environments(contents, shared_cells);
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
+  for (const Value environment : final_environments) copy.add_root(environment);
+  const size_t prefix_word_count = copy.get_words().size();
   GraphCopy::CellMap replacements = shared_cells;
   for (const Value content : contents) replacements[content] = copy.add_root(content);
   const std::vector<Value> objects = list_source_objects(copy);
@@ -129,22 +190,17 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   copy.restore_source();
   if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
 
-  const Value* base = nullptr;
-  if (!copy.get_words().empty()) {
-    const std::string subject = describe_cells(cells, shared_cells);
-    auto& segment = SegmentInstance::create(copy.get_words(), SegmentKind::kCellContent, subject);
-    segment.has_identity = true;
-    base = segment.get_base();
-    mark_bindings(heap, objects, subject);
-  }
+  const std::string subject = describe_cells(cells, shared_cells);
+  const ContentSegments segments(copy.get_words(), prefix_word_count, subject);
+  mark_bindings(heap, objects, subject);
   for (auto& [original, replacement] : replacements)
-    replacement = resolve_offset(replacement, base);
+    replacement = segments.resolve_value(replacement);
   for (const Value cell : cells) initialize_shared_object(cell, replacements);
   // A redirection overwrites its object, so none is made until all objects have been examined.
   std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (is_redirected(objects[index]))
-      moves.emplace_back(objects[index], resolve_offset(offsets[index], base));
+    if (is_redirected(objects[index], !final_environments.empty()))
+      moves.emplace_back(objects[index], segments.resolve_value(offsets[index]));
   }
   for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);
   throw CollectionRequest{.has_shared_cells = true};

@@ -1,0 +1,13 @@
+# Sending a cell changed the identity of the owner's procedures in it
+
+- **Found by:** An independent model tester.
+- **Symptom:** After a map had used a variable with a list of procedures, `(delete compute-tax charges eq?)` removed nothing.
+- **Cause:** The first send redirects the owner's references to the read-only content, except those to closures that use top-level
+  variables. Such a closure must follow a later `define`, and its read-only copy cannot.
+- **Fix:** They are redirected too if no `define` can affect them: in a process without a top level, and in a program or job that has no
+  pending definition of their variables and does not name `eval`, `load`, `environment` or `call/cc`. What the environments reach gets a
+  segment of its own, so that a top-level procedure does not keep the rest of the content alive.
+- **Cost:** A first send traverses the content twice. Later sends copy the redirected procedures instead of using a snapshot.
+- **Still open:** At the REPL, and in the other programs. Each `define` would have to undo the redirection in frames, continuations and
+  large values, which the collector cannot do for single objects of a segment. `sent_cell_changes_repl_procedures` is an expected failure.
+- **Test:** The case `sent_cell_changes_owner_procedures`, and `tests/scheme/cluster/cell_procedures_test.scm`.
