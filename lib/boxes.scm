@@ -11,7 +11,9 @@
 ;;; An atomic form is no read, also of a box that is not shared yet.
 (define (%update-box-without-read! box procedure update!)
   (if (or (%shared-cell? box) (%has-read-flag? box))
-      (%update-box! box procedure update!)
+      (let ((content (%update-box! box procedure update!)))
+        ;; The result is `update!` if the box has moved to this node meanwhile.
+        (if (eq? content update!) (%update-box-without-read! box procedure update!) content))
       (let ((content (%update-box! box procedure update!)))
         (%clear-box-read-flag box)
         content)))

@@ -57,13 +57,23 @@ std::string get_canonical_path(const std::string& path) {
   return is_source_file(path) ? std::filesystem::weakly_canonical(path).string() : "";
 }
 
+/// Whether `path` has the text of one of `hashes` whose own path names no file here. A job keeps
+/// the paths of its files relative to the directory of its client.
+bool is_relocated_file(const SourceHashes& hashes, const std::string& path) {
+  const size_t hash = std::hash<std::string>()(read_source_text(path));
+  return std::ranges::any_of(hashes, [&](const auto& entry) {
+    return entry.second == hash && !is_source_file(entry.first);
+  });
+}
+
 /// Whether the library `key` is loaded, and needs no new load from `path`.
 bool is_library_current(const LibraryRegistry& registry, const std::string& key,
                         const std::optional<std::string>& path) {
   if (!registry.exports.contains(key)) return false;
   if (!path || !registry.sources.contains(key)) return true;
   const LibraryVersion& version = registry.versions.at(key).back();
-  return version.has_same_origin(get_canonical_path(*path)) &&
+  return (version.has_same_origin(get_canonical_path(*path)) ||
+          is_relocated_file(registry.sources.at(key), *path)) &&
          !have_sources_changed(registry.sources.at(key)) &&
          registry.is_defined(*version.completion_flag);
 }

@@ -277,6 +277,16 @@ void HashTableRef::rehash_keys(Heap& heap) const {
   if (get_field(kOwnAddress) != 0) set_field(heap, kOwnAddress, 1);  // The next lookup rehashes.
 }
 
+void HashTableRef::clear_flat_index(Value table, const std::function<Value(Value)>& resolve_slot) {
+  for (size_t slot = kOwnAddress; slot < kSlotCount; ++slot) initialize_slot(table, slot, Value{});
+  if (const Value buckets = resolve_slot(load_slot(table, kBuckets)); !buckets.is_false())
+    std::fill_n(buckets.get_address() + 1, get_header(buckets).get_word_count() - 1, Value{});
+  const Value entries = resolve_slot(load_slot(table, kEntries));
+  const size_t length = entries.is_false() ? 0 : get_header(entries).get_length();
+  for (size_t slot = kLinkWord; slot < length; slot += kWordsPerEntry)
+    initialize_slot(entries, slot, Value{});
+}
+
 void HashTableRef::record_epochs(Heap& heap) const {
   set_field(heap, kOwnAddress, value_.get_bits());
   set_field(heap, kOldEpoch, heap.get_old_epoch());

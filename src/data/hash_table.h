@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "heap/heap.h"
@@ -101,6 +102,10 @@ class HashTableRef : public ValueRef {
   /// Computes that index for the first `entry_count` entries. Returns false if the lengths of the
   /// vectors do not match or a key has another type.
   static bool try_derive_index(VectorRef entries, BucketsRef buckets, size_t entry_count);
+
+  /// Zeroes what a lookup may change in `table`, a copy that is only hashed. `resolve_slot` maps a
+  /// slot to its object in that copy, or to #f.
+  static void clear_flat_index(Value table, const std::function<Value(Value)>& resolve_slot);
 
  private:
   enum Slot : uint8_t {

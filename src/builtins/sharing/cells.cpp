@@ -3,6 +3,7 @@
 #include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "heap/unlimited_allocation.h"
 #include "node/carried_reads.h"
 #include "node/cell_access_log.h"
 #include "node/proxy/messages.h"
@@ -199,22 +200,30 @@ bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).resolve_moves().is_proxy();
 }
 
+/// Returns `update`, having done nothing, if `box` has moved to this node.
 Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
                        ProcedureRef update) {
+  CellAccessLog::prepare_import(call);
   CellAccessLog log(call, get_shared_cell(box));
   static const Value kEntryPoint = find_named_procedure("%report-box-update").value();
   const Value arguments =
       call.get_heap().make_list({update, box, procedure, save_default_generator(call)});
   const Value report = update_remote_box(call, get_shared_cell(box), kEntryPoint, arguments);
   if (report == kSignal) return kSignal;
-  const auto fields = convert_argument<VectorRef>(report).get_slots();
+  if (report == kAbsent) return update;
+  const auto fields =
+      convert_argument<VectorRef>(is_carrier(report) ? get_carried_value(report) : report)
+          .get_slots();
   if (fields.size() != 3) throw_type_error("the report of an update", report);
   const auto [value, version, generator_state] = std::tuple(fields[0], fields[1], fields[2]);
   restore_default_generator(call, generator_state);
-  if (!version.is_fixnum()) return call.raise(value);
-  log.record_write(version.get_fixnum());
-  log.record_result(version.get_fixnum());
-  return value;
+  if (version.is_fixnum()) {
+    log.record_write(version.get_fixnum());
+    log.record_result(version.get_fixnum());
+  }
+  const UnlimitedAllocation allocation(call.get_heap());  // The update has been applied.
+  detach_reads(call, report);
+  return version.is_fixnum() ? value : call.raise(value);
 }
 
 /// Ends the process that runs a remote update. `box` is #f if it has raised `value`.
@@ -223,8 +232,9 @@ Value finish_remote_update(CallContext& call, Value box, Value value) {
       box.is_false()
           ? kFalse
           : Value::from_fixnum(CellAccessLog(call, get_shared_cell(box)).get_known_version());
-  return call.finish(call.get_heap().make_object(ObjectType::kVector,
-                                                 {value, version, save_default_generator(call)}));
+  const Value report = call.get_heap().make_object(ObjectType::kVector,
+                                                   {value, version, save_default_generator(call)});
+  return call.finish(attach_task_reads(call, report));
 }
 
 SharedCell& get_home_cell(BoxRef box) {

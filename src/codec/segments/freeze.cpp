@@ -18,8 +18,12 @@ constexpr CopyPolicy kSelfContainedPolicy = {.referenced_kinds = {},
                                              .references_large_parts = false};
 
 CopyPolicy make_freeze_policy(SegmentKind kind) {
-  return make_send_policy(
-      {.keeps_read_only = kind == SegmentKind::kLiteral || kind == SegmentKind::kCellContent});
+  using enum SegmentKind;
+  CopyPolicy policy = make_send_policy({.keeps_read_only = kind == kLiteral});
+  // A reference to a small part of a task's capture would keep all of it alive with the cell.
+  if (kind == kCellContent)
+    policy.referenced_kinds = SegmentKindSet::all_except({kCopyOnWrite, kTaskCapture});
+  return policy;
 }
 
 Value freeze_dataset(Value value, std::string_view subject) {

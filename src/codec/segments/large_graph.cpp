@@ -54,8 +54,8 @@ void record_move(SegmentUse& use, size_t size) {
   use.copied_bytes_since_move = use.reference_count_since_move = 0;
 }
 
-bool reaches_size(Value object, size_t size) {
-  GraphCopy copy({});
+bool reaches_size(Value object, size_t size, CopyPolicy policy = {}) {
+  GraphCopy copy(policy);
   copy.set_size_limit(size);
   copy.add_root(object);
   return copy.has_exceeded_limit();
@@ -68,7 +68,7 @@ bool is_small_container(Value object) {
 
 /// Descends from `value` through closures, environments and a bounded number of small containers,
 /// and returns the objects below them that each reach at least `min_size` private bytes.
-std::vector<Value> find_large_parts(Value value, size_t min_size) {
+std::vector<Value> find_large_parts(Value value, size_t min_size, CopyPolicy policy = {}) {
   std::vector<Value> parts;
   boost::unordered_flat_set<Value> visited;
   size_t expanded_count = 0;
@@ -77,8 +77,9 @@ std::vector<Value> find_large_parts(Value value, size_t min_size) {
     if (!object.is_pointer() || is_in_shared_space(object) || !visited.insert(object).second) {
       continue;
     }
+    if (policy.keeps_private_state && EnvironmentRef::matches(object)) continue;
     if (!object.is_closure() && !EnvironmentRef::matches(object)) {
-      if (!reaches_size(object, min_size)) continue;
+      if (!reaches_size(object, min_size, policy)) continue;
       if (!is_small_container(object) || ++expanded_count > kMaxExpandedContainerCount) {
         parts.push_back(object);
         continue;
@@ -239,6 +240,18 @@ void record_conflict(Heap& heap, const SegmentInstance& referenced,
   use.conflict_copy_bytes = 0;
   use.segments_to_copy.insert(&excluded);
   request_private_copy(heap, referenced);
+}
+
+void move_plain_parts(Heap& heap, Value value) {
+  constexpr CopyPolicy kPolicy{.keeps_private_state = true};
+  if (++heap.get_segment_use().consecutive_move_count > kMaxConsecutiveMoveCount) return;
+  std::vector<Value> parts = find_large_parts(value, kMinMovedSize / 2, kPolicy);
+  std::erase_if(parts, [&](Value part) {
+    GraphCopy copy(kPolicy);
+    copy.add_root(part);
+    return copy.has_findings();
+  });
+  move_parts(heap, parts);
 }
 
 void move_large_parts(Heap& heap, Value value) {

@@ -25,6 +25,8 @@ void record_conflict(Heap& heap, const SegmentInstance& referenced,
 /// can be moved. The closures and small containers above them stay private, with their other
 /// contents, so that a write to those does not copy a segment.
 void move_large_parts(Heap& heap, Value value);
+/// The same for those that reach no unshared cell, top-level variable or copy-on-write segment.
+void move_plain_parts(Heap& heap, Value value);
 /// Likewise if `value` seems to have been sent before. Otherwise it records a send of `value`.
 void move_repeated_graph(Heap& heap, Value value);
 /// Likewise for smaller structures, if the `copied_size` bytes of their sends so far pay for it.

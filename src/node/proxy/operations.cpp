@@ -252,6 +252,8 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
 
 Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments) {
   if (!may_change(box)) return call.suspend();
+  BoundObject& target = box.resolve_moves();
+  if (!target.is_proxy() && !has_started_request()) return kAbsent;
   const auto answer = await_request([&](RequestToken token) {
     Heap& heap = call.get_heap();
     const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
@@ -260,7 +262,7 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
                      SegmentKind::kTaskCapture);
     OwnerId owner = get_current_owner().get_id();
     owner.leave_task();  // The caller has claimed the effect.
-    auto& proxy = static_cast<Proxy&>(box.resolve_moves());
+    auto& proxy = static_cast<Proxy&>(target);
     if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
     auto& combiners = proxy.get_state<CellCombiners>();
     (is_resumable(proxy) ? combiners.resumable_updates : combiners.plain_updates)

@@ -27,7 +27,8 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes);
 bool can_suspend();
 
 /// Applies `procedure` to the list `arguments` in a process at the home of the proxy `box`, and
-/// returns its result. What they reach is read-only there.
+/// returns its result. What they reach is read-only there. Returns kAbsent if `box` has moved to
+/// this node.
 Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments);
 
 /// The port for `stream` of the running process's client, or of this node if it has no client.

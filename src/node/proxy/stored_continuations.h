@@ -5,7 +5,8 @@
 
 // A shared cell keeps a read-only copy of a continuation, with the data that its frames reach.
 // Calling that copy would undo the later writes of the process that captured it. So a process
-// remembers the originals of its latest stores that contain a continuation, and reads those back.
+// remembers the originals of its latest stores that contain a continuation, and reads those back
+// while their data outside the continuations is unmodified.
 
 namespace alate {
 

@@ -36,6 +36,8 @@
 (define (triple-limit) (* 3 (get-limit)))
 (define (share-key!)
   (define key (box 0))
+  (send (self) (list notes key))
+  (recv)
   (weak-table-set! notes key #t)
   (send (self) (box (list key triple-limit)))
   (recv)
