@@ -176,8 +176,21 @@ std::string format_library_name(const Syntax& name) {
 
 bool is_library_available(const Syntax& name, const LibraryRegistry* registry) {
   const std::string key = format_library_name(name);
-  return (registry && registry->exports.contains(key)) || find_standard_exports(key) ||
-         find_library_file(name);
+  if ((registry && registry->exports.contains(key)) || find_standard_exports(key)) return true;
+  const std::optional<std::string> path = find_library_file(name);
+  if (path) read_source_text(*path);  // A job and a replay find only the files that were read.
+  return path.has_value();
+}
+
+void record_library_sources(LibraryRegistry& registry, const Syntax& name,
+                            const SourceHashes& hashes) {
+  const std::string key = format_library_name(name);
+  const std::optional<std::string> path = find_library_file(name);
+  if (!path || get_canonical_path(*path) != registry.versions.at(key).back().path) return;
+  SourceRecorder recorder;
+  recorder.hashes = hashes;
+  read_source_text(*path);
+  registry.sources[key] = recorder.hashes;
 }
 
 void import_library(TopLevelContext& context, const Syntax& import_set) {

@@ -64,6 +64,11 @@ void import_library(TopLevelContext& context, const Syntax& import_set);
 void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,
                          ExportMap exports);
 
+/// If the latest version of the library `name` is in the file that `import` would load, makes an
+/// import load it again once that file or one of `hashes` has changed.
+void record_library_sources(LibraryRegistry& registry, const Syntax& name,
+                            const SourceHashes& hashes);
+
 /// Returns the name of a standard library that exports the built-in `name`.
 std::string find_exporting_library(std::string_view name);
 

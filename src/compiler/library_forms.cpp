@@ -127,9 +127,11 @@ void scan_library_definition(DefinitionContext& context, const Syntax& form) {
   TopLevelScope& scope = registry.scopes.emplace_back(registry, name, false);
   TopLevelContext library(context.get_expander().get_arena(), scope);
   FormList export_specifications;
+  SourceRecorder recorder;
   scan_declarations(library, form.items.subspan(2), export_specifications);
   program.add_expanded_forms(library.expand_deferred_forms());
   add_library_version(program, form, scope, resolve_exports(scope, export_specifications));
+  record_library_sources(registry, *form.items[1], recorder.hashes);
 }
 
 [[noreturn]] FormList report_syntax_error(const Expander& /*expander*/, const Syntax& form) {

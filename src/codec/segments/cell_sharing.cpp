@@ -102,17 +102,21 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
   }
 }
 
-/// Returns the private environments that `contents` reach, unless a `define` may update one.
-std::vector<Value> list_final_environments(std::span<const Value> contents,
-                                           const GraphCopy::CellMap& shared_cells) {
+/// Returns the private environments and closures without free variables that `contents` reach,
+/// unless a `define` may update one.
+std::vector<Value> list_final_definitions(std::span<const Value> contents,
+                                          const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   for (const Value content : contents) copy.add_root(content);
   if (!copy.has_copied_environment()) return {};
-  std::vector<Value> environments = list_source_objects(copy);
+  std::vector<Value> objects = list_source_objects(copy);
   copy.restore_source();
-  std::erase_if(environments, [](Value object) { return !EnvironmentRef::matches(object); });
-  return may_be_redefined(environments) ? std::vector<Value>() : environments;
+  std::erase_if(objects, [](Value object) {
+    return object.is_closure() ? ClosureRef(object).get_free_count() != 0
+                               : !EnvironmentRef::matches(object);
+  });
+  return may_be_redefined(objects) ? std::vector<Value>() : objects;
 }
 
 /// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level
@@ -174,10 +178,10 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
 
-  const std::vector<Value> final_environments = list_final_environments(contents, shared_cells);
+  const std::vector<Value> final_definitions = list_final_definitions(contents, shared_cells);
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
-  for (const Value environment : final_environments) copy.add_root(environment);
+  for (const Value object : final_definitions) copy.add_root(object);
   const size_t prefix_word_count = copy.get_words().size();
   GraphCopy::CellMap replacements = shared_cells;
   for (const Value content : contents) replacements[content] = copy.add_root(content);
@@ -199,7 +203,7 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   // A redirection overwrites its object, so none is made until all objects have been examined.
   std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (is_redirected(objects[index], !final_environments.empty()))
+    if (is_redirected(objects[index], !final_definitions.empty()))
       moves.emplace_back(objects[index], segments.resolve_value(offsets[index]));
   }
   for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);

@@ -20,5 +20,6 @@ with pause_processes([client.process.pid]):
     if not IS_CONTROL:
         cluster.run_command("drain", "a0", "--timeout=1")
 result = (client.read_output(15), client.evaluate_source("(capture-error (unbox total))", 10))
-print(*[line for line in cluster.read_logs().splitlines() if "signal" in line.lower()][:3], sep="\n")
+print(*[line for line in cluster.read_logs().splitlines() if "signal" in line.lower()][:3],
+      sep="\n")
 check_equal("(task result, content)", ("1", "1"), result)
