@@ -9,4 +9,5 @@
 - **Cost:** A process keeps up to two such values per cell alive, and 64 in all. The original that it reads back is
   writable.
 - **Limits:** A continuation that is stored by an atomic `cons` or by `box-update!` is still read back as a copy.
+  `consed_continuation_undoes_mutation` is an expected failure.
 - **Test:** `tests/cases/values/shared_continuation_undoes_mutation.scm`.

@@ -74,6 +74,7 @@
 
 ;; Returns the last `count` elements of `items`, which share its structure.
 (define (take-right items count)
+  (%check-finite-list items)
   (let loop ((lead (drop items count)) (lag items))
     (if (pair? lead) (loop (cdr lead) (cdr lag)) lag)))
 

@@ -58,6 +58,10 @@ bool is_circular_list(Heap& heap, Value value) {
   return value.is_pair() && search_last_pair(heap, value).is_false();
 }
 
+void check_finite_list(Heap& heap, Value value) {
+  if (is_circular_list(heap, value)) throw_circular_list_error(value);
+}
+
 Value find_last_pair(Heap& heap, PairRef list) {
   const Value last_pair = search_last_pair(heap, list);
   if (last_pair.is_false()) throw_circular_list_error(list);
@@ -236,6 +240,9 @@ constexpr Builtin kListBuiltins[] = {
     {.signature = "(circular-list? value)",
      .summary = "Returns #t if the cdrs of `value` form a cycle.",
      .entry = invoke_builtin<is_circular_list>},
+    {.signature = "(%check-finite-list value)",
+     .summary = "Raises if `value` is a circular list.",
+     .entry = invoke_builtin<check_finite_list>},
     {.signature = "(list element ...)",
      .summary = "Returns a list of the arguments.",
      .entry = invoke_builtin<make_list_of_arguments>},

@@ -1,0 +1,10 @@
+# List procedures never return on a circular list
+
+- **Found by:** An independent model tester.
+- **Symptom:** `take-right`, `fold` and `member` with a comparison ran until they were killed.
+- **Cause:** The loops in `lib/` have no test for a cycle.
+- **Fix:** `take-right` tests the list first; the case `take_right_of_circular_list` shows it. Open, with an expected
+  failure, for the procedures that call an argument. A test in `fold` passed the case, but moved the instructions that
+  stored continuations refer to, so those of version 0.2.0 no longer opened. It was undone.
+- **Cost:** `take-right` traverses the list twice.
+- **Test:** `tests/cases/language/circular_list_never_raises.scm`.
