@@ -79,12 +79,43 @@ void send_single_request(Heap& heap, BoundObject& proxy, const Operation& operat
 
 void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, RequestToken token) {
   if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
-  if (!is_shared_cell(proxy.get_value())) return send_single_request(heap, proxy, operation, token);
+  // In a combiner, an update could wait behind a write that waits for that update.
+  if (!is_shared_cell(proxy.get_value()) || !can_suspend())
+    return send_single_request(heap, proxy, operation, token);
   auto& combiners = proxy.get_state<CellCombiners>();
   CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
   if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable)
     report_read_loop(proxy);
   combiner.submit_operation(proxy, operation, token);
+}
+
+/// Whether the running process is in a `box-update!` whose box a drain may have separated from
+/// `object`, or whose `object` a drain may have locked. Its procedure may then wait for `object`.
+bool is_update_affected_by_drain(BoundObject& object) {
+  if (can_suspend() || !is_shared_cell(object.get_value())) return false;
+  auto& updated_cell = *static_cast<SharedCell*>(
+      Worker::get_current().get_process().get_extension().critical_section.get());
+  const NodeLock lock;
+  if (get_node().get_membership().get_self().is_draining) return &object != &updated_cell;
+  return object.is_proxy() && (get_handle(updated_cell.get_reference()).get_move_count() > 0 ||
+                               get_handle(object.get_reference()).get_move_count() > 0);
+}
+
+/// As await_request(), for an operation on `object`.
+template <typename Start>
+std::optional<Answer> await_operation(BoundObject& object, bool is_restartable, Start&& start) {
+  // Two updates that each write the box of the other would never end.
+  constexpr std::chrono::seconds kUpdateDeadlockTimeout{10};
+  RequestOptions options{.is_restartable = is_restartable,
+                         .is_allowed_in_update = is_update_affected_by_drain(object)};
+  if (options.is_allowed_in_update) options.timeout = kUpdateDeadlockTimeout;
+  std::optional<Answer> answer = await_request(std::forward<Start>(start), options);
+  if (answer && answer->has_timed_out) {
+    throw SchemeError(
+        "box-update!: an operation of the procedure on another cell timed out after 10 s, and may "
+        "still be applied");
+  }
+  return answer;
 }
 
 void wake_when_ready(BoundObject& object, RequestToken token) {
@@ -169,12 +200,11 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   if (!target.is_proxy() && !has_started_request()) {
     if (const auto result = target.apply({heap, freeze_content}, operation)) return *result;
   }
-  const auto answer = await_request(
-      [&](RequestToken token) {
+  const auto answer = await_operation(
+      target, !target.is_proxy() || !operation.has_effect(), [&](RequestToken token) {
         if (!target.is_proxy()) return wake_when_ready(target, token);
         send_operation(heap, static_cast<Proxy&>(target), operation, token);
-      },
-      {.is_restartable = !target.is_proxy() || !operation.has_effect()});
+      });
   if (!answer) return call.suspend();
   // A cell may have moved during the request, so only the answer shows which kind it was.
   const bool was_sent = answer->message || answer->data.has_value();
@@ -191,11 +221,9 @@ CellState read_cell_at_home(CallContext& call, BoundObject& original) {
     count_cell_operations(cell, 1);
     return static_cast<SharedCell&>(cell).get_state();
   }
-  const auto answer = await_request(
-      [&](RequestToken token) {
-        send_operation(call.get_heap(), static_cast<Proxy&>(cell), {OperationKind::kRead}, token);
-      },
-      {.is_restartable = true});
+  const auto answer = await_operation(cell, /*is_restartable=*/true, [&](RequestToken token) {
+    send_operation(call.get_heap(), static_cast<Proxy&>(cell), {OperationKind::kRead}, token);
+  });
   return answer ? convert_versioned_answer(call, *answer) : CellState{call.suspend()};
 }
 

@@ -10,7 +10,6 @@ namespace {
 RequestToken install_request(Request::Mobility mobility, std::optional<Duration> timeout,
                              Value target) {
   Process& process = Worker::get_current().get_process();
-  check_blocking_allowed(process);
   auto request = std::make_unique_for_overwrite<Request>();
   request->ref = make_ref(generate_global_id());
   request->target = target;
@@ -57,10 +56,12 @@ bool has_started_request() { return Worker::get_current().get_process().request 
 
 RequestToken begin_request(const RequestOptions& options) {
   using enum Request::Mobility;
+  if (!options.is_allowed_in_update) check_blocking_allowed(Worker::get_current().get_process());
   return install_request(options.is_restartable ? kRestartable : kFixed, options.timeout, kFalse);
 }
 
 RequestToken begin_signal_request(Value target, std::optional<Duration> timeout) {
+  check_blocking_allowed(Worker::get_current().get_process());
   return install_request(Request::Mobility::kPortable, timeout, target);
 }
 

@@ -43,6 +43,8 @@ struct RequestOptions {
   /// If true, migration abandons the request and the builtin starts it again at the destination.
   /// If false, migration waits until the builtin has taken the answer.
   bool is_restartable = false;
+  /// If false, a request inside the procedure of a `box-update!` raises.
+  bool is_allowed_in_update = false;
 };
 
 /// True if the running builtin is being re-executed for a request that it has already started.
