@@ -183,6 +183,17 @@ std::vector<NodeId> DrainComponent::list_destinations() {
   return destinations;
 }
 
+NodeId DrainComponent::redirect_spawn(NodeId requested_node, bool has_client) {
+  const Membership& membership = node_.get_membership();
+  if (!membership.is_draining(requested_node) || membership.is_down(requested_node))
+    return requested_node;
+  const std::vector<NodeId> destinations = list_destinations();
+  if (destinations.empty()) return requested_node;
+  // Daemons that are spawned on one node stay together.
+  return has_client ? select_destination(destinations)
+                    : destinations[requested_node % destinations.size()];
+}
+
 NodeId DrainComponent::select_destination(const std::vector<NodeId>& destinations) {
   if (destinations.empty()) return kNoNode;
   return destinations[node_.get_endpoint().generate_random() % destinations.size()];

@@ -31,6 +31,9 @@ class DrainComponent {
 
   void set_draining(bool is_draining);
   const DrainStatus& get_status() const { return status_; }
+  /// Returns the node on which a process that is spawned on `requested_node` starts. It differs for
+  /// a draining server, which could be switched off before it has moved the process.
+  NodeId redirect_spawn(NodeId requested_node, bool has_client);
 
   /// Applies set_draining() at `server`, and calls `callback` with its status, or with nothing if
   /// it is down. Repeat the call to follow the progress.

@@ -10,6 +10,7 @@
 #include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
 #include "data/printer.h"
+#include "node/components/drain_component.h"
 #include "node/components/fence_component.h"
 #include "node/components/message_bursts.h"
 #include "node/components/signal_conversion.h"
@@ -217,8 +218,10 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
     signal.ref = get_global_id(watch->ref);
   }
   const std::lock_guard lock(event_loop_);
-  const SendResult result = signal_service_.get_sender().send_spawn(
-      node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
+  const NodeId destination = node_.get_component<DrainComponent>().redirect_spawn(
+      node_.find_node(get_symbol_name(node_name)), owner.client != kNoNode);
+  const SendResult result =
+      signal_service_.get_sender().send_spawn(destination, signal, buffer, dependencies);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
   get_fence_service().record_process_destination(signal.target.node);
   if (owner.is_task()) {
