@@ -83,7 +83,7 @@ class Migration final : public Service, private RouteListener {
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kTooLarge, kExit };
+  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kTooLarge, kExit, kWatchAge };
   enum class Phase : uint8_t { kPausing, kSettling, kSnapshotting, kTransferring, kPreparing };
 
   /// A local process with migration requests. The first request is being served.
@@ -92,6 +92,7 @@ class Migration final : public Service, private RouteListener {
     std::vector<MigrationRequest> requests;
     Payload snapshot;
     std::vector<RoutedSignal> watches;
+    Instant state_send_time;
 
     NodeId get_destination() const { return requests.front().destination; }
   };
@@ -117,6 +118,7 @@ class Migration final : public Service, private RouteListener {
   void handle_vote(NodeId destination, const Location& location, FrameType vote);
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
+  void send_watch_ages(GlobalId pid, const Departure& departure);
   void release_watches(GlobalId pid, Route route, const Departure& departure);
   /// Answers the first request with `failure`.
   void abort_departure(GlobalId pid, SignalFailure failure);
@@ -125,7 +127,9 @@ class Migration final : public Service, private RouteListener {
   void handle_state(NodeId source, ByteReader& reader);
   void start_arrival(const PreparedState& prepared);
   void restore_watch(const MigrationState::Watch& watch);
+  void inherit_timeout(GlobalId watcher, NodeId node, Duration unconfirmed_duration);
   void discard_prepared_states(NodeId source);
+  bool may_expire(const PreparedState& prepared) const;
   void schedule_orphan_sweep();
 
   Endpoint& endpoint_;

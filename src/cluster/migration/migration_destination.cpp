@@ -27,6 +27,13 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
       signal_service_.get_resolver().set_route_retained(location.pid, false);
       return host_.handle_departed_exit(location.pid);
     }
+    case FrameType::kWatchAge: {
+      const auto watcher = reader.read_fixed<GlobalId>();
+      const auto node = reader.read_fixed<NodeId>();
+      const auto unconfirmed_duration = reader.read_fixed<Duration>();
+      if (signal_host_.has_process(watcher)) inherit_timeout(watcher, node, unconfirmed_duration);
+      return;
+    }
   }
   throw DecodeError("unknown migration frame type");
 }
@@ -104,14 +111,16 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
   if (route.node != self_) signal_service_.get_resolver().update_route(target, route);
   if (route.version != 0) signal_service_.get_resolver().send_route(route.node, {target, route});
   signal_service_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
-  if (watch.unconfirmed_duration > Duration::zero() &&
-      is_enabled(Safeguard::kDeadlineInheritance)) {
-    endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
-    // Each node allows an overdue peer one probe, so constant migration would postpone the report.
-    if (watch.unconfirmed_duration > kFailureTimeout - std::chrono::seconds(1)) {
-      pins_.add_pin(watch.signal.sender, watch.current_route.node);
-    }
-  }
+  inherit_timeout(watch.signal.sender, watch.current_route.node, watch.unconfirmed_duration);
+}
+
+void Migration::inherit_timeout(GlobalId watcher, NodeId node, Duration unconfirmed_duration) {
+  if (unconfirmed_duration <= Duration::zero() || !is_enabled(Safeguard::kDeadlineInheritance))
+    return;
+  endpoint_.inherit_unconfirmed_duration(node, unconfirmed_duration);
+  // Each node allows an overdue peer one probe, so constant migration would postpone the report.
+  if (unconfirmed_duration > kFailureTimeout - std::chrono::seconds(1))
+    pins_.add_pin(watcher, node);
 }
 
 void Migration::handle_process_exit(GlobalId pid) {
@@ -132,6 +141,15 @@ void Migration::handle_peer_exit(NodeId peer) {
   endpoint_.start_timer(kOrphanedStateRetention, [this, peer] { discard_prepared_states(peer); });
 }
 
+/// Whether `prepared` may be discarded if its source stays silent.
+bool Migration::may_expire(const PreparedState& prepared) const {
+  if (!is_client_node(membership_, prepared.source)) return false;
+  const NodeId owner = prepared.state.client;
+  // A client is never told that another has exited, so it needs the timeout.
+  if (owner == kNoNode) return membership_.get_self().is_client;
+  return owner == prepared.source || endpoint_.is_abandoned(owner);
+}
+
 /// Nothing reports the crash of a client. A live one sends its decision through any server, and the
 /// work of one that has reached none for this long is abandoned.
 void Migration::schedule_orphan_sweep() {
@@ -140,8 +158,7 @@ void Migration::schedule_orphan_sweep() {
     is_orphan_sweep_scheduled_ = false;
     const bool is_connected = !membership_.is_seeking_server();
     for (auto& [pid, prepared] : prepared_states_) {
-      if (is_connected && is_client_node(membership_, prepared.source))
-        prepared.undecided_duration += kOrphanSweepInterval;
+      if (is_connected && may_expire(prepared)) prepared.undecided_duration += kOrphanSweepInterval;
     }
     std::erase_if(prepared_states_, [](const auto& entry) {
       return entry.second.undecided_duration > kOrphanedStateRetention;

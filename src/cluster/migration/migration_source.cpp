@@ -8,6 +8,7 @@ namespace {
 
 /// Each attempt pauses the process and sends its whole heap.
 constexpr std::chrono::seconds kEvictionRetryDelay{1};
+constexpr std::chrono::milliseconds kMinReportedTransitDuration{250};
 
 }  // namespace
 
@@ -119,9 +120,11 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
   const NodeId destination = departure.get_destination();
   if (!signal_host_.prepare_dependencies(destination, departure.snapshot.dependencies)) return;
   departure.phase = Phase::kPreparing;
+  departure.state_send_time = endpoint_.get_now();
 
   MigrationState state{pid, signal_service_.get_route(pid).version + 1, former_nodes_[pid],
                        departure.requests, signal_service_.get_loss_table().get_losses(pid)};
+  state.client = signal_host_.find_client(pid);
   if (!is_enabled(Safeguard::kVersionSecrecy))
     signal_service_.get_resolver().send_route(membership_.select_random_server(),
                                               {pid, {destination, state.version}});
@@ -177,10 +180,26 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   signal_service_.get_registry().remove_resident(pid, /*has_exited=*/false);
   signal_service_.get_loss_reporter().remove_sender(pid);
   decisions_.send_decision(route.node, {pid, route});
+  send_watch_ages(pid, departure.mapped());
   signal_service_.get_resolver().set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
   signal_service_.get_resolver().update_route(pid, route);
   notify_watchers(pid, route, departure.mapped());
   release_watches(pid, route, departure.mapped());
+}
+
+/// The durations in the state omit its time in transit, which only this node can measure.
+void Migration::send_watch_ages(GlobalId pid, const Departure& departure) {
+  if (endpoint_.get_now() - departure.state_send_time < kMinReportedTransitDuration) return;
+  std::set<NodeId> target_nodes;
+  for (const RoutedSignal& watch : departure.watches) {
+    if (watch.sender == pid) target_nodes.insert(signal_service_.get_route(watch.target).node);
+  }
+  for (const NodeId node : target_nodes) {
+    if (node == self_) continue;
+    endpoint_.send_frame(
+        departure.get_destination(), ServiceId::kMigration,
+        encode_fields(FrameType::kWatchAge, pid, node, endpoint_.get_unconfirmed_duration(node)));
+  }
 }
 
 void Migration::release_watches(GlobalId pid, Route route, const Departure& departure) {

@@ -19,6 +19,7 @@ void MigrationState::write(ByteWriter& writer) const {
     writer.write_fixed(watch.current_route);
     writer.write_fixed(watch.unconfirmed_duration);
   }
+  writer.write_fixed(client);
 }
 
 MigrationState MigrationState::read(ByteReader& reader) {
@@ -32,6 +33,7 @@ MigrationState MigrationState::read(ByteReader& reader) {
                              reader.read_fixed<Route>(), reader.read_fixed<Route>(),
                              reader.read_fixed<Duration>()});
   }
+  state.client = reader.read_fixed<NodeId>();
   return state;
 }
 

@@ -31,6 +31,7 @@ struct MigrationState {
   std::vector<MigrationRequest> requests;  ///< The first is the one being served.
   SenderLosses losses;
   std::vector<Watch> watches;  ///< The links, monitors and calls that the process holds.
+  NodeId client = kNoNode;     ///< The owner of the process, unless it is a daemon or of a job.
 
   void write(ByteWriter& writer) const;
   /// Throws DecodeError.

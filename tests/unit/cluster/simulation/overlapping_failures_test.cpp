@@ -1,7 +1,5 @@
 // A failure report does not wait for two failure timeouts in sequence.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -113,7 +111,6 @@ TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartOnANodeThatHasJustStarte
   EXPECT_TRUE(wait_for_report(watcher, 2400ms));
 }
 
-// An expected failure: the inherited timeout omits the time that the snapshot was in transit.
 TEST_F(OverlappingFailures, FailureTimeoutRunsWhileTheWatchersSnapshotIsInTransit) {
   const GlobalId watcher = create_process(get_server(0));
   start_monitor(watcher, create_process(first_client_));
@@ -122,7 +119,7 @@ TEST_F(OverlappingFailures, FailureTimeoutRunsWhileTheWatchersSnapshotIsInTransi
   crash_node(first_client_);
   ASSERT_TRUE(start_migration(watcher, third_client_));
   network_.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_process(watcher).watches.empty()), "watches");
+  EXPECT_TRUE(get_process(watcher).watches.empty());
 }
 
 }  // namespace

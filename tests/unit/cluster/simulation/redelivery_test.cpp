@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -153,6 +155,43 @@ TEST_F(Redelivery, ClientDiscardsTheSnapshotOfACrashedClient) {
   EXPECT_EQ(migration.get_prepared_count(), 1);
   network_.run_for(2min);
   EXPECT_EQ(migration.get_prepared_count(), 0);
+}
+
+class LateCommit : public Redelivery {
+ protected:
+  /// Returns whether `destination` keeps the only copy of a process, whose source has committed and
+  /// is then unreachable for 12 minutes.
+  bool is_snapshot_retained(NodeId destination) {
+    prepare_migration(receiver_, destination);
+    network_.block_link(first_client_, destination);
+    network_.run_for(10ms);
+    EXPECT_EQ(get_node(first_client_).find_process(receiver_), nullptr);
+    network_.isolate_node(first_client_);
+    network_.run_for(12min);
+    return get_node(destination).get_migration().get_prepared_count() == 1;
+  }
+};
+
+TEST_F(LateCommit, DaemonFromASleepingClientStartsOnAServer) {
+  ASSERT_TRUE(is_snapshot_retained(get_server(1)));
+  heal_after(0s);
+  network_.run_for(2min);
+  EXPECT_NE(get_node(get_server(1)).find_process(receiver_), nullptr);
+}
+
+TEST_F(LateCommit, ProcessFromASleepingClientStartsOnItsOwnClient) {
+  world_.owning_client = second_client_;
+  ASSERT_TRUE(is_snapshot_retained(second_client_));
+  heal_after(0s);
+  network_.run_for(2min);
+  EXPECT_NE(get_node(second_client_).find_process(receiver_), nullptr);
+}
+
+// An expected failure: a client cannot tell a crashed client from one that sleeps.
+TEST_F(LateCommit, DaemonFromASleepingClientStartsOnAnotherClient) {
+  const bool is_retained = is_snapshot_retained(second_client_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_retained), "is_retained");
+  network_.crash_node(get_node(first_client_).get_node());
 }
 
 class MissedMessage : public Redelivery {
