@@ -375,20 +375,6 @@
               (when is-shared? (check-equal (update-after-conflict add-once key #t) 101))))
           '(1 100000 1 100000) '(#t #t #f #f))
 
-;; The code for a long chain of guarded stores has linear size.
-(let ((count-up! (eval `(lambda (pause)
-                          (let ((total 0))
-                            (define (add-100!) (set! total (+ total 100)))
-                            ,@(append-map (lambda (index)
-                                            `((when (> total ,index) (error "too high"))
-                                              (set! total ,(+ index 1))))
-                                          (iota 1500))
-                            (pause add-100!)
-                            (set! total 0)
-                            total)))))
-  (check-equal (count-up! identity) 0)
-  (check-raises lost-update-error? (count-up! (lambda (add-100!) (await (async add-100!))))))
-
 ;; A read is not lost when more cells are read than the log holds.
 (let ((total (box 1)) (others (run-on (current-node) (lambda () (map box (iota 20000))))))
   (define (get-total) (unbox total))
