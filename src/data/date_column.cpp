@@ -62,8 +62,10 @@ DateOrder infer_order(std::span<const Value> cells) {
   const std::optional<int64_t> year_last = sum_date_distances(cells, order);
   if (!year_first) return order;
   // With points or a month's name, the year is last by convention.
-  const bool is_conventional =
-      get_date_text(*example).find_first_not_of("0123456789/-: ") != std::string::npos;
+  std::string date = get_date_text(*example);
+  if (const auto parsed = parse_date(date, DateOrder::kYearFirst))
+    date.resize(date.size() - parsed->time.size());
+  const bool is_conventional = date.find_first_not_of("0123456789/- ") != std::string::npos;
   if (year_last &&
       (is_conventional ? *year_last <= 2 * *year_first : 2 * *year_last <= *year_first))
     return order;

@@ -30,13 +30,15 @@ bool is_pole(std::span<const Sample> samples, Sample left, Sample right) {
       above = sample;
   }
   const double peak = std::max(left.get_magnitude(), right.get_magnitude());
-  // A bound may itself be next to the pole.
-  const double below_magnitude =
-      below.argument < left.argument - distance ? below.get_magnitude() : 0;
-  const double above_magnitude =
-      above.argument > right.argument + distance ? above.get_magnitude() : 0;
-  const double neighbor_magnitude = std::max(below_magnitude, above_magnitude);
-  if (neighbor_magnitude > 0 && peak > kMinGrowthRatio * neighbor_magnitude) return true;
+  // A bound may itself be next to the pole or step, and then its side shows no growth.
+  double bracket_magnitude = 0, neighbor_magnitude = 0;
+  for (const auto& [end, neighbor] : {std::pair(left, below), std::pair(right, above)}) {
+    if (std::abs(end.argument - neighbor.argument) <= distance) continue;
+    bracket_magnitude = std::max(bracket_magnitude, end.get_magnitude());
+    neighbor_magnitude = std::max(neighbor_magnitude, neighbor.get_magnitude());
+  }
+  if (neighbor_magnitude > 0 && bracket_magnitude > kMinGrowthRatio * neighbor_magnitude)
+    return true;
   // Slower growth counts if it exceeds every other value.
   return std::min(left.get_magnitude(), right.get_magnitude()) >
              std::max(samples[0].get_magnitude(), samples[1].get_magnitude()) &&

@@ -44,6 +44,7 @@ struct SampleRow {
   bool has_duplicates = false;
   bool starts_with_label = false;  // Its first cell is text other than a date.
   bool has_colon = false;          // After the first label only, as in "Source: vendor".
+  bool starts_with_key = false;    // Its first cell ends with a colon, as in "Account:,ABC".
 
   bool has_dates() const { return date_mask.any(); }
   bool has_values() const { return number_count > 0 || has_dates(); }
@@ -55,6 +56,11 @@ struct SampleRow {
 bool is_year(std::string_view text) {
   return text.size() == 4 && text >= "1950" && text < "2100" &&
          std::ranges::all_of(text, is_ascii_digit);
+}
+
+/// "Unnamed: 0" is the column name that pandas gives to an index.
+bool is_key_and_value(std::string_view text) {
+  return text.find(": ") != std::string_view::npos && !text.starts_with("Unnamed: ");
 }
 
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
@@ -73,9 +79,9 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     row.starts_with_label |= index == 0 && (traits & kCellText) != 0 && !is_date_cell;
     if (is_date_cell) row.date_mask.set(index % row.date_mask.size());
     const bool ends_with_colon = fields[index].text.ends_with(':');
+    row.starts_with_key |= index == 0 && ends_with_colon;
     row.has_colon = row.filled_count > 1 ? row.has_colon && !ends_with_colon
-                                         : ends_with_colon || fields[index].text.find(": ") !=
-                                                                  std::string_view::npos;
+                                         : ends_with_colon || is_key_and_value(fields[index].text);
     row.year_count += is_year(fields[index].text);
     if ((traits & kCellText) != 0) row.text_mask.set(index % row.text_mask.size());
     if ((traits & kCellNumber) != 0) row.number_mask.set(index % row.number_mask.size());
@@ -258,9 +264,11 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
   const bool is_marked = rows[0].has_colon || rows[0].has_dates();
   if (row.has_only_names()) {
     const bool labels_values = leads_to_numbers(rows, index + 1) || rows[index + 1].has_dates();
+    // Text above the values of the second column alone may be data, as "IBM,halted" is.
+    const bool is_unambiguous = rows[0].starts_with_key || rows[index + 1].date_mask[0];
     if (is_narrower || rows[0].is_comment
             ? is_separate(index) || is_marked || (rows[0].is_comment && labels_values)
-            : data_width == 2 && (is_separate(index) || labels_values)) {
+            : data_width == 2 && (is_separate(index) || (labels_values && is_unambiguous))) {
       return index;
     }
     // A narrower row above names and values is the upper row of the header.

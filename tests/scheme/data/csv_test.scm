@@ -247,6 +247,8 @@
                          '((key sector country) ("IBM" "IT" "US") ("BP" "Oil" "UK"))))
           '("As of,2027-01-08,\n" "Desk,FX,\n,,\n" "Client,Huxley,\nAccount,12,\n,,\n" "# Source: a, b, c\n"))
 (check-equal (car (parse-csv "As of,2027-01-08\ndate,close\n2027-01-04,1.5\n2027-01-05,2\n")) '(date close))
+(check-equal (car (parse-csv "Account:,ABC\nkey,close\nIBM,1.5\nBP,2\n")) '(key close))
+(check-equal (length (parse-csv "Unnamed: 0,sector\nIBM,IT\nBP,Oil\n")) 3)
 (check-equal (length (parse-csv "key,exchange\nIBM,NYSE\nXOM,NYSE\n\nBP,LSE\n7203,TSE\n")) 5)
 (for-each (lambda (text) (check-error-message (parse-csv text) "(skip-rows . 0) or"))
           '("Desk,FX,,\ntenor,90,100,110\n1Y,0.1,0.2,0.3\n2Y,0.1,0.2,0.3\n"
