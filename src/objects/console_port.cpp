@@ -33,7 +33,7 @@ void ConsoleBatch::visit_writes(ByteView encoding, const Visitor& visit) {
 bool ConsolePort::try_write_once(ByteView text, int64_t writer, int64_t ordinal, bool may_wait) {
   const std::lock_guard lock(mutex_);
   if (!prepare_append() && may_wait) return false;
-  if (record_write(writer, ordinal)) write_text(text);
+  write_if_new(text, writer, ordinal);
   return true;
 }
 
@@ -43,9 +43,19 @@ std::optional<Value> ConsolePort::transfer(const OperationContext& context,
   if (!prepare_append()) return std::nullopt;
   ConsoleBatch::visit_writes(get_operand_bytes(operation.first),
                              [this](ByteView text, int64_t writer, int64_t ordinal) {
-                               if (record_write(writer, ordinal)) write_text(text);
+                               write_if_new(text, writer, ordinal);
                              });
   return kUnspecified;
+}
+
+void ConsolePort::write_if_new(ByteView text, int64_t writer, int64_t ordinal) {
+  if (!record_write(writer, ordinal)) return;
+  try {
+    write_text(text);
+  } catch (...) {
+    record_gap(writer, ordinal, ordinal + 1);  // The writer reuses the ordinal of a failed write.
+    throw;
+  }
 }
 
 void ConsolePort::write_text(ByteView text) {

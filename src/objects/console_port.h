@@ -56,6 +56,7 @@ class ConsolePort : public OutputPort {
                                 const Operation& operation) override;
   void append(const Heap& /*heap*/, ByteView bytes) override { write_text(bytes); }
   void write_text(ByteView text);
+  void write_if_new(ByteView text, int64_t writer, int64_t ordinal);
   /// Returns whether the write is new.
   bool record_write(int64_t writer, int64_t ordinal);
   void record_gap(int64_t writer, int64_t first_ordinal, int64_t end_ordinal);

@@ -62,14 +62,7 @@ Value write_bytevector(CallContext& call, BytevectorRef bytes, PortArgument port
 
 Value flush_port(CallContext& call, PortArgument port) {
   BoundObject& object = get_output_port(call, port, PortMode::kAny);
-  // A console flushes by itself, and its being unreachable must not raise.
-  if (object.is_proxy() && object.has_flag(BoundObject::kConsole)) return kUnspecified;
-  if (object.has_flag(BoundObject::kConsole) && can_suspend()) {
-    const auto start = [&](RequestToken token) {
-      object.call_when_ready([token] { token.complete(); });
-    };
-    if (!await_request(start, {.is_restartable = true})) return call.suspend();
-  }
+  if (object.has_flag(BoundObject::kConsole)) return flush_console(call, object);
   return perform_operation(call, object, {OperationKind::kFlush});
 }
 

@@ -28,6 +28,7 @@ struct ProxyRequest {
   uint64_t serial = 0;
   bool is_resumable = false;
   std::shared_ptr<void> drain_guard;  ///< A drain waits until every copy of the request is gone.
+  bool was_parked = false;            ///< It has waited for BoundObject::call_when_ready.
 };
 
 /// Carries requests to the home of a node-bound object, and their replies. A request is applied at

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/standard_streams.h"
-#include "cluster/membership/membership.h"
+#include "cluster/membership/reconnection.h"
 #include "cluster/wire_format.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/file_output_port.h"
@@ -44,17 +44,27 @@ void OutputComponent::flush_servers() {
   const bool are_servers_temporary = node_.get_options().catalog_host == node_.get_id();
   size_t pending_count = 0;
   std::vector<std::pair<NodeId, Bytes>> replies;
-  for (const NodeLock lock; const Member* server : node_.get_membership().get_servers()) {
-    if (node_.get_membership().is_down(server->id)) continue;
+  std::vector<NodeId> unanswered_servers;
+  const auto send_request = [&](NodeId server) {
     ++pending_count;
-    node_.get_requests().send_request(server->id, kFlushMethod,
-                                      encode_fields(are_servers_temporary),
-                                      [&, node = server->id](std::optional<ByteView> reply) {
-                                        if (reply) replies.emplace_back(node, *reply);
+    node_.get_requests().send_request(server, kFlushMethod, encode_fields(are_servers_temporary),
+                                      [&, server](std::optional<ByteView> reply) {
                                         --pending_count;
+                                        if (!reply) return unanswered_servers.push_back(server);
+                                        replies.emplace_back(server, *reply);
                                       });
+  };
+  for (const NodeLock lock; const Member* server : node_.get_membership().get_servers()) {
+    node_.get_membership().is_down(server->id) ? unanswered_servers.push_back(server->id)
+                                               : send_request(server->id);
   }
-  wait_until([&] { return pending_count == 0; }, Duration::max());
+  const auto retry_and_check = [&] {
+    for (const NodeId server : std::exchange(unanswered_servers, {})) {
+      if (may_reconnect(node_.get_endpoint(), node_.get_membership(), server)) send_request(server);
+    }
+    return pending_count == 0;
+  };
+  wait_until(retry_and_check, Duration::max());
   for (const auto& [node, reply] : replies) {
     for (ByteReader reader(reply); !reader.is_at_end();)
       report_lost_output(node_.get_node_name(node) + ": " + Bytes(reader.read_bytes()));

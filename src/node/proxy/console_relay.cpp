@@ -35,29 +35,48 @@ ConsoleRelay::ConsoleRelay(Endpoint& endpoint, const Membership& membership,
   });
 }
 
-void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done) {
+void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done,
+                              ReplyCallback on_applied) {
   if (backlogs_.contains(get_home(write))) return buffer_write(write, std::move(on_done));
   const auto kept = std::make_shared<const ConsoleWrite>(std::move(write));
-  send_write(*kept, [this, kept, on_done = std::move(on_done)](Status status) {
-    status == Status::kApplied ? on_done() : buffer_write(*kept, on_done);
+  send_write(*kept, [this, kept, on_done = std::move(on_done),
+                     on_applied = std::move(on_applied)](const ProxyReply& reply) {
+    if (reply.status != Status::kApplied) return buffer_write(*kept, on_done);
+    on_applied ? on_applied(reply) : on_done();
   });
 }
 
-void ConsoleRelay::send_write(const ConsoleWrite& write, std::function<void(Status)> on_reply) {
+void ConsoleRelay::flush_port(const BoundReference& port, GlobalId pid,
+                              std::function<void()> on_done, ReplyCallback on_applied) {
+  const auto send_flush = [this, port, on_done = std::move(on_done),
+                           on_applied = std::move(on_applied)] {
+    send_operation(port, {OperationKind::kFlush}, [on_done, on_applied](const ProxyReply& reply) {
+      reply.status == Status::kApplied&& on_applied ? on_applied(reply) : on_done();
+    });
+  };
+  if (!has_buffered_output(get_handle(port).get_id().node, pid)) return send_flush();
+  // An empty write waits for the backlog, but only while the home is reachable.
+  buffer_write({.port = port, .pid = pid}, send_flush);
+}
+
+void ConsoleRelay::send_write(const ConsoleWrite& write, ReplyCallback on_reply) {
   ConsoleBatch batch;
   batch.append_write(write.text, write.writer, write.ordinal);
   send_batch(write.port, batch, std::move(on_reply));
 }
 
 void ConsoleRelay::send_batch(const BoundReference& port, const ConsoleBatch& batch,
-                              std::function<void(Status)> on_reply) {
+                              ReplyCallback on_reply) {
   const ScratchHeap scratch;
-  Heap& heap = scratch.get_heap();
-  const Operation operation = batch.make_operation(heap);
-  service_.send_request(
-      get_handle(port).get_id(), OperationBatch().encode_details(),
-      encode_operations(heap, {&operation, 1}),
-      [on_reply = std::move(on_reply)](const ProxyReply& reply) { on_reply(reply.status); });
+  send_operation(port, batch.make_operation(scratch.get_heap()), std::move(on_reply));
+}
+
+void ConsoleRelay::send_operation(const BoundReference& port, const Operation& operation,
+                                  ReplyCallback on_reply) {
+  const ScratchHeap scratch;
+  service_.send_request(get_handle(port).get_id(), OperationBatch().encode_details(),
+                        encode_operations(scratch.get_heap(), {&operation, 1}),
+                        std::move(on_reply));
 }
 
 void ConsoleRelay::buffer_write(const ConsoleWrite& write, std::function<void()> on_done) {
@@ -187,7 +206,10 @@ void ConsoleRelay::send_backlog(NodeId node) {
   backlog.is_sending = true;
   const Entry& entry = backlog.entries.front();
   const auto finish = std::bind_front(&ConsoleRelay::finish_entry, this, node, entry.sequence);
-  if (entry.port) return send_batch(entry.port, entry.batch, finish);
+  if (entry.port) {
+    return send_batch(entry.port, entry.batch,
+                      [finish](const ProxyReply& reply) { finish(reply.status); });
+  }
   requests_.send_request(entry.predecessor.holder, kAwaitMethod, encode_fields(entry.predecessor),
                          [finish](std::optional<ByteView>) { finish(Status::kApplied); });
 }

@@ -33,10 +33,17 @@ class ConsoleRelay {
   ConsoleRelay(Endpoint& endpoint, const Membership& membership, RequestService& requests,
                ProxyService& service);
 
-  /// Calls `on_done` once the text is written, buffered or dropped.
-  void write_text(ConsoleWrite write, std::function<void()> on_done);
+  using ReplyCallback = std::function<void(const ProxyReply&)>;
+
+  /// Calls `on_done` once the text is written, buffered or dropped. If the home applies the write
+  /// without a backlog, it instead passes the result to `on_applied`, if that is set.
+  void write_text(ConsoleWrite write, std::function<void()> on_done, ReplyCallback on_applied = {});
+  /// Makes the home of `port` flush what `pid` has written, and passes the result to `on_applied`.
+  /// Calls `on_done` instead if that is not set or the home is unreachable.
+  void flush_port(const BoundReference& port, GlobalId pid, std::function<void()> on_done,
+                  ReplyCallback on_applied);
   /// Sends `write` once, and buffers nothing.
-  void send_write(const ConsoleWrite& write, std::function<void(ProxyReply::Status)> on_reply);
+  void send_write(const ConsoleWrite& write, ReplyCallback on_reply);
   /// Calls `on_done`, possibly at once, when the output that is now buffered for `node` has been
   /// written or abandoned.
   void call_when_flushed(NodeId node, std::function<void()> on_done);
@@ -78,8 +85,9 @@ class ConsoleRelay {
     TimerId timer;
   };
 
-  void send_batch(const BoundReference& port, const ConsoleBatch& batch,
-                  std::function<void(ProxyReply::Status)> on_reply);
+  void send_batch(const BoundReference& port, const ConsoleBatch& batch, ReplyCallback on_reply);
+  void send_operation(const BoundReference& port, const Operation& operation,
+                      ReplyCallback on_reply);
   void buffer_write(const ConsoleWrite& write, std::function<void()> on_done);
   Backlog& obtain_backlog(NodeId node);
   Entry& append_entry(Backlog& backlog);

@@ -91,6 +91,11 @@ std::optional<Results> apply_to_object(const ProxyRequest& request, Heap& heap, 
                                                      object.get_memory_size() > kSmallPortSize)) {
       check_growth(object, request);
     }
+    // A console is ready once the text that precedes the flush has been written.
+    if (operation.kind == OperationKind::kFlush && object.has_flag(BoundObject::kConsole) &&
+        !request.was_parked) {
+      return std::nullopt;
+    }
     if (object.get_type() == ObjectType::kWeakTable) {
       operation.first = freeze_content(heap, operation.first, object);
       operation.second = freeze_content(heap, operation.second, object);
@@ -170,6 +175,7 @@ void ProxyHome::park_request(const ProxyRequest& request, std::optional<GlobalId
       .call_when_ready([this, request = request, id]() mutable {
         const NodeLock lock;
         if (id && parked_requests_.erase(*id) == 0) return;
+        request.was_parked = true;
         if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
       });
 }

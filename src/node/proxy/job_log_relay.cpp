@@ -14,11 +14,11 @@ constexpr std::chrono::seconds kIdleTimeout{30};
 void JobLogRelay::write_text(const ConsoleWrite& write, const std::string& job,
                              std::function<void(bool)> on_done) {
   const GlobalId port = get_handle(write.port).get_id();
-  relay_.send_write(write, [=, this, on_done = std::move(on_done)](ProxyReply::Status status) {
+  relay_.send_write(write, [=, this, on_done = std::move(on_done)](const ProxyReply& reply) {
     using enum ProxyReply::Status;
     // A reachable home refuses a request only if the port no longer exists.
-    const bool has_failed =
-        status == kUnknown || (status == kNotApplied && endpoint_.is_unreachable(port.node));
+    const bool has_failed = reply.status == kUnknown ||
+                            (reply.status == kNotApplied && endpoint_.is_unreachable(port.node));
     has_failed ? handle_failure(port, job, on_done) : on_done(true);
   });
 }

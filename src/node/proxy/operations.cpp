@@ -122,7 +122,25 @@ void wake_when_ready(BoundObject& object, RequestToken token) {
   object.call_when_ready([token] { token.complete(); });
 }
 
-/// Answers `token` with whether the write is finished, and need not be repeated.
+/// Returns a callback that answers `token` with the result of an operation on the console of the
+/// current process's client. It is empty for other consoles, whose failures do not raise.
+ConsoleRelay::ReplyCallback make_result_callback(const BoundReference& port, OperationKind kind,
+                                                 RequestToken token) {
+  if (get_current_owner().get_id().client != get_handle(port).get_id().node) return {};
+  return [port, kind, token](const ProxyReply& reply) {
+    OperationBatch batch;
+    batch.add_waiter({kind}, token);
+    batch.complete(BoundObject::from_reference(port), reply);
+  };
+}
+
+/// Whether a console operation need not be repeated. If it has failed, `answer` has a message.
+bool is_console_operation_finished(const Answer& answer) {
+  const bool* is_finished = std::any_cast<bool>(&answer.data);
+  return is_finished == nullptr ? answer.data.has_value() : *is_finished;
+}
+
+/// Answers `token` for is_console_operation_finished.
 void send_console_write(ConsoleWrite write, RequestToken token) {
   const std::string& job = get_current_owner().get_id().job;
   const auto complete = [token](bool is_finished) { token.complete({.data = is_finished}); };
@@ -130,7 +148,9 @@ void send_console_write(ConsoleWrite write, RequestToken token) {
   auto& proxies = get_node().get_component<ProxyComponent>();
   if (!job.empty() && get_handle(write.port).get_id().serial < kFirstPermanentSerial)
     return proxies.get_job_log_relay().write_text(write, job, complete);
-  proxies.get_console_relay().write_text(std::move(write), [complete] { complete(true); });
+  auto on_applied = make_result_callback(write.port, OperationKind::kWriteOnce, token);
+  proxies.get_console_relay().write_text(
+      std::move(write), [complete] { complete(true); }, std::move(on_applied));
 }
 
 /// Returns whether the process must wait, because it has migrated to the home of a console while a
@@ -271,11 +291,32 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
     if (!count.is_fixnum()) call.set_process_local(ordinal_key, Value::from_fixnum(0));
     const std::optional<Answer> answer = await_request(start, {.is_restartable = true});
     if (!answer) return call.suspend();
-    const bool* is_finished = std::any_cast<bool>(&answer->data);
-    if (is_finished == nullptr || !*is_finished) return call.yield_and_retry();
+    if (!is_console_operation_finished(*answer)) return call.yield_and_retry();
+    if (answer->message) return convert_answer(call, *answer);
   }
   call.set_process_local(ordinal_key, Value::from_fixnum(ordinal + 1));
   return kUnspecified;
+}
+
+Value flush_console(CallContext& call, BoundObject& port) {
+  if (!port.is_proxy()) {
+    const auto start = [&](RequestToken token) { wake_when_ready(port, token); };
+    if (can_suspend() && !await_request(start, {.is_restartable = true})) return call.suspend();
+    return perform_operation(call, port, {OperationKind::kFlush});
+  }
+  // A write to a job's log returns only once its text is in the log.
+  if (port.get_id().serial < kFirstPermanentSerial || !can_suspend()) return kUnspecified;
+  const auto start = [&](RequestToken token) {
+    const BoundReference reference = port.get_reference();
+    const NodeLock lock;
+    get_node().get_component<ProxyComponent>().get_console_relay().flush_port(
+        reference, get_global_id(token.pid), [token] { token.complete({.data = true}); },
+        make_result_callback(reference, OperationKind::kFlush, token));
+  };
+  const std::optional<Answer> answer = await_request(start, {.is_restartable = true});
+  if (!answer) return call.suspend();
+  if (!is_console_operation_finished(*answer)) return call.yield_and_retry();
+  return answer->message ? convert_answer(call, *answer) : kUnspecified;
 }
 
 Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments) {

@@ -23,6 +23,9 @@ Value wait_until_ready(CallContext& call, BoundObject& object);
 
 /// Writes to an output port, as one operation.
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes);
+/// Waits until the home of the console `port` has written the earlier output, unless the home is
+/// unreachable, which does not raise.
+Value flush_console(CallContext& call, BoundObject& port);
 /// False in a critical section, where a port buffers its output without a limit instead.
 bool can_suspend();
 
