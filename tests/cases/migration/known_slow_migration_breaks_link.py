@@ -1,5 +1,6 @@
 # A link between two live processes stays intact when both migrate, however long one
-# of the migrations takes. No pause here exceeds 1.5 s.
+# of the migrations takes, and whether or not it succeeds. No pause here exceeds 1.5 s.
+# repeated_pauses_fail_large_migration.py checks the outcome of the migration.
 # case: severity=1
 import time
 
@@ -19,7 +20,7 @@ destination_pids = [cluster.get_node_pid("a1")]
 # The pauses of the destination slow down the transfer of the large heap.
 with pause_processes(destination_pids):
     client.run_setup("""
-      (spawn (lambda () (migrate! large 'a1)))
+      (spawn (lambda () (capture-error (migrate! large 'a1))))
       (sleep 0.5)
       (call small (lambda () (migrate! 'b1) (send large 'moved) #t))
       (sleep 0.5)""")

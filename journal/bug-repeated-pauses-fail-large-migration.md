@@ -1,0 +1,11 @@
+# Repeated short pauses fail a large migration (open)
+
+- **Found by:** A model developer, from an intermittent failure of `known_slow_migration_breaks_link.py`.
+- **Symptom:** The destination of a 160 MB migration runs for 5 ms between pauses of 1 s, and `migrate!` raises
+  node-down in most runs. The process and its links continue at the source.
+- **Cause:** The destination times out. One of its workers is busy for about 20 ms of CPU time, which spans three pauses.
+  Why the heartbeat thread does not answer in time was not traced.
+- **Failed attempt:** Growing the buffer of a partial frame by a factor of 64, and letting the heartbeat thread read a
+  backlog every 200 microseconds, changed nothing: 16 of 20 runs failed before, and 10 of 12 after.
+- **Test:** `tests/cases/migration/repeated_pauses_fail_large_migration.py`, an expected failure. The link's test keeps
+  its timing and its check, and now accepts either outcome of the migration; version 0.2.0 breaks the link after both.
