@@ -7,6 +7,8 @@
 - **Fix:** They are redirected too if no `define` can affect them: in a process without a top level, and in a program or job that has no
   pending definition of their variables and does not name `eval`, `load`, `environment` or `call/cc`. What the environments reach gets a
   segment of its own, so that a top-level procedure does not keep the rest of the content alive.
+- **Failed attempt:** Without a size limit, a send of one of 900 procedures carried the whole segment, and `spawn-daemon` refused
+  the variable of another. So definitions of 32 KB or more are not redirected; see the case `sent_cell_blocks_unrelated_daemon`.
 - **Cost:** A first send traverses the content twice. Later sends copy the redirected procedures instead of using a snapshot.
 - **Still open:** At the REPL, and in the other programs. Each `define` would have to undo the redirection in frames, continuations and
   large values, which the collector cannot do for single objects of a segment. `sent_cell_changes_repl_procedures` is an expected failure.

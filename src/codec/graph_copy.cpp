@@ -19,7 +19,6 @@ constexpr size_t kBufferReservation = Heap::kNurseryReservation;
 // The cost of copying part of a segment, in bytes plus a charge per object for the hash table.
 constexpr size_t kCostPerObject = 256;
 constexpr size_t kMinLargePartCost = size_t{64} << 10;
-constexpr size_t kMinReferencedSize = size_t{32} << 10;
 
 /// Address space whose start stays resident, and whose remainder uses huge pages.
 class ScratchRegion {

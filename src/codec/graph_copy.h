@@ -33,6 +33,9 @@ class SegmentKindSet {
 /// number travel separately.
 inline constexpr uint32_t kMaxCellSegmentCount = 32;
 
+/// A send that gives a mutable copy of part of a smaller read-only segment never carries all of it.
+inline constexpr size_t kMinReferencedSize = size_t{32} << 10;
+
 struct alignas(8) CopyPolicy {
   /// Objects in segments of these kinds are never copied.
   SegmentKindSet referenced_kinds = SegmentKindSet::all_except({});

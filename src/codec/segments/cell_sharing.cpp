@@ -103,7 +103,7 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
 }
 
 /// Returns the private environments and closures without free variables that `contents` reach,
-/// unless a `define` may update one.
+/// unless a `define` may update one or they reach too much.
 std::vector<Value> list_final_definitions(std::span<const Value> contents,
                                           const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
@@ -116,7 +116,12 @@ std::vector<Value> list_final_definitions(std::span<const Value> contents,
     return object.is_closure() ? ClosureRef(object).get_free_count() != 0
                                : !EnvironmentRef::matches(object);
   });
-  return may_be_redefined(objects) ? std::vector<Value>() : objects;
+  // A later send of one procedure could carry all of a larger segment, with the cells of others.
+  copy.clear();
+  copy.set_size_limit(kMinReferencedSize - 1);
+  for (const Value object : objects) copy.add_root(object);
+  copy.restore_source();
+  return copy.has_exceeded_limit() || may_be_redefined(objects) ? std::vector<Value>() : objects;
 }
 
 /// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level

@@ -1,9 +1,0 @@
-# `box-update!` crashed the node that its box had just moved to
-
-- **Found by:** An independent model tester.
-- **Symptom:** A drain moved a box to a task's node while the task waited for the claim of its first effect. The node
-  crashed.
-- **Cause:** The resumed call used the cell as a proxy without checking again.
-- **Fix:** The call resolves the cell once, and `box-update!` starts again if it is local.
-- **Cost:** None.
-- **Test:** `tests/cases/cells/box_update_after_cell_arrival_crashes_node.py`.
