@@ -41,6 +41,12 @@ class QuorumMonitor {
 
   /// For a guarded operation: whether the catalog has been silent for much of kTimeout.
   bool is_quorum_overdue(Instant start_time) const;
+  /// For a guarded operation: whether to repeat an idempotent commit that began at `start_time`
+  /// and whose outcome is unknown, as after the failure of this node's catalog host.
+  bool should_repeat_commit(Instant start_time, size_t attempt_count) const {
+    constexpr size_t kMaxAttemptCount = 3;
+    return attempt_count < kMaxAttemptCount && !is_quorum_overdue(start_time);
+  }
 
  private:
   void schedule_check(const std::shared_ptr<TimerId>& timer, Instant start_time,

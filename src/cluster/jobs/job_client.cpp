@@ -250,9 +250,22 @@ void JobClient::find_and_cancel_job(const std::string& name, Instant deadline,
   });
 }
 
+void JobClient::commit_final_record(const JobRecord& record, const JobEntry& expected,
+                                    const JobStore::Callback& on_done, size_t attempt_count) {
+  const auto handle_entry = [=, this, start_time = services_.endpoint.get_now()](JobEntry current) {
+    if (!current.failure) return on_done(current);
+    if (attempt_count > 1) current.failure->kind = FailureKind::kNodeDownUnknown;
+    if (current.failure->kind != FailureKind::kNodeDownUnknown ||
+        !quorum_monitor_.should_repeat_commit(start_time, attempt_count))
+      return on_done(current);
+    commit_final_record(record, expected, on_done, attempt_count + 1);
+  };
+  services_.store.commit_record(record, expected, {}, handle_entry);
+}
+
 void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallback& on_done) {
   const JobRecord cancelled = make_ended_record(*job.record, JobState::kCancelled);
-  services_.store.commit_record(cancelled, job, {}, [=, this](const JobEntry& current) {
+  commit_final_record(cancelled, job, [=, this](const JobEntry& current) {
     if (current.failure) {
       return on_done(describe_failure({FailureKind::kNodeDownUnknown, current.failure->message},
                                       "cancel", cancelled.name));
@@ -288,8 +301,7 @@ void JobClient::find_and_drop_job(const std::string& name, const std::string& us
       const bool is_dropped = current.record && current.record->state == JobState::kDropped;
       is_dropped ? on_done(std::nullopt) : find_and_drop_job(name, user, on_done);
     };
-    services_.store.commit_record(make_ended_record(record, JobState::kDropped), job, {},
-                                  handle_entry);
+    commit_final_record(make_ended_record(record, JobState::kDropped), job, handle_entry);
   });
 }
 

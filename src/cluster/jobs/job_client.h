@@ -63,6 +63,9 @@ class JobClient {
   /// `node_down_kind` is the kind of a failed lookup.
   void find_and_cancel_job(const std::string& name, Instant deadline, FailureKind node_down_kind,
                            const CompletionCallback& on_done);
+  /// Like JobStore::commit_record(), but repeats a commit whose outcome is unknown.
+  void commit_final_record(const JobRecord& record, const JobEntry& expected,
+                           const JobStore::Callback& on_done, size_t attempt_count = 1);
   void commit_cancellation(const JobEntry& job, const CompletionCallback& on_done);
   void find_and_drop_job(const std::string& name, const std::string& user,
                          const CompletionCallback& on_done);

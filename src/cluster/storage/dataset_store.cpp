@@ -265,8 +265,10 @@ void DatasetStore::fetch_latest_dataset(const std::string& name, const FetchCall
 void DatasetStore::drop_dataset(const std::string& name, const std::string& user,
                                 const CompletionCallback& on_done) {
   const DatasetRecordPtr record = locator_.find_record(name);
-  record && record->file.user == user ? drop_record(record, on_done)
-                                      : read_and_drop(name, user, on_done);
+  const CompletionCallback finish = quorum_monitor_.guard_operation(
+      FailureKind::kNodeDownUnknown, "drop dataset " + name, on_done);
+  record && record->file.user == user ? drop_record(record, finish)
+                                      : read_and_drop(name, user, finish);
 }
 
 void DatasetStore::read_and_drop(const std::string& name, const std::string& user,
@@ -280,7 +282,8 @@ void DatasetStore::read_and_drop(const std::string& name, const std::string& use
   });
 }
 
-void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done) {
+void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done,
+                               size_t attempt_count) {
   const std::string& name = record->name;
   const FileRecord& file = record->file;
   CatalogTransaction transaction{{{get_dataset_key(name), file.revision}}};
@@ -288,14 +291,31 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
   const Tombstone tombstone{record->metadata.digest, file.first_revision, file.user,
                             record->metadata.has_tombstone};
   transaction.writes.push_back({get_tombstone_key(name), tombstone.encode()});
-  context_.catalog.commit_transaction(
-      std::move(transaction), [=, this](const CatalogResult& result) {
-        if (result.failure)
-          return on_done(make_catalog_failure("drop dataset " + name, *result.failure));
-        if (!result.is_committed) return read_and_drop(name, record->file.user, on_done);
-        locator_.remove_record(name, result.revision);
-        release_holders(*record, result.revision, on_done);
-      });
+  const CompletionCallback finish = [=](std::optional<Failure> failure) {
+    // An earlier attempt may have been applied.
+    if (failure && attempt_count > 1) failure->kind = FailureKind::kNodeDownUnknown;
+    on_done(failure);
+  };
+  const Instant start_time = context_.endpoint.get_now();
+  const auto handle_result = [=, this](const CatalogResult& result) {
+    if (result.failure) {
+      if (result.failure->kind == CatalogFailure::Kind::kUnknown &&
+          quorum_monitor_.should_repeat_commit(start_time, attempt_count))
+        return drop_record(record, on_done, attempt_count + 1);
+      return finish(make_catalog_failure("drop dataset " + name, *result.failure));
+    }
+    if (!result.is_committed) {
+      if (attempt_count == 1) return read_and_drop(name, record->file.user, on_done);
+      // A put may have followed the earlier attempt, and a drop is applied at most once.
+      if (result.entries.front().exists()) {
+        return finish(make_catalog_failure("drop dataset " + name,
+                                           {.message = "the catalog was unreachable"}));
+      }
+    }
+    locator_.remove_record(name, result.revision);
+    release_holders(*record, result.revision, on_done);
+  };
+  context_.catalog.commit_transaction(std::move(transaction), handle_result);
 }
 
 void DatasetStore::release_holders(const DatasetRecord& record, Revision revision,

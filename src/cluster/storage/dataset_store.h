@@ -85,7 +85,8 @@ class DatasetStore {
   void handle_put_failure(const std::shared_ptr<Put>& put, NodeId coordinator, Failure failure);
   /// Gives `put` holders on which it has not failed. Returns false if there are too few.
   bool replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full);
-  void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
+  void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done,
+                   size_t attempt_count = 1);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
   void read_listing(const std::string& prefix, const ListCallback& on_done);

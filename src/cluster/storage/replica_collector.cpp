@@ -41,7 +41,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   const std::string new_path = get_path(new_record);
   if (old_path == new_path) return;
   if (!new_path.empty()) {
-    replicas_[new_path] = {key, new_record->size, sweep_number_};
+    replicas_[new_path] = {key, new_record->size, sweep_number_, sweep_number_};
     used_bytes_ += new_record->size;
   }
   if (old_path.empty()) return;
@@ -77,7 +77,9 @@ void ReplicaCollector::compare_entries(const std::shared_ptr<std::vector<DiskEnt
     if (const auto replica = replicas_.find(entry.path); replica == replicas_.end()) {
       unreferenced_paths_.insert(entry.path);
     } else if (entry.is_partial) {
-      on_missing_replica_(replica->second.key);  // Its restoration may have been interrupted.
+      // Its restoration may have been interrupted.
+      if (replica->second.first_sweep_number != sweep_number_)
+        on_missing_replica_(replica->second.key);
     } else if (entry.size == replica->second.size) {
       replica->second.sweep_number = sweep_number_;
     }

@@ -31,7 +31,8 @@ class ReplicaCollector {
   struct LocalReplica {
     std::string key;
     uint64_t size;
-    uint64_t sweep_number;  // Of the last sweep in which it was added, or found on the disk.
+    uint64_t sweep_number;        // Of the last sweep in which it was added, or found on the disk.
+    uint64_t first_sweep_number;  // Its listing of the disk may precede the end of the write.
   };
   using ReplicaMap = std::map<std::string, LocalReplica>;  // By path.
 
