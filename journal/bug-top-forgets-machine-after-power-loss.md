@@ -1,8 +1,10 @@
-# `alate top` omits a machine that did not return from a power loss of all machines
+# `alate top` omitted a machine that did not return from a power loss of all machines
 
 - **Found by:** an independent model tester.
 - **Symptom:** Two of three machines returned. `top` and `alate_server_up` omitted the third, so no alert fired.
-  `cluster status` does show it as a voter that is down.
-- **Cause:** The list of down servers is gossip in memory. The catalog records stores and machines, but no node names.
-- **Fix:** None yet, and none was tried. It needs a catalog record per node, which is deleted after a drain or a day.
-- **Test:** `tests/cases/catalog/top_forgets_machine_after_power_loss.py`, an expected failure.
+  A decommissioned machine also left the list one sample late.
+- **Cause:** The list of down servers was gossip in memory, and it read the catalog only for its next call.
+- **Fix:** Each server keeps a catalog record, which it refreshes hourly and deletes when it drains. The list reads the
+  records of unreachable stores, and waits up to 0.5 s for the catalog.
+- **Cost:** One catalog write per server and hour.
+- **Test:** `tests/cases/catalog/top_forgets_machine_after_power_loss.py`

@@ -19,6 +19,7 @@ void Placement::record_member_change(const Member& member) {
   ++change_count_;
   const Member* latest = membership_.find_member(member.name);
   if (latest == nullptr || latest->store_id == 0) return;
+  known_stores_.insert(latest->store_id);
   known_servers_[latest->name] = {latest->id, latest->store_id};
   if (latest->state >= MemberState::kLeaving) known_servers_.erase(latest->name);
 }
@@ -64,7 +65,12 @@ const Placement::StoreMap& Placement::get_stores() const {
 
 size_t Placement::count_running_stores() const {
   const size_t reachable_count = get_stores().size();  // It updates the other count.
-  return reachable_count + silent_store_count_;
+  // After a restart in a partition, membership has no record of the other side.
+  const auto is_unknown = [this](StoreId store) {
+    return !known_stores_.contains(store) && !stores_.contains(store);
+  };
+  return reachable_count + silent_store_count_ +
+         (list_voters_ ? std::ranges::count_if(list_voters_(), is_unknown) : 0);
 }
 
 bool Placement::may_be_outside_quorum(size_t store_count) const {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +37,8 @@ class Placement {
   Placement(Endpoint& endpoint, Membership& membership)
       : endpoint_(endpoint), membership_(membership), servers_(endpoint, membership) {}
 
+  using VoterSource = std::function<std::vector<StoreId>()>;
+  void set_voter_source(VoterSource list_voters) { list_voters_ = std::move(list_voters); }
   void record_member_change(const Member& member);
   const ServerView& get_servers() const { return servers_; }
   /// Increases when the reachable servers or their roles change, also if they change back.
@@ -70,6 +74,8 @@ class Placement {
   Membership& membership_;
   ServerView servers_;
   std::map<std::string, std::pair<NodeId, StoreId>> known_servers_;  // By name. Only with disks.
+  std::set<StoreId> known_stores_;
+  VoterSource list_voters_;
   uint64_t change_count_ = 0;
   mutable size_t silent_store_count_ = 0;
   mutable std::optional<uint64_t> input_version_;

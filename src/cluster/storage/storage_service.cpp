@@ -18,6 +18,7 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
                                                  catalog,  disk,       host,     placement_,
                                                  quota} {
   endpoint.register_service(ServiceId::kDatasets, *this);
+  placement_.set_voter_source([&host] { return host.list_voter_stores(); });
   requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
     update_leadership();
     const auto send_reply = [this, address](const MarkerReply& reply) {
@@ -71,6 +72,7 @@ void StorageService::handle_tick() {
   extra_holders_.handle_tick(kTickInterval);
   history_.load_count([](const std::optional<Failure>&) {});
   files_.get_store_table().update_states();
+  server_registry_.update_record();
   update_leadership();
   if (leader_) leader_->handle_tick();
   context_.host.report_store_usage(get_store_usage());
@@ -98,6 +100,7 @@ void StorageService::handle_member_change(const Member& member) {
   placement_.record_member_change(member);
   const bool has_joined = member.id == context_.endpoint.get_node_id() && member.version == 1;
   if (has_joined && context_.host.has_started()) register_store([] {});
+  server_registry_.update_record();
   if (!leader_) return;
   leader_->reassign_datasets(member.id);
   // Whoever has started a machine may read the status before the next tick.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/storage/dataset_store.h"
+#include "cluster/storage/server_registry.h"
 #include "cluster/storage/store_leader.h"
 
 namespace alate {
@@ -27,6 +28,7 @@ class StorageService final : public Service {
   void discard_caches();
 
   FileStore& get_files() { return files_; }
+  ServerRegistry& get_server_registry() { return server_registry_; }
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
   const ClusterQuota& get_cluster_quota() const { return cluster_quota_; }
@@ -49,6 +51,7 @@ class StorageService final : public Service {
   Placement placement_;
   StorageContext context_;
   FileStore files_{context_};
+  ServerRegistry server_registry_{context_, files_.get_store_table()};
   DatasetLocator locator_{context_, files_};
   DatasetLoader loader_{context_, files_};
   DatasetHolder holder_{context_, locator_, loader_};

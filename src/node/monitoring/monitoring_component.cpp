@@ -26,9 +26,14 @@ HttpResponse check_health() {
 }
 
 std::vector<Member> list_all_servers() {
-  const NodeLock lock;
   std::vector<Member> servers = list_down_servers();
-  for (const Member* server : get_node().get_membership().get_servers()) servers.push_back(*server);
+  const NodeLock lock;
+  const Membership& membership = get_node().get_membership();
+  std::erase_if(servers, [&](const Member& server) {
+    const Member* current = membership.find_member(server.name);
+    return current != nullptr && current->is_live();  // It has returned meanwhile.
+  });
+  for (const Member* server : membership.get_servers()) servers.push_back(*server);
   return servers;
 }
 

@@ -87,16 +87,7 @@ void register_usage_method(Node& node) {
 }
 
 std::vector<Member> list_down_servers() {
-  const NodeLock lock;
-  std::vector<Member> servers = get_node().get_membership().list_failed_servers();
-  StoreTable& stores =
-      get_node().get_component<StorageComponent>().get_service().get_files().get_store_table();
-  if (!servers.empty()) stores.refresh_stores([](const auto&) {});  // For the next call.
-  std::erase_if(servers, [&](const Member& server) {
-    const auto entry = stores.get_stores().find(server.store_id);
-    return entry != stores.get_stores().end() && entry->second.is_decommissioned;
-  });
-  return servers;
+  return get_node().get_component<StorageComponent>().list_down_servers();
 }
 
 ClusterUsage fetch_cluster_usage(Duration timeout) {

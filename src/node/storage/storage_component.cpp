@@ -16,6 +16,14 @@ namespace {
 constexpr int64_t kMaxCatalogShare = int64_t{512} << 20;
 constexpr std::chrono::seconds kMarkerFlushTimeout{2};
 
+/// Without a quorum, monitoring continues with what it last read.
+constexpr std::chrono::milliseconds kServerRecordTimeout{500};
+
+std::chrono::seconds read_unix_time() {
+  return std::chrono::floor<std::chrono::seconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
 /// Returns how much more the machine can store and still have a reserve for processes.
 class MachineRoomReader {
  public:
@@ -88,9 +96,25 @@ void StorageComponent::finish_start() {
   {
     const NodeLock lock;
     has_started_ = true;
+    service_.get_server_registry().register_server(read_unix_time());
     service_.register_store([is_done] { *is_done = true; });
   }
   wait_until([&] { return *is_done || !catalog_.get_status().has_quorum; }, kCatalogTimeout);
+}
+
+std::vector<Member> StorageComponent::list_down_servers() {
+  const auto is_done = std::make_shared<bool>();
+  {
+    const NodeLock lock;
+    service_.get_server_registry().read_records([is_done] { *is_done = true; });
+  }
+  const auto may_continue = [&] {
+    const CatalogStatus& status = catalog_.get_status();
+    return *is_done || (status.cluster_id != 0 && !status.has_quorum);
+  };
+  wait_until(may_continue, kServerRecordTimeout);
+  const NodeLock lock;
+  return service_.get_server_registry().list_down_servers(read_unix_time());
 }
 
 void StorageComponent::stop_threads() {
@@ -128,6 +152,14 @@ void StorageComponent::encode_dataset(Payload value, EncodeCallback on_done) {
 
 void StorageComponent::decode_dataset(SharedBytes content, ValueCallback on_done) {
   decode_in_background(std::move(content), SegmentKind::kDataset, std::move(on_done));
+}
+
+std::vector<StoreId> StorageComponent::list_voter_stores() {
+  std::vector<StoreId> stores;
+  for (const CatalogStatus::Member& member : catalog_.get_status().members) {
+    if (member.role != CatalogStatus::Role::kLearner) stores.push_back(member.store_id);
+  }
+  return stores;
 }
 
 bool StorageComponent::has_idle_worker() {

@@ -21,6 +21,8 @@ class StorageComponent final : private StorageHost {
   /// Registers the store, once the start of this server can no longer fail. Call it without the
   /// NodeLock. It waits for the catalog, if that has a quorum.
   void finish_start();
+  /// Waits briefly for the catalog, so the caller must not hold the NodeLock.
+  std::vector<Member> list_down_servers();
   /// Flushes the commit markers. No callback of the disk runs after this. Call it without the
   /// NodeLock.
   void stop_threads();
@@ -31,6 +33,7 @@ class StorageComponent final : private StorageHost {
   bool is_durable() override { return catalog_.get_data_directory().has_value(); }
   bool has_started() override { return has_started_; }
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }
+  std::vector<StoreId> list_voter_stores() override;
   bool has_idle_worker() override;
   int64_t get_catalog_share() override;
   void report_store_usage(const std::optional<StoreUsage>& usage) override {

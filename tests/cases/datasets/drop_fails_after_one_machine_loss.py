@@ -26,6 +26,6 @@ client.run_setup("""
             (iota 16 0 25))""")
 time.sleep(0.01)
 send_signal([] if IS_CONTROL else cluster.get_pids("a"), signal.SIGKILL)
-check_equal("errors, remaining jobs and remaining datasets", "(() () ())", client.evaluate_source("""
+check_equal("errors, jobs and datasets", "(() () ())", client.evaluate_source("""
   (let ((errors (filter captured-error? (map (lambda (index) (recv)) (iota 32)))))
     (list errors (jobs) (datasets)))"""))
