@@ -287,6 +287,7 @@ bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) co
            std::ranges::count(leader->settled_tokens, own_status.get_token()) != 0;
   }
   if (state_.identity.cluster_id == 0) return now >= earliest_start_time_ + kDiscoveryTimeout;
+  if (own_status.phase == MemberPhase::kWaiting) return false;  // Its start is not yet synced.
   return now >= earliest_start_time_ && !have_peers_quorum() && !can_elect_leader(own_status);
 }
 
