@@ -47,7 +47,8 @@ Value list_members(CallContext& call, Value name) {
   if (!members) {
     throw make_failure_error(
         {FailureKind::kNodeDownNotApplied,
-         "too few servers are reachable to list the members of group " + written_name});
+         "cannot list group " + written_name +
+             ": a node with members is unreachable, or too few servers are reachable"});
   }
   ListBuilder list(call.get_heap());
   for (const GlobalId member : *members) list.append_element(make_pid(member));
@@ -62,8 +63,8 @@ constexpr Builtin kGroupBuiltins[] = {
     {"(group-leave! name)", "Removes the calling process from the group.",
      invoke_builtin<set_membership<false>>},
     {"(group-members name)",
-     "Returns the pids in the group that are on reachable nodes. Raises a node-down error if too "
-     "few servers are reachable.",
+     "Returns the pids in the group. Raises a node-down error if a node with members is "
+     "unreachable and may be alive, or if too few servers are reachable.",
      invoke_builtin<list_members>},
 };
 const BuiltinTopic kTopic("Process groups", kGroupBuiltins);

@@ -5,11 +5,15 @@
 
 namespace alate {
 
-GroupShard compute_group_shard(std::string_view name) {
-  constexpr uint64_t kShardCount = 32;
+uint64_t hash_group_name(std::string_view name) {
   uint64_t hash = 0;
   for (const char byte : name) hash = mix_bits(hash + static_cast<uint8_t>(byte));
-  return hash % kShardCount;
+  return hash;
+}
+
+GroupShard compute_group_shard(std::string_view name) {
+  constexpr uint64_t kShardCount = 32;
+  return hash_group_name(name) % kShardCount;
 }
 
 const GroupRecords& find_group_records(const GroupTable& table, std::string_view name) {

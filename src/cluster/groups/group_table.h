@@ -20,6 +20,7 @@ using GroupTable = std::map<std::string, GroupRecords, std::less<>>;
 /// Groups are cached by shard, so that the number of subscriptions does not grow with them.
 using GroupShard = uint8_t;
 
+uint64_t hash_group_name(std::string_view name);
 GroupShard compute_group_shard(std::string_view name);
 
 /// The result is empty if `table` has no group `name`.

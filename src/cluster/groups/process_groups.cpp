@@ -14,8 +14,17 @@ namespace {
 using namespace std::chrono_literals;
 
 enum class FrameType : uint8_t {
-  kAnnouncement,    // The sender has members, and gossip does not list it.
-  kConfirmArrival,  // Followed by the member's Location and the group name.
+  kAnnouncement,      // The sender has members, and gossip does not list it.
+  kConfirmArrival,    // Followed by the member's Location and the group name.
+  kPresenceSnapshot,  // Followed by each GroupBucket in which the sender has members.
+  kPresenceChange,    // Followed by a GroupBucket, and whether the sender has members in it.
+};
+
+/// What a reply to a lookup says about a node.
+enum class ReplyEntry : uint8_t {
+  kSource,   // It must be asked directly.
+  kRecords,  // Its records follow.
+  kHost,     // As kSource, and the lookup has no result without it.
 };
 
 constexpr std::string_view kLookupMethod = "groups.lookup";
@@ -73,6 +82,8 @@ struct ProcessGroups::Lookup {
   std::map<GlobalId, Observation> observations;
   std::set<NodeId> answered_nodes;
   std::set<NodeId> sources;
+  std::set<NodeId> hosts;
+  bool has_registrar_reply = false;
   size_t pending_count = 0;
   bool needs_restart = false;
 };
@@ -84,7 +95,8 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
       requests_(requests),
       signal_service_(signal_service),
       cache_(endpoint),
-      arrival_table_(endpoint) {
+      arrival_table_(endpoint),
+      presence_(endpoint, membership) {
   endpoint.register_service(ServiceId::kGroups, *this);
   requests.register_method(std::string(kLookupMethod),
                            std::bind_front(&ProcessGroups::answer_lookup, this));
@@ -97,13 +109,13 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
   if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
   const uint64_t version = signal_service_.get_route(pid).version;
   if (!on_done && version > 0) arrival_table_.add_arrival(name, pid, version);
-  cache_.publish_record(name, {pid, {endpoint_.get_node_id(), version}}, on_done);
+  publish_record(name, {pid, {endpoint_.get_node_id(), version}}, on_done);
   const Member& self = membership_.get_self();
   const bool is_unlisted = self.is_client || self.state == MemberState::kLeaving;
   // The servers that listed this one by gossip no longer do once it is leaving.
   if (std::exchange(is_unlisted_with_members_, is_unlisted) != is_unlisted)
     informed_servers_.clear();
-  if (is_unlisted_with_members_ || on_done) announce_self(on_done ? std::move(on_done) : [] {});
+  announce_self(on_done ? std::move(on_done) : [] {});
 }
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
@@ -141,9 +153,43 @@ void ProcessGroups::continue_drain(std::vector<std::string>& remaining) {
     remaining.push_back(format_count(unpublished_departure_count_, "unconfirmed group membership"));
 }
 
+void ProcessGroups::publish_record(const std::string& name, const Location& record,
+                                   std::function<void()> on_done) {
+  const NodeId self = endpoint_.get_node_id();
+  const GroupRecords& records = *cache_.find_records(self, name);
+  const auto entry = records.find(record.pid);
+  const bool was_member = entry != records.end() && entry->second.node == self;
+  const bool is_member = record.route.node == self;
+  if (is_member != was_member) update_member_count(compute_group_bucket(name), is_member);
+  cache_.publish_record(name, record, std::move(on_done));
+}
+
+void ProcessGroups::update_member_count(GroupBucket bucket, bool is_join) {
+  size_t& member_count = member_counts_[bucket];
+  if (is_join ? member_count++ > 0 : --member_count > 0) return;
+  if (is_join) {
+    ++presence_version_;
+    std::erase_if(informed_servers_, [this](NodeId node) { return !clients_.contains(node); });
+  } else {
+    member_counts_.erase(bucket);
+  }
+  for (const NodeId server : presence_subscribers_) {
+    endpoint_.send_frame(server, ServiceId::kGroups,
+                         encode_fields(FrameType::kPresenceChange, bucket, is_join));
+  }
+}
+
+void ProcessGroups::send_presence_snapshot(NodeId server) {
+  if (clients_.contains(server) || !presence_subscribers_.insert(server).second) return;
+  Bytes frame = encode_fields(FrameType::kPresenceSnapshot);
+  ByteWriter writer(frame);
+  for (const auto& [bucket, member_count] : member_counts_) writer.write_fixed(bucket);
+  endpoint_.send_frame(server, ServiceId::kGroups, frame);
+}
+
 void ProcessGroups::publish_tombstone(const std::string& name, const Location& record,
                                       std::function<void()> on_done) {
-  cache_.publish_record(name, record, std::move(on_done));
+  publish_record(name, record, std::move(on_done));
   if (record.route.version == 0) return;
   endpoint_.start_timer(kTombstoneLifetime, [this, name, record] {
     const GroupRecords& records = *cache_.find_records(endpoint_.get_node_id(), name);
@@ -169,12 +215,13 @@ void ProcessGroups::announce_self(std::function<void()> on_done) {
   for (const NodeId server : servers) {
     if (is_unlisted_with_members_)
       endpoint_.send_frame(server, ServiceId::kGroups, encode_fields(FrameType::kAnnouncement));
-    endpoint_.call_when_acknowledged(
-        server, [this, server, needs_retry, arrive](bool is_acknowledged) {
-          if (is_acknowledged) informed_servers_.insert(server);
-          *needs_retry |= !is_acknowledged && !membership_.is_down(server);
-          arrive();
-        });
+    send_presence_snapshot(server);
+    endpoint_.call_when_acknowledged(server, [this, server, needs_retry, arrive,
+                                              version = presence_version_](bool is_acknowledged) {
+      if (is_acknowledged && version == presence_version_) informed_servers_.insert(server);
+      *needs_retry |= !is_acknowledged && !membership_.is_down(server);
+      arrive();
+    });
   }
 }
 
@@ -200,10 +247,11 @@ NodeId ProcessGroups::select_registrar(const std::string& name) const {
   return best.second;
 }
 
-/// The reply has, for each source, its id, whether its records follow, and those.
+/// The reply is a sequence of node ids, each followed by a ReplyEntry.
 void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const bool is_registrar = reader.read_byte() != 0;
+  const bool needs_all_hosts = reader.read_byte() != 0;
   for (const auto& [pid, route] : read_fixed_list<Location>(reader))
     signal_service_.get_resolver().update_route(pid, route);
   const ByteView name = reader.get_remaining();
@@ -217,16 +265,23 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
 
   Bytes reply;
   ByteWriter writer(reply);
+  for (const NodeId host : presence_.list_hosts(name)) {
+    if (!needs_all_hosts && membership_.may_answer(host)) continue;
+    writer.write_fixed(host);
+    writer.write_fixed(ReplyEntry::kHost);
+  }
+  // Other servers may know of joins on a server that this one does not reach.
+  const bool uses_cache =
+      is_registrar && has_heard_from_clients() && !presence_.has_unreachable_server();
   for (const NodeId node : sources) {
-    const GroupRecords* records = (is_registrar && has_heard_from_clients()) || node == self
-                                      ? cache_.find_records(node, name)
-                                      : nullptr;
+    const GroupRecords* records =
+        uses_cache || node == self ? cache_.find_records(node, name) : nullptr;
     // An exit does not wait for the caches, so only a member's own node may list it.
     const auto is_member = [node](const auto& record) { return record.second.node == node; };
     if (node != self && records != nullptr && std::ranges::any_of(*records, is_member))
       records = nullptr;
     writer.write_fixed(node);
-    writer.write_byte(records != nullptr);
+    writer.write_fixed(records != nullptr ? ReplyEntry::kRecords : ReplyEntry::kSource);
     if (records != nullptr) write_group_records(writer, *records);
   }
   requests_.send_reply(address, reply);
@@ -242,12 +297,13 @@ void ProcessGroups::list_members(const std::string& name, MembersCallback on_don
 
 void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool is_registrar,
                                     const std::vector<Location>& arrivals) {
-  Bytes request = encode_fields(is_registrar);
+  Bytes request = encode_fields(is_registrar, !lookup->has_registrar_reply);
   ByteWriter writer(request);
   write_fixed_list(writer, arrivals);
   ++lookup->pending_count;
   requests_.send_request(node, kLookupMethod, request + lookup->name,
-                         [this, lookup](std::optional<ByteView> reply) {
+                         [this, lookup, is_registrar](std::optional<ByteView> reply) {
+                           lookup->has_registrar_reply |= is_registrar && reply;
                            lookup->needs_restart |= !reply;
                            if (reply) merge_reply(*lookup, *reply);
                            if (--lookup->pending_count == 0) continue_lookup(lookup);
@@ -259,7 +315,9 @@ void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
     const auto node = reader.read_fixed<NodeId>();
     if (lookup.sources.insert(node).second && !membership_.may_answer(node))
       lookup.needs_restart = true;
-    if (reader.read_byte() == 0) continue;
+    const ReplyEntry entry = read_enum(reader, ReplyEntry::kHost);
+    if (entry == ReplyEntry::kHost) lookup.hosts.insert(node);
+    if (entry != ReplyEntry::kRecords) continue;
     const GroupRecords records = read_group_records(reader);
     if (node != endpoint_.get_node_id() && membership_.may_answer(node))
       lookup.merge_records(node, records);
@@ -277,6 +335,8 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   for (const NodeId node : list_sources()) lookup->sources.insert(node);
 
   auto arrivals = lookup->take_missed_arrivals();
+  for (const auto& [node, locations] : arrivals) lookup->hosts.insert(node);
+  lookup->sources.insert(lookup->hosts.begin(), lookup->hosts.end());
   for (const NodeId node : lookup->sources) {
     if (!lookup->answered_nodes.contains(node)) arrivals.try_emplace(node);
   }
@@ -285,8 +345,12 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
       request_records(lookup, node, /*is_registrar=*/false, locations);
   }
   if (lookup->pending_count > 0) return;
-  lookup->on_done(has_enough_servers(*lookup) ? std::optional(lookup->list_members())
-                                              : std::nullopt);
+  const bool has_all_hosts = std::ranges::all_of(lookup->hosts, [&](NodeId host) {
+    return lookup->answered_nodes.contains(host) || !presence_.may_be_alive(host);
+  });
+  lookup->on_done(has_all_hosts && has_enough_servers(*lookup)
+                      ? std::optional(lookup->list_members())
+                      : std::nullopt);
 }
 
 bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
@@ -306,22 +370,40 @@ bool ProcessGroups::has_heard_from_clients() const {
 
 void ProcessGroups::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  if (read_enum(reader, FrameType::kConfirmArrival) == FrameType::kAnnouncement)
-    return add_client(source);
+  const FrameType type = read_enum(reader, FrameType::kPresenceChange);
+  if (type == FrameType::kAnnouncement) return add_client(source);
+  if (type == FrameType::kPresenceSnapshot) {
+    presence_.clear_presence(source);
+    while (!reader.is_at_end())
+      presence_.set_presence(source, reader.read_fixed<GroupBucket>(), true);
+    return;
+  }
+  if (type == FrameType::kPresenceChange) {
+    const auto bucket = reader.read_fixed<GroupBucket>();
+    return presence_.set_presence(source, bucket, reader.read_byte() != 0);
+  }
   const auto [pid, route] = reader.read_fixed<Location>();
   arrival_table_.confirm_arrival(std::string(reader.get_remaining()), pid, route.version);
 }
 
+void ProcessGroups::handle_epoch_end(NodeId peer) {
+  if (presence_subscribers_.erase(peer) == 0) return;
+  informed_servers_.erase(peer);
+  endpoint_.request_flush(ServiceId::kGroups);
+}
+
 void ProcessGroups::handle_peer_exit(NodeId peer) {
+  presence_.clear_presence(peer);
   if (clients_.erase(peer) > 0) endpoint_.unwatch_peer(peer);
   informed_servers_.erase(peer);
 }
 
 void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
-  if (is_unlisted_with_members_) endpoint_.request_flush(ServiceId::kGroups);
+  if (presence_version_ > 0) endpoint_.request_flush(ServiceId::kGroups);
 }
 
 void ProcessGroups::handle_member_change(const Member& member) {
+  presence_.record_member_change(member);
   has_seen_server_ |= !member.is_client;
   if (member.id == endpoint_.get_node_id()) last_change_time_ = endpoint_.get_now();
   handle_peer_reachable(member.id);

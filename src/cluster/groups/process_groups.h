@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -9,6 +10,7 @@
 
 #include "cluster/groups/arrival_table.h"
 #include "cluster/groups/group_cache.h"
+#include "cluster/groups/group_presence.h"
 #include "cluster/request_service.h"
 #include "cluster/routing/signal_service.h"
 
@@ -27,6 +29,8 @@ namespace alate {
 /// 4. A node that fails to answer, or is down when its cached records arrive, may have had such a
 ///    record, so the lookup starts again. A drain waits until the caches have each arrival.
 /// 5. A lookup that reaches no server, or under half of the live ones, has no result.
+/// 6. A join waits until every reachable server knows that the node has members of the group. A
+///    lookup that does not reach such a node has no result while that node may be alive.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
@@ -45,6 +49,7 @@ class ProcessGroups final : public Service {
   void list_members(const std::string& name, MembersCallback on_done);
 
   void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
@@ -57,6 +62,10 @@ class ProcessGroups final : public Service {
   struct Lookup;
   using LookupPtr = std::shared_ptr<Lookup>;
 
+  void publish_record(const std::string& name, const Location& record,
+                      std::function<void()> on_done);
+  void update_member_count(GroupBucket bucket, bool is_join);
+  void send_presence_snapshot(NodeId server);
   void publish_tombstone(const std::string& name, const Location& record,
                          std::function<void()> on_done);
   void announce_self(std::function<void()> on_done);
@@ -81,8 +90,13 @@ class ProcessGroups final : public Service {
   SignalService& signal_service_;
   GroupCache cache_;
   ArrivalTable arrival_table_;
-  std::set<NodeId> clients_;           // On a server: those with members. They are watched.
-  std::set<NodeId> informed_servers_;  // Those that list this node as a source.
+  GroupPresence presence_;
+  std::map<GroupBucket, size_t> member_counts_;  // Of this node. None is zero.
+  uint64_t presence_version_ = 0;                // Increases with each new key of member_counts_.
+  std::set<NodeId> presence_subscribers_;  // The servers that got those keys in the current epoch.
+  std::set<NodeId> clients_;               // On a server: those with members. They are watched.
+  std::set<NodeId>
+      informed_servers_;  // Those that list this node as a source, and have its buckets.
   Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.
   size_t unpublished_departure_count_ = 0;
   bool is_unlisted_with_members_ = false;

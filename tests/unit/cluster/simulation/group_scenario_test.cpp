@@ -131,10 +131,46 @@ TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   fill_cache();
   EXPECT_EQ(list_members(first_client_), all_members);
   for (const NodeId node : {get_server(2), second_client_})
-    network_.crash_node(get_node(node).get_node());
+    network_.stop_node(get_node(node).get_node());
   EXPECT_EQ(list_members(first_client_).value_or(Members()).count(*expected.begin()), 1);
   network_.run_for(5s);
   EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, SilentNodeWithMembersFailsLookupsUntilItIsAbandoned) {
+  const Members expected{create_member(get_server(0))};
+  for (const NodeId node : {get_server(2), second_client_}) {
+    create_member(node);
+    fill_cache();
+    network_.crash_node(get_node(node).get_node());
+    EXPECT_EQ(list_members(first_client_), std::nullopt);
+    network_.run_for(10s);
+    EXPECT_EQ(list_members(get_server(0)), std::nullopt);
+    network_.run_for(kAbandonmentTimeout);
+    EXPECT_EQ(list_members(first_client_), expected);
+  }
+}
+
+TEST_F(GroupScenario, SilentNodeWithoutMembersFailsNoLookup) {
+  const Members expected{create_member(get_server(0))};
+  for (const NodeId node : {get_server(2), second_client_}) {
+    set_membership(create_member(node), false);
+    fill_cache();
+    network_.crash_node(get_node(node).get_node());
+    EXPECT_EQ(list_members(first_client_), expected);
+  }
+}
+
+TEST_F(GroupScenario, IsolationOfAnyServerWithMembersFailsLookups) {
+  Members expected;
+  for (size_t index = 0; index < 4; ++index) {
+    expected.insert(create_member(get_server(index)));
+    network_.isolate_node(get_server(index));
+    EXPECT_EQ(list_members(first_client_), std::nullopt);
+    network_.heal_partitions();
+    network_.run_for(20s);
+    EXPECT_EQ(list_members(first_client_), expected);
+  }
 }
 
 TEST_F(GroupScenario, CachedLookupTakesASecondRoundTripOnlyForMembers) {

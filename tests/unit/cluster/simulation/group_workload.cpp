@@ -51,14 +51,21 @@ class GroupWorkload final : public Workload {
                                 [this](NodeId node) { return may_be_unreachable(node); });
   }
 
+  bool may_have_unreachable_member() const {
+    return !std::ranges::all_of(
+        phases_, [this](const auto& entry) { return is_always_reachable(entry.first); });
+  }
+
   void check_lookup(ModelNode& node, bool is_final) {
     const auto finish = world_.begin_operation(node, "progress: a group was never listed");
     const NodeId caller = node.get_node().get_id();
     const auto handle_members = [=, this, initial_phases = phases_](const auto& members) {
       finish();
       const bool is_connected = is_final || !may_be_unreachable(caller);
-      history_.check(members || !is_connected || (!is_final && faults_.exceeds_one_failure()),
-                     "groups: a lookup on a connected node failed");
+      history_.check(
+          members || !is_connected ||
+              (!is_final && (faults_.exceeds_one_failure() || may_have_unreachable_member())),
+          "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {
         if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
         if (phase % 4 == 0) {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "cluster/membership/membership.h"
+
+namespace alate {
+
+/// A hash of a group name. Groups with equal buckets are not distinguished.
+using GroupBucket = uint16_t;
+
+GroupBucket compute_group_bucket(std::string_view name);
+
+/// The buckets in which other nodes have group members. An entry outlives the epoch that delivered
+/// it, so that a lookup can tell whether an unreachable node may have members.
+class GroupPresence {
+ public:
+  static constexpr size_t kBucketCount = 8192;
+
+  GroupPresence(const Endpoint& endpoint, const Membership& membership)
+      : endpoint_(endpoint), membership_(membership) {}
+
+  void set_presence(NodeId node, GroupBucket bucket, bool has_members);
+  void clear_presence(NodeId node) { buckets_by_node_.erase(node); }
+  void record_member_change(const Member& member);
+
+  /// The nodes that may be alive and may have members of the group `name`.
+  std::vector<NodeId> list_hosts(std::string_view name) const;
+  /// False if `node` has exited, left, been replaced, or been down for kAbandonmentTimeout.
+  bool may_be_alive(NodeId node) const;
+  /// Whether a server is down that may be alive.
+  bool has_unreachable_server() const;
+
+ private:
+  const Endpoint& endpoint_;
+  const Membership& membership_;
+  std::map<NodeId, std::bitset<kBucketCount>> buckets_by_node_;
+  std::map<NodeId, Instant> failure_times_;  // Of the servers that gossip reports as down.
+};
+
+}  // namespace alate
