@@ -5,12 +5,17 @@
 (define (job-submit name thunk)
   (%check-procedure 'job-submit thunk)
   (let ((seed (let ((base (%get-base-seed))) (and base (list base (format "~s" name))))))
-    (%submit-job name
-                 (lambda ()
-                   (let ((log-port (%open-job-log)))
-                     (parameterize ((current-output-port log-port) (current-error-port log-port))
-                       (%call-job-thunk seed thunk))))
-                 (%idempotent? thunk))))
+    (%submit-checked-job
+     name
+     (lambda ()
+       (let ((log-port (%open-job-log)))
+         (parameterize ((current-output-port log-port) (current-error-port log-port))
+           (%call-job-thunk seed thunk))))
+     (%idempotent? thunk))))
+
+(define (%submit-checked-job name thunk idempotent?)
+  (%check-nested-cells "job-submit" thunk)
+  (%submit-job name thunk idempotent?))
 
 (define (%call-job-thunk seed thunk)
   (%attach-reads (%call-seeded seed thunk)))

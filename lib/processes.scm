@@ -71,7 +71,29 @@
                          (current-node)
                          (list-ref servers (hash (make-ref) (length servers))))
                      thunk)))
-    ((node thunk) (%spawn-daemon node thunk))))
+    ((node thunk) (%spawn-checked-daemon node thunk))))
+
+(define (%spawn-checked-daemon node thunk)
+  (%check-nested-cells "spawn-daemon" thunk)
+  (%spawn-daemon node thunk))
+
+;; Raises if a cell that `thunk` reaches holds a cell or port whose home is a client. A cell whose
+;; home is down is skipped, since every use of it raises.
+(define (%check-nested-cells procedure-name thunk)
+  (let ((visited-cells (make-hash-table eq?)))
+    (let visit ((cells (%list-captured-cells thunk)))
+      (cond ((null? cells))
+            ((hash-table-ref/default visited-cells (car cells) #f) (visit (cdr cells)))
+            (else
+             (hash-table-set! visited-cells (car cells) #t)
+             (let ((nested (guard (raised ((node-down-error? raised) '()))
+                             (%list-nested-cells (car cells)))))
+               (unless (list? nested)
+                 (error (string-append procedure-name
+                                       ": thunk reaches, through a cell of a server, an object "
+                                       "whose home is a client; create it on a server instead:")
+                        nested))
+               (visit (append nested (cdr cells)))))))))
 
 ;; Gives `pid` the symbol `name` on this node, until it exits. Raises if `name` is in use.
 (define (register! name pid)

@@ -335,7 +335,10 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   for (const NodeId node : list_sources()) lookup->sources.insert(node);
 
   auto arrivals = lookup->take_missed_arrivals();
-  for (const auto& [node, locations] : arrivals) lookup->hosts.insert(node);
+  for (const auto& [node, locations] : arrivals) {
+    const Member* destination = membership_.find_member(node);
+    if (destination != nullptr && !destination->is_client) lookup->hosts.insert(node);
+  }
   lookup->sources.insert(lookup->hosts.begin(), lookup->hosts.end());
   for (const NodeId node : lookup->sources) {
     if (!lookup->answered_nodes.contains(node)) arrivals.try_emplace(node);
