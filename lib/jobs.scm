@@ -5,17 +5,22 @@
 (define (job-submit name thunk)
   (%check-procedure 'job-submit thunk)
   (let ((seed (let ((base (%get-base-seed))) (and base (list base (format "~s" name))))))
-    (%submit-checked-job
-     name
-     (lambda ()
-       (let ((log-port (%open-job-log)))
-         (parameterize ((current-output-port log-port) (current-error-port log-port))
-           (%call-job-thunk seed thunk))))
-     (%idempotent? thunk))))
+    (let ((result (%submit-job
+                   name
+                   (lambda ()
+                     (let ((log-port (%open-job-log)))
+                       (parameterize ((current-output-port log-port) (current-error-port log-port))
+                         (%call-job-thunk seed thunk))))
+                   (%idempotent? thunk))))
+      (%finish-submission result))))
 
-(define (%submit-checked-job name thunk idempotent?)
-  (%check-nested-cells "job-submit" thunk)
-  (%submit-job name thunk idempotent?))
+;; `result` is the name of the submitted job, or the arguments of one whose cells must be checked.
+(define (%finish-submission result)
+  (match result
+    (((? procedure? thunk) name . idempotent?)
+     (%check-nested-cells "job-submit" thunk)
+     (%submit-checked-job name thunk idempotent?))
+    (name name)))
 
 (define (%call-job-thunk seed thunk)
   (%attach-reads (%call-seeded seed thunk)))

@@ -46,6 +46,9 @@ std::optional<Result> await_query(const Start& start) {
   return std::get<Result>(std::move(*result));
 }
 
+/// Unless `kAreCellsChecked`, returns (thunk name . is_idempotent) and submits nothing if `thunk`
+/// reaches a node-bound object.
+template <bool kAreCellsChecked>
 Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent) {
   const JobRecord job{.name = format_datum_name(name),
                       .user = get_current_owner().get_id().user,
@@ -55,6 +58,10 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   if (!has_started_request()) {
     payload = encode_task_procedure(call, thunk, list_detached_bindings(call));
     check_independent_of_clients(payload);
+    if (!kAreCellsChecked && !list_bound_objects(payload.dependencies).empty()) {
+      Heap& heap = call.get_heap();
+      return heap.make_pair(thunk, heap.make_pair(name, Value::from_boolean(is_idempotent)));
+    }
   }
   const bool is_done = await_change(
       [&](JobClient& client, auto on_done) { client.submit_job(job, payload, on_done); });
@@ -168,7 +175,9 @@ constexpr Builtin kJobBuiltins[] = {
      "the name cannot be used again.",
      invoke_builtin<drop_job>},
     {"(%submit-job name thunk idempotent?)", "Stores the job durably and returns `name`.",
-     invoke_builtin<submit_job>},
+     invoke_builtin<submit_job<false>>},
+    {"(%submit-checked-job name thunk idempotent?)",
+     "As `%submit-job`, after `%check-nested-cells`.", invoke_builtin<submit_job<true>>},
     {"(%open-job-log)", "Returns a port to the running job's log.", invoke_builtin<open_job_log>},
     {"(%poll-job-result name timeout)",
      "Waits for the job for at most `timeout` seconds. Returns a list of its result, or #f if it "

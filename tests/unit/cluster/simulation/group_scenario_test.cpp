@@ -196,6 +196,20 @@ TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
+TEST_F(GroupScenario, JoinInAnAnnouncedBucketWaitsForTheCaches) {
+  size_t other_group = 0;
+  while (compute_group_bucket(std::to_string(other_group)) != compute_group_bucket(kGroupName))
+    ++other_group;
+  simulation_.run_process(create_process(second_client_),
+                          [&](ModelNode& node, ModelProcess& process) {
+                            node.set_membership(process, std::to_string(other_group), true, [] {});
+                          });
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  const Members expected{create_member(second_client_)};
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
 TEST_F(GroupScenario, MemberIsListedBeforeTheCommitArrives) {
   const GlobalId pid = create_member(get_server(0));
   prepare_migration(pid, get_server(1));

@@ -56,6 +56,16 @@ class GroupWorkload final : public Workload {
         phases_, [this](const auto& entry) { return is_always_reachable(entry.first); });
   }
 
+  /// A silent crash cannot be told from a partition.
+  bool has_member_node_crashed() const {
+    return std::ranges::any_of(network_.get_nodes(), [this](const auto& node) {
+      return node->is_crashed && may_be_unreachable(node->get_id()) &&
+             std::ranges::any_of(phases_, [&](const auto& entry) {
+               return std::ranges::count(world_.visited_nodes[entry.first], node->get_id()) > 0;
+             });
+    });
+  }
+
   void check_lookup(ModelNode& node, bool is_final) {
     const auto finish = world_.begin_operation(node, "progress: a group was never listed");
     const NodeId caller = node.get_node().get_id();
@@ -63,7 +73,7 @@ class GroupWorkload final : public Workload {
       finish();
       const bool is_connected = is_final || !may_be_unreachable(caller);
       history_.check(
-          members || !is_connected ||
+          members || !is_connected || has_member_node_crashed() ||
               (!is_final && (faults_.exceeds_one_failure() || may_have_unreachable_member())),
           "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {

@@ -130,7 +130,7 @@ constexpr SafeguardCase kCases[] = {
      "MovedCellScenario.ProxyIsSentOnAfterEveryFormerHomeIsGone"},
     {"SuccessorRelay", kSuccessorRelay, "MovedCellScenario.HolderThatTheHomeDoesNotKnowFollows"},
     {"NoticeDelegation", kNoticeDelegation, "MovedCellScenario.HolderThatMissesTheDrainFollows"},
-    {"GroupChangeWait", kGroupChangeWait, "GroupScenario.JoinReturnsOnceEveryNodeListsTheMember"},
+    {"GroupChangeWait", kGroupChangeWait, "GroupScenario.JoinInAnAnnouncedBucketWaitsForTheCaches"},
     {"GroupForwarding", kGroupForwarding, "GroupScenario.MemberIsListedBeforeTheCommitArrives"},
     {"DistinctMachines", kDistinctMachines, "Datasets.HaveHoldersOnTwoMachinesAlsoAfterOneIsLost"},
     {"StaleHintRetry", kStaleHintRetry, "Datasets.AreReportedAsDroppedToAClientThatHasLocatedThem"},
