@@ -67,7 +67,17 @@ def was_path_disturbed(history, operation):
     return bool(find_recent_faults(history, operation))
 
 
+def was_refused_by_drain(history, operation):
+    return operation.name == "migrate" and operation.outcome == "not-applied" and any(
+        fault.kind == "drain" and operation.arguments["destination"] in fault.nodes
+        and fault.overlaps_interval(operation.start - history.clock_error,
+                                    operation.end + history.clock_error)
+        for fault in history.faults)
+
+
 def is_failure_justified(history, operation):
+    if was_refused_by_drain(history, operation):
+        return True
     return (was_path_disturbed(history, operation) or was_target_lost(history, operation)
             or reports_earlier_loss(history, operation))
 
