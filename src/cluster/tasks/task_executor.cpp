@@ -325,6 +325,14 @@ void TaskExecutor::handle_flush() {
   }
 }
 
+bool TaskExecutor::may_abandon_attempt(const AttemptId& id) const {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return false;
+  const Attempt& attempt = entry->second;
+  return attempt.batch && !attempt.is_pinned && !attempt.is_exclusive &&
+         !attempt.has_requested_claim && !attempt.is_permitted;
+}
+
 void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   const bool has_other_server =
       !std::ranges::all_of(services_.servers.list_reachable_servers(), &Member::is_draining);
@@ -338,8 +346,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     ++running_count;
     const bool needs_this_holder = id.number > kMaxAbandonedAttemptNumber &&
                                    datasets_.find_held_value(attempt.dataset_name) != nullptr;
-    if (has_other_server && !needs_this_holder && !attempt.is_pinned && !attempt.is_exclusive &&
-        !attempt.has_requested_claim && !attempt.is_permitted &&
+    if (has_other_server && !needs_this_holder && may_abandon_attempt(id) &&
         services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
       abandoned.insert(id);
     }

@@ -57,6 +57,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;
   void handle_flush() override;
+  /// Whether the attempt `id` runs here, and a drain may have it rerun elsewhere.
+  bool may_abandon_attempt(const AttemptId& id) const;
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:

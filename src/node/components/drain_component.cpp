@@ -8,6 +8,7 @@
 #include "node/components/catalog_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
+#include "node/components/task_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
@@ -213,6 +214,8 @@ void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
     const ListedProcess process = unvisited_processes_.back();
     unvisited_processes_.pop_back();
     if (!process.is_migratable) continue;
+    // After a move, its messages to the rest of its task would be outside effects.
+    if (node_.get_component<TaskComponent>().may_abandon_process(process.pid)) continue;
     const bool is_colocated = process.is_daemon && daemon_count_ <= kMaxColocatedDaemonCount;
     migration.evict_process(get_global_id(process.pid),
                             is_colocated ? daemon_destination_ : select_destination(destinations));

@@ -177,6 +177,12 @@ void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid) {
   join_attempt(owner);
 }
 
+bool TaskComponent::may_abandon_process(Value pid) const {
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  return process && process->owner->get_id().is_task() &&
+         executor_.may_abandon_attempt(get_attempt_id(process->owner->get_id()));
+}
+
 void TaskComponent::join_attempt(const OwnerPtr& owner) {
   if (owner->may_cause_effects() || owner->is_killed()) return;
   executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner));

@@ -32,6 +32,8 @@ class TaskComponent final : private TaskHost {
   /// Call when a process of `owner` is spawned on this node or migrates here, if its attempt has
   /// the claim. The claim moves with the process, because the node that granted it may be gone.
   void add_permitted_process(const OwnerPtr& owner);
+  /// Whether `pid` belongs to an attempt that a drain of this node may have rerun elsewhere.
+  bool may_abandon_process(Value pid) const;
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
 
