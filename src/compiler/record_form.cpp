@@ -79,7 +79,8 @@ class RecordDefinition {
       if (const std::string qualifier = make_qualifier(name); !qualifier.empty()) {
         unqualified_type_ = std::exchange(
             constant_type_,
-            Pinned(RecordType::intern(*library_name + " for" + qualifier, name.text, field_names)));
+            Pinned(RecordType::intern(RecordType::qualify_scope(*library_name, qualifier),
+                                      name.text, field_names)));
       }
     } else {
       Arena& arena = expander_.get_arena();

@@ -9,6 +9,7 @@
 #include "data/hashing.h"
 #include "value/call_limits.h"
 #include "value/error.h"
+#include "value/record_type.h"
 
 namespace alate {
 namespace {
@@ -38,6 +39,15 @@ constexpr int kMaxShortListLength = 8;
 bool have_same_shape(Value left, Value right) {
   return get_header(left).remove_flags(Header::kStorageFlags) ==
          get_header(right).remove_flags(Header::kStorageFlags);
+}
+
+/// Whether the predicate of one record type accepts the records of the other.
+bool are_record_types_compatible(Value left, Value right) {
+  if (left == right) return true;
+  if (!RecordType::matches(left) || !RecordType::matches(right)) return false;
+  const RecordType& left_type = RecordType::from_value(left);
+  const RecordType& right_type = RecordType::from_value(right);
+  return left_type.is_qualified_form_of(right_type) || right_type.is_qualified_form_of(left_type);
 }
 
 struct HashedEntry {
@@ -121,11 +131,14 @@ class GraphComparison {
     if (HashTableRef::matches(left) && HashTableRef::matches(right)) {
       return compare_tables(HashTableRef(left), HashTableRef(right));
     }
+    const bool is_record = type == ObjectType::kRecord;
+    if (is_record && !are_record_types_compatible(load_slot(left, 0), load_slot(right, 0)))
+      return false;
     // The closure has compared the code, and an environment's other fixed slots are caches.
     const size_t length = header.get_length();
     const size_t count = type == ObjectType::kEnvironment
                              ? length - std::min(length, EnvironmentRef::kFirstGlobalSlot)
-                             : length;
+                             : length - (is_record ? 1 : 0);
     return defer_comparisons(std::span(left.get_address() + 1, length).last(count),
                              std::span(right.get_address() + 1, length).last(count));
   }

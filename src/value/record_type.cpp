@@ -36,6 +36,16 @@ RecordType& RecordType::intern_key(ByteView key) {
   });
 }
 
+std::string RecordType::qualify_scope(std::string_view library, std::string_view qualifier) {
+  return fmt::format("{} for{}", library, qualifier);
+}
+
+bool RecordType::is_qualified_form_of(const RecordType& other) const {
+  return name_ == other.name_ && field_names_ == other.field_names_ &&
+         ByteReader(key_).read_bytes().starts_with(
+             qualify_scope(ByteReader(other.key_).read_bytes(), ""));
+}
+
 RecordType::~RecordType() { get_table().remove(*this); }
 
 std::string RecordType::describe() const {

@@ -17,6 +17,8 @@ class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordT
   /// `scope` is the library of a top-level type, or bytes that are unique to a local one.
   static RecordType& intern(std::string_view scope, std::string_view name,
                             std::span<const std::string> field_names);
+  /// Returns the scope of a top-level type of `library` whose name a macro has introduced.
+  static std::string qualify_scope(std::string_view library, std::string_view qualifier);
   /// Interns the type whose get_key() is `key` on any node. Throws DecodeError if it is malformed.
   static RecordType& intern_key(ByteView key);
 
@@ -29,6 +31,9 @@ class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordT
   ByteView get_key() const { return key_; }
   std::string_view get_name() const { return name_; }
   std::span<const std::string> get_field_names() const { return field_names_; }
+  /// Whether this type is `other` with a qualified scope. Version 0.2.0 stored its records with the
+  /// type `other`.
+  bool is_qualified_form_of(const RecordType& other) const;
 
  private:
   friend struct RecordTypeLayout;
