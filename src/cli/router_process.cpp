@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/log.h"
 #include "base/machine_cores.h"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kReadyReport = "ready";
 constexpr Duration kStartTimeout = 30s;
+constexpr Duration kAttachRetryInterval = 20ms;
 constexpr Duration kUseCheckInterval = 2s;
 /// A router that is not stopped by a signal may only be waiting for a core.
 constexpr Duration kMaxStallTime = 1500ms;
@@ -149,13 +151,23 @@ std::unique_ptr<Transport> attach_to_router_process(const ClusterDirectory& dire
                              " times; run `alate cluster stop` and `alate cluster start`");
   }
   const bool is_client = index == configuration.node_count;
-  return create_attached_transport(
-      {.node_id = make_slot_node_id(configuration.router_id, index, start_count, is_client),
-       .advertised_address = is_client ? "" : configuration.get_node_address(index),
-       .router_socket_path = directory.get_router_socket_path(),
-       .uses_socket_for_frames = configuration.uses_sockets_for_frames,
-       .on_router_missing = std::bind_front(replace_missing_router, directory),
-       .on_router_stalled = std::bind_front(kill_stalled_router, directory)});
+  const AttachedTransportOptions options{
+      .node_id = make_slot_node_id(configuration.router_id, index, start_count, is_client),
+      .advertised_address = is_client ? "" : configuration.get_node_address(index),
+      .router_socket_path = directory.get_router_socket_path(),
+      .uses_socket_for_frames = configuration.uses_sockets_for_frames,
+      .on_router_missing = std::bind_front(replace_missing_router, directory),
+      .on_router_stalled = std::bind_front(kill_stalled_router, directory)};
+  // The router that the launcher found may have been exiting, or not listening yet.
+  for (const Instant deadline = Clock::now() + kStartTimeout;;) {
+    try {
+      return create_attached_transport(options);
+    } catch (const NetworkError&) {
+      if (Clock::now() >= deadline) throw;
+    }
+    start_router_process(directory);
+    std::this_thread::sleep_for(kAttachRetryInterval);
+  }
 }
 
 }  // namespace alate

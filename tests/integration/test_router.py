@@ -1,9 +1,11 @@
 """The machine's router process: its connections, its replacement, and relayed traffic."""
 
+import fcntl
 import json
 import os
 import re
 import signal
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
@@ -126,4 +128,19 @@ def test_node_without_traffic_replaces_a_paused_router(alate):
     router_pid = cluster.get_router_pid()
     os.kill(router_pid, signal.SIGSTOP)
     wait_until(lambda: not is_process_running(router_pid))
+    assert cluster.evaluate("(nodes)") == "(n0)"
+
+
+def test_restarted_node_waits_for_a_router_that_is_not_listening(alate):
+    cluster = alate.start_cluster(1)
+    directory, router_pid = cluster.directories[0], cluster.get_router_pid()
+    cluster.kill_node("n0")
+    wait_until(lambda: not is_process_running(router_pid))
+    # While this lock is held, the launcher assumes that another process provides the router.
+    with open(directory / "router-start.lock", "w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        restart = alate.start_process("cluster", "restart", f"--dir={directory}", "n0")
+        with pytest.raises(subprocess.TimeoutExpired):
+            restart.wait(timeout=2)
+    assert restart.wait(timeout=60) == 0
     assert cluster.evaluate("(nodes)") == "(n0)"
