@@ -8,6 +8,4 @@
   that it reaches.
 - **Cost:** One traversal of such a reply. The read counts even if it preceded an earlier reply, because its time is
   unknown.
-- **Limits:** The result of a task or job does not carry such a read. `lost_update_through_first_task_result` is an
-  expected failure.
 - **Test:** The case `lost_update_through_first_reply` in `tests/cases`.

@@ -1,8 +1,8 @@
-# Lost update through message after second read
+# A second read by the sender removed the read from a message
 
-- **Found by:** an independent model tester.
-- **Symptom:** this does not hold: A message carries the read of a `let` variable, also if the sender reads the cell again before
-  it sends. Both reads precede the other write. The control omits the second read.
-- **Cause:** The message carries no read.
-- **Fix:** none yet.
-- **Test:** `tests/cases/cells/lost_update_through_message_after_second_read.scm`, an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** An update was lost if the sender read the cell again between a `let` and the `send` of its variable.
+- **Cause:** The send looked for cells whose last read was within the initializer, and the second read had replaced it.
+- **Fix:** The reads are listed right after the initializer, and kept in a variable. So a stale read stays stale.
+- **Cost:** One allocation per such initializer that reads a shared cell, also if the send is not reached.
+- **Test:** The case `lost_update_through_message_after_second_read`, and `tests/scheme/cluster/message_reads_test.scm`.

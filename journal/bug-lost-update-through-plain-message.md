@@ -9,8 +9,5 @@
   coordinator had displayed the cell.
 - **Cost:** A type test per `send` and `recv`. A message with reads is not batched. A computed store by its receiver now raises if the
   cell was written since; `box-swap!` overwrites.
-- **Still open:** A value that a task captures, or that reaches `send` through a parameter, a top-level variable, mutated data, an atomic
-  form or another message. Giving a task all reads of its parent would make `(set! status (describe item))` raise in every map whose
-  caller had read `status`. An exact answer needs a mark on each value, numbers included. `lost_update_through_captured_value` is an
-  expected failure.
+- **Captures and limits:** See bug-lost-update-through-captured-value.md.
 - **Test:** The case `lost_update_through_plain_message`, and `tests/scheme/cluster/message_reads_test.scm`.

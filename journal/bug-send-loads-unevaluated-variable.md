@@ -1,8 +1,10 @@
-# Send loads unevaluated variable
+# A send raised for a variable in a branch that was not evaluated
 
-- **Found by:** an independent model tester.
-- **Symptom:** this does not hold: A variable in a branch that is not evaluated need not be defined yet, also inside a message.
-  The control binds the message in another procedure.
-- **Cause:** Not confirmed.
-- **Fix:** none yet.
-- **Test:** `tests/cases/cells/send_loads_unevaluated_variable.scm`, an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** `(send pid (if started? (unbox progress) 0))` raised an unbound-variable error before `progress` was
+  defined.
+- **Cause:** The fix for lost updates through messages loaded each cell that the message names, with an instruction that
+  raises.
+- **Fix:** `%peek-global` reads the slot from the environment of a closure instead, which needs no new instruction.
+- **Cost:** One call of a built-in per top-level cell in a message.
+- **Test:** The case `send_loads_unevaluated_variable`.

@@ -101,3 +101,13 @@
      (lambda (content)
        (if (%may-have-effects? content) (raise %retry-update!) (recompute content))))
     #t))
+
+;;; The compiler calls this for the procedure of a new process or task; see
+;;; src/compiler/message_reads.h. A rerun of an idempotent task must be able to repeat its store.
+(define (%attach-captured-reads procedure . sources)
+  (let ((reads (and (procedure? procedure)
+                    (not (%idempotent? procedure))
+                    (apply %encode-captured-reads procedure sources))))
+    (if reads
+        (lambda arguments (%inherit-reads! reads) (apply procedure arguments))
+        procedure)))

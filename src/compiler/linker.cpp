@@ -71,7 +71,9 @@ class Namespace::Linker {
       analyze_expression(*form, forms.size() > 1);
       if (form->kind != kGlobalDefinition) continue;
       Expression& value = *form->operands[0];
-      form->global->call_reads = NamedReadAnalysis(value).summarize_call(value);
+      const NamedReadAnalysis named_reads(value);
+      form->global->call_reads = named_reads.summarize_call(value);
+      form->global->value_reads = named_reads.summarize_direct_reads(value);
     }
     for (Expression* form : forms) {
       visit_expressions(*form, [](const Expression& part) {

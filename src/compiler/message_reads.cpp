@@ -8,31 +8,54 @@ namespace {
 
 using enum ExpressionKind;
 
-bool is_message_send(const Expression& expression) {
+/// Returns the index of the operand that is the message of the call `expression`, or 0.
+size_t find_message_index(const Expression& expression) {
   const std::string_view name = get_called_builtin_name(expression);
-  return (name == "send" || name == "try-send" || name == "send/ack" || name == "call") &&
-         expression.get_arguments().size() >= 2;
+  const bool is_send = name == "send" || name == "try-send" || name == "send/ack" || name == "call";
+  return is_send && expression.operands.size() > 2 ? 2 : 0;
+}
+
+/// Returns the index of the operand that the call `expression` runs in other processes, or 0.
+size_t find_procedure_index(const Expression& expression) {
+  const std::string_view name = remove_clause_index(get_called_builtin_name(expression));
+  if (name == "spawn" || name == "spawn-link" || name == "spawn-monitor" ||
+      name == "spawn-daemon" || name == "async" || name == "with-dataset")
+    return expression.operands.size() - 1;
+  const bool is_map = name == "parallel-map" || name == "parallel-sum" || name == "dataset-map" ||
+                      name == "dataset-sum";
+  return is_map && expression.operands.size() > 1 ? 1 : 0;
+}
+
+bool sends_value(const Expression& expression) {
+  return find_message_index(expression) != 0 || find_procedure_index(expression) != 0;
 }
 
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
-      : arena_(arena), named_reads_(root), cells_(cells) {}
+      : arena_(arena), root_(root), named_reads_(root), cells_(cells) {}
 
   void rewrite_procedure(Expression& procedure) {
     // Naming any other variable would add it to the closure, and share it when that is sent.
     Scope scope;
     for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
+    const Expression* outer_procedure = std::exchange(procedure_, &procedure);
     rewrite_expression(procedure, scope);
+    procedure_ = outer_procedure;
   }
 
  private:
   struct Initializer {
-    Expression* value = nullptr;  ///< Null unless a kLet binds the variable.
-    ReadSet::Interval interval;   ///< Around `value`, once a message needs it.
+    Expression* value = nullptr;  ///< Null for a parameter or a free variable.
+    Variable* reads = nullptr;    ///< Holds the reads of `value`, once a message needs them.
   };
   /// The visible variables of one procedure.
   using Scope = std::unordered_map<const Variable*, Initializer>;
+  /// What the value of one message depends on.
+  struct Sources {
+    std::vector<Expression*> arguments;  ///< Cells, and references to Initializer::reads.
+    std::set<const GlobalVariable*> globals;
+  };
 
   void rewrite_expression(Expression& expression, Scope& scope) {
     check_stack_depth(expression.position);
@@ -42,97 +65,145 @@ class MessageRewriter {
       const bool is_body = &operand == &expression.operands.back();
       for (size_t index = 0; is_body && index < expression.variables.size(); ++index) {
         scope[expression.variables[index]].value =
-            expression.kind == kLet ? expression.operands[index] : nullptr;
+            expression.is_lambda() ? nullptr : expression.operands[index];
       }
       if (!operand->is_lambda() || has_inner_lambdas) {
         rewrite_expression(*operand, scope);
-      } else if (contains_expression(*operand, is_message_send)) {
+      } else if (contains_expression(*operand, sends_value)) {
         rewrite_procedure(*operand);
       }
     }
     for (size_t index = expression.variables.size(); index-- > 0;) {
       const Initializer initializer = scope.extract(expression.variables[index]).mapped();
-      if (initializer.interval.first) insert_clock_loads(expression, index, initializer.interval);
+      if (initializer.reads) bind_reads(expression, index, initializer.reads);
     }
-    if (is_message_send(expression)) rewrite_message(expression.operands[2], scope);
+    if (const size_t index = find_message_index(expression))
+      rewrite_operand(expression.operands[index], scope, "%attach-last-reads");
+    if (const size_t index = find_procedure_index(expression))
+      rewrite_operand(expression.operands[index], scope, "%attach-captured-reads");
   }
 
-  /// Binds `interval` around variable `index` of the kLet `binding`.
-  void insert_clock_loads(Expression& binding, size_t index, ReadSet::Interval interval) const {
+  /// Binds `reads` to the reads of shared cells by initializer `index` of the kLet `binding`.
+  void bind_reads(Expression& binding, size_t index, Variable* reads) const {
     const ExpressionBuilder builder(arena_, binding.position);
+    Variable* start = builder.make_variable("clock");
+    Variable* end = builder.make_variable("clock");
     auto offset = static_cast<ptrdiff_t>(index) + 1;
-    for (Variable* clock : {interval.second, interval.first}) {
+    for (Variable* clock : {end, start}) {
       binding.variables.insert(binding.variables.begin() + offset, clock);
       binding.operands.insert(binding.operands.begin() + offset--, make_read_clock_load(builder));
     }
+    const auto call_on_interval = [&](std::string_view name) {
+      return builder.make_builtin_call(
+          name, {builder.make_reference(start), builder.make_reference(end)});
+    };
+    Expression* value = builder.make_if(call_on_interval("eq?"), builder.make_constant(kFalse),
+                                        call_on_interval("%encode-reads"));
+    binding.get_body() = builder.make_let({reads}, {value}, binding.get_body());
   }
 
   bool may_be_cell(const CellName& cell) const {
     return cell.is_box || (cell.global ? cell.global->is_assigned : cells_.contains(cell.variable));
   }
 
-  /// Returns an expression for the cell that `read` reads, or nullptr if it would itself be a read
-  /// or its variable is not visible.
-  Expression* make_cell_load(const Expression& read, const Scope& scope) const {
-    const bool is_box = read.kind == kCall;
-    Expression* load = arena_.create(is_box ? *read.operands[1] : read);
-    if (load->global) {
-      load->kind = kGlobalCell;
-      return is_box && load->global->is_assigned ? nullptr : load;
+  /// Returns an expression for `cell`, or nullptr if it would itself be a read or its variable is
+  /// not visible.
+  Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell,
+                             const Scope& scope) const {
+    if (!may_be_cell(cell)) return nullptr;
+    if (cell.global) {
+      if (cell.is_box && cell.global->is_assigned) return nullptr;
+      Expression* load = builder.make_expression(kGlobalCell);
+      load->global = const_cast<GlobalVariable*>(cell.global);
+      // The load itself would raise if the variable is not defined yet.
+      return builder.make_builtin_call("%peek-global", {builder.make_lambda({}, load)});
     }
-    if (!scope.contains(load->variable) || (is_box && load->variable->is_assigned)) return nullptr;
-    if (!is_box) load->kind = kLocalCell;
+    if (!scope.contains(cell.variable) || (cell.is_box && cell.variable->is_assigned))
+      return nullptr;
+    Expression* load = builder.make_expression(cell.is_box ? kLocalReference : kLocalCell);
+    load->variable = const_cast<Variable*>(cell.variable);
     ++load->variable->reference_count;
-    return load;
+    return builder.make_builtin_call("%filter-cell", {load});
   }
 
-  /// Appends the cells that `source` reads itself to `cell_loads`, and the variables that it uses
-  /// to `variables`. Returns whether it may read further cells, as in a callee.
-  bool add_direct_reads(Expression& source, const Scope& scope,
-                        std::vector<Expression*>& cell_loads,
-                        std::vector<const Variable*>& variables) const {
-    std::set<CellName> cells = named_reads_.summarize_evaluation(source).cells;
-    visit_expressions(source, [&](const Expression& part) {
+  /// The cells that `initializer` reads itself are named, because the read of an unshared cell is
+  /// not logged.
+  void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) const {
+    const ExpressionBuilder builder(arena_, initializer.value->position);
+    ReadSummary summary = named_reads_.summarize_evaluation(*initializer.value);
+    // The REPL may compile the first `set!` of a top-level variable later.
+    if (std::ranges::any_of(summary.cells, [&](const CellName& cell) {
+          return may_be_cell(cell) || (cell.global && !summary.callees.contains(cell.global));
+        })) {
+      if (!initializer.reads) initializer.reads = builder.make_variable("reads");
+      sources.arguments.push_back(builder.make_reference(initializer.reads));
+    }
+    visit_expressions(*initializer.value, [&](const Expression& part) {
+      if (part.global) sources.globals.insert(part.global);
       const std::optional<CellName> cell = find_read_cell(part);
-      if (!cell || !cells.contains(*cell)) return;
-      if (cell->variable && !cell->is_box) variables.push_back(cell->variable);
-      if (Expression* load = may_be_cell(*cell) ? make_cell_load(part, scope) : nullptr) {
-        cell_loads.push_back(load);
-        cells.erase(*cell);
-      }
+      if (!cell || summary.cells.erase(*cell) == 0) return;
+      if (Expression* load = make_cell_load(builder, *cell, scope))
+        sources.arguments.push_back(load);
     });
-    return std::ranges::any_of(cells, [&](const CellName& cell) { return may_be_cell(cell); });
   }
 
-  void rewrite_message(Expression*& message, Scope& scope) const {
-    const ExpressionBuilder builder(arena_, message->position);
+  /// Names the cells that the definitions of Sources::globals read.
+  void add_definitions(const ExpressionBuilder& builder, Sources& sources) const {
+    const DefinitionReads reads = find_definition_reads(sources.globals);
+    std::vector cells(reads.cells.begin(), reads.cells.end());
+    // In the order of names, so that the code is deterministic.
+    std::ranges::stable_sort(cells, {}, [](const CellName& cell) { return cell.global->name; });
+    for (const CellName& cell : cells) {
+      // Naming any other variable would share it when the procedure is sent.
+      if (procedure_ != &root_ && !reads.reached_globals.contains(cell.global)) continue;
+      if (Expression* load = make_cell_load(builder, cell, {})) sources.arguments.push_back(load);
+    }
+  }
+
+  /// Passes `operand` through the built-in `attach_name`, if it may depend on a read.
+  void rewrite_operand(Expression*& operand, Scope& scope, std::string_view attach_name) const {
+    const ExpressionBuilder builder(arena_, operand->position);
     Variable* variable = builder.make_variable("message");
-    scope[variable].value = message;
-    std::vector<Expression*> arguments;
-    ReadSet reads;
+    scope[variable].value = operand;
+    Sources sources;
     VariableSet visited;
     for (std::vector<const Variable*> pending{variable}; !pending.empty();) {
       const auto entry = scope.find(pending.back());
       pending.pop_back();
       if (entry == scope.end() || !entry->second.value || !visited.insert(entry->first).second)
         continue;
-      auto& [value, interval] = entry->second;
-      if (!add_direct_reads(*value, scope, arguments, pending)) continue;
-      if (!interval.first)
-        interval = {builder.make_variable("clock"), builder.make_variable("clock")};
-      reads.intervals.push_back(interval);
+      add_initializer(entry->second, scope, sources);
+      std::ranges::copy(list_free_variables(*entry->second.value), std::back_inserter(pending));
     }
-    const ReadSet::Interval interval = scope.extract(variable).mapped().interval;
-    if (arguments.empty() && reads.is_empty()) return;
-    arguments.insert(arguments.begin(),
-                     {builder.make_reference(variable), reads.make_shadow_value(builder)});
-    message =
-        builder.make_let({variable}, {message},
-                         builder.make_builtin_call("%attach-last-reads", std::move(arguments)));
-    if (interval.first) insert_clock_loads(*message, 0, interval);
+    add_definitions(builder, sources);
+    Variable* reads = scope.extract(variable).mapped().reads;
+    if (sources.arguments.empty()) return;
+    Expression* result = make_attachment(builder, attach_name, variable, sources.arguments);
+    operand = builder.make_let({variable}, {operand}, result);
+    if (reads) bind_reads(*operand, 0, reads);
+  }
+
+  /// Each of `sources` is #f if it has no read, and the built-in `name` is not called if all are.
+  Expression* make_attachment(const ExpressionBuilder& builder, std::string_view name,
+                              Variable* value, const std::vector<Expression*>& sources) const {
+    std::vector<Expression*> arguments{builder.make_reference(value)};
+    std::vector<Variable*> variables;
+    Expression* has_source = builder.make_constant(kFalse);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      Variable* variable = variables.emplace_back(builder.make_variable("source"));
+      arguments.push_back(builder.make_reference(variable));
+      has_source = builder.make_if(builder.make_reference(variable), builder.make_constant(kTrue),
+                                   has_source);
+    }
+    return builder.make_let(
+        variables, sources,
+        builder.make_if(has_source, builder.make_builtin_call(name, std::move(arguments)),
+                        builder.make_reference(value)));
   }
 
   Arena& arena_;
+  const Expression& root_;
+  const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
   NamedReadAnalysis named_reads_;
   const VariableSet& cells_;
 };
@@ -140,7 +211,7 @@ class MessageRewriter {
 }  // namespace
 
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {
-  if (contains_expression(root, is_message_send))
+  if (contains_expression(root, sends_value))
     MessageRewriter(arena, root, cells).rewrite_procedure(root);
 }
 

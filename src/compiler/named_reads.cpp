@@ -110,10 +110,14 @@ NamedReadAnalysis::NamedReadAnalysis(Expression& root) {
   });
 }
 
-ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression) const {
+ReadSummary NamedReadAnalysis::summarize_direct_reads(const Expression& expression) const {
   Search search(*this);
   search.add_evaluation(expression);
-  ReadSummary result = search.finish_summary();
+  return search.finish_summary();
+}
+
+ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression) const {
+  ReadSummary result = summarize_direct_reads(expression);
   auto& [cells, callees, has_unknown_callee] = result;
   for (std::vector pending(callees.begin(), callees.end()); !pending.empty();) {
     const ReadSummary& summary = pending.back()->call_reads;
@@ -135,6 +139,31 @@ ReadSummary NamedReadAnalysis::summarize_call(const Expression& procedure) const
   Search search(*this);
   search.add_call(procedure);
   return search.finish_summary();
+}
+
+DefinitionReads find_definition_reads(const std::set<const GlobalVariable*>& globals) {
+  DefinitionReads result{.reached_globals = globals};
+  std::vector<const ReadSummary*> summaries;
+  for (std::vector pending(globals.begin(), globals.end()); !pending.empty();) {
+    const GlobalVariable& global = *pending.back();
+    pending.pop_back();
+    summaries.push_back(&global.value_reads);
+    for (const CellName& cell : global.call_reads.cells) {
+      if (cell.global && result.reached_globals.insert(cell.global).second)
+        pending.push_back(cell.global);
+    }
+  }
+  for (std::unordered_set<const ReadSummary*> visited; !summaries.empty();) {
+    const ReadSummary& summary = *summaries.back();
+    summaries.pop_back();
+    if (!visited.insert(&summary).second) continue;
+    for (const GlobalVariable* callee : summary.callees) summaries.push_back(&callee->call_reads);
+    for (const CellName& cell : summary.cells) {
+      if (cell.global && result.cells.insert(cell).second)
+        summaries.push_back(&cell.global->value_reads);
+    }
+  }
+  return result;
 }
 
 }  // namespace alate

@@ -20,6 +20,8 @@ class NamedReadAnalysis {
 
   /// Returns what evaluating `expression` may read, through any number of calls.
   ReadSummary summarize_evaluation(const Expression& expression) const;
+  /// The same, without following the calls of top-level procedures.
+  ReadSummary summarize_direct_reads(const Expression& expression) const;
   /// Returns what a call of `procedure` may read, without local variables.
   ReadSummary summarize_call(const Expression& procedure) const;
 
@@ -28,5 +30,14 @@ class NamedReadAnalysis {
 
   std::unordered_map<const Variable*, const Expression*> local_procedures_;
 };
+
+/// What code that uses some top-level variables depends on, by their latest definitions.
+struct DefinitionReads {
+  /// Those variables, and the ones that their procedures name.
+  std::set<const GlobalVariable*> reached_globals;
+  /// The top-level cells that may have been read to compute the value of one of them.
+  std::set<CellName> cells;
+};
+DefinitionReads find_definition_reads(const std::set<const GlobalVariable*>& globals);
 
 }  // namespace alate

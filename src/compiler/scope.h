@@ -56,6 +56,7 @@ struct GlobalVariable {
   BuiltinDefinition* shadowed_builtin = nullptr;
   ReadSummary call_reads{.has_unknown_callee = true};  ///< Of its latest definition.
   ExitSummary call_exits;                              ///< Likewise.
+  ReadSummary value_reads;                             ///< Likewise, to compute its value.
   bool is_assigned = false;                            ///< By code that has been compiled.
 };
 

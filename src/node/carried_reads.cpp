@@ -29,12 +29,17 @@ Value replace_carried_value(Heap& heap, Value carrier, Value value) {
 
 Value get_carried_value(Value carrier) { return load_slot(carrier, kValue); }
 
-Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
-  if (reads.empty()) return value;
+Value encode_reads(Heap& heap, const TaskReads& reads) {
+  if (reads.empty()) return kFalse;
   Bytes trailer;
   append_read_trailer(trailer, reads);
+  return heap.make_bytevector(trailer);
+}
+
+Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
+  if (reads.empty()) return value;
   return heap.make_object(ObjectType::kVector,
-                          {get_carrier_tag(), heap.make_bytevector(trailer), value});
+                          {get_carrier_tag(), encode_reads(heap, reads), value});
 }
 
 Value detach_reads(CallContext& call, Value carrier) {

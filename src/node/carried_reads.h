@@ -4,9 +4,13 @@
 #include "vm/call_context.h"
 
 // A message, a reply or a job's result carries the reads of shared cells that it may depend on, so
-// that they count as reads of its receiver; see node/cell_access_log.h.
+// that they count as reads of its receiver; see node/cell_access_log.h. For those of the procedure
+// of a new process, see %attach-captured-reads in lib/boxes.scm.
 
 namespace alate {
+
+/// Returns a bytevector for parse_read_trailer, or #f if `reads` is empty.
+Value encode_reads(Heap& heap, const TaskReads& reads);
 
 /// Returns `value` itself if `reads` is empty.
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads);

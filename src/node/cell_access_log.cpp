@@ -27,6 +27,16 @@ int64_t advance_read_clock(CallContext& call) {
 
 Value get_table_key() { return get_process_symbols().cell_access_log; }
 
+Value get_inherited_reads_key() {
+  static const Value key = intern_permanent_symbol("%inherited-reads");
+  return key;
+}
+
+/// `hashes` is a ring buffer with the cell of each recent last read, by its `time`.
+uint64_t& get_recent_hash(std::span<uint64_t> hashes, int64_t time) {
+  return hashes[time / 2 & (hashes.size() - 1)];
+}
+
 uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
 
 bool was_read_before_sharing(const BoundObject& cell) {
@@ -48,7 +58,8 @@ class CellAccessLog::Table {
   explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
     state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
-                               {allocate_entries(2), Value{}, Value{}, Value{}, Value{}});
+                               {allocate_array<Entry>(2), Value{}, Value{}, Value{}, Value{},
+                                allocate_array<uint64_t>(2)});
     });
   }
 
@@ -69,16 +80,51 @@ class CellAccessLog::Table {
     return reads;
   }
 
-  static TaskReads export_last_reads(Value state, Value read_set) {
+  /// Takes time linear in the number of reads since `start`, or in the capacity if that is less.
+  TaskReads list_last_reads(int64_t start, int64_t end, int64_t time) const {
     TaskReads reads;
-    for (const Value interval : ListElements(read_set)) {
-      const auto [start, end] = convert_interval(interval);
-      for (const Entry& entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
-        if (start < entry.last_read_time && entry.last_read_time <= end)
-          entry.export_last_read(reads);
-      }
+    const auto add_entry = [&](const Entry& entry) {
+      if (entry.first_read_time == 0 || entry.is_last_read_imported ||
+          entry.last_read_time <= start || entry.find_read_after(start) > end)
+        return;
+      const bool is_stale = entry.last_read_time > end && entry.stale_read_time > start;
+      reads[entry.cell_hash] = is_stale ? -1 : entry.last_read_foreign_write_count;
+    };
+    const std::span<uint64_t> hashes = get_recent_hashes();
+    if (time - start >= 2 * std::ssize(hashes)) {
+      std::ranges::for_each(get_entries(), add_entry);
+    } else {
+      for (; time > start; time -= 2) add_entry(find_slot(get_recent_hash(hashes, time)));
     }
     return reads;
+  }
+
+  /// Returns an empty entry if the running process has none for `cell_hash`.
+  static Entry get_entry(const CallContext& call, uint64_t cell_hash) {
+    const Value state = call.get_process_local(get_table_key());
+    if (state.is_false()) return {};
+    return find_slot(EntriesRef(load_slot(state, kEntries)).get_elements(), cell_hash);
+  }
+
+  /// Adds the reads that preceded the sharing of cells in `value`, since the time `start`.
+  static void add_unshared_reads(const CallContext& call, Value value, int64_t start,
+                                 TaskReads& reads) {
+    // A cell by itself holds no value that was read.
+    if (!value.is_pointer() || is_shared_cell(value) || find_sharing_time(call) <= start) return;
+    visit_with_variable_names(value, [&](Value object, Value) {
+      if (!is_shared_cell(object)) return !is_in_shared_space(object);
+      const BoundObject& cell = BoundObject::from_value(object);
+      const Entry entry = get_entry(call, hash_cell(cell));
+      const bool is_last_read =
+          !entry.has_own_access || (entry.first_read_time < 0 && entry.creation_time > start);
+      if (is_last_read && was_read_before_sharing(cell))
+        reads.try_emplace(hash_cell(cell), entry.own_write_count);
+      return false;
+    });
+  }
+
+  std::span<uint64_t> get_recent_hashes() const {
+    return Heap::get_writable_elements(HashesRef(load_slot(state_, kRecentHashes)));
   }
 
   static bool exists(const CallContext& call) {
@@ -88,6 +134,7 @@ class CellAccessLog::Table {
   void ensure_writable() const {
     Heap::ensure_writable(state_);
     get_entries();
+    get_recent_hashes();
   }
 
   TaskReads export_reply_reads(int64_t time) const {
@@ -101,22 +148,7 @@ class CellAccessLog::Table {
     return reads;
   }
 
-  /// Adds the reads that preceded the sharing of cells in `reply`, since the previous reply.
-  void add_unshared_reads(Value reply, int64_t time, TaskReads& reads) {
-    const int64_t reply_time = get_integer(kReplyTime);
-    // A cell by itself holds no value that was read.
-    if (update_sharing_time(time) <= reply_time || is_shared_cell(reply)) return;
-    visit_with_variable_names(reply, [&](Value object, Value) {
-      if (!is_shared_cell(object)) return !is_in_shared_space(object);
-      const BoundObject& cell = BoundObject::from_value(object);
-      const Entry& entry = find_slot(hash_cell(cell));
-      const bool is_last_read =
-          !entry.has_own_access || (entry.first_read_time < 0 && entry.creation_time > reply_time);
-      if (is_last_read && was_read_before_sharing(cell))
-        reads.try_emplace(hash_cell(cell), entry.own_write_count);
-      return false;
-    });
-  }
+  int64_t get_reply_time() const { return get_integer(kReplyTime); }
   void set_reply_time(int64_t time) { set_integer(kReplyTime, time); }
 
   /// Returns a read of each cell in the table, from before any write.
@@ -141,16 +173,24 @@ class CellAccessLog::Table {
 
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
-  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime, kReplyTime };
+  using HashesRef = ArrayRef<ObjectType::kBytevector, uint64_t>;
+  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime, kReplyTime, kRecentHashes };
   static constexpr size_t kMaxCapacity = 8192;
   static constexpr size_t kRetainedCount = 4096;
   /// In clock ticks. Only stores consult the log, so the cells that the process writes stay longer.
   static constexpr int64_t kWrittenCellRetention = 1 << 22;
 
-  Value allocate_entries(size_t capacity) {
-    const auto entries = heap_.allocate_array<EntriesRef>(capacity);
-    std::ranges::fill(Heap::get_writable_elements(entries), Entry{});
-    return entries;
+  static int64_t find_sharing_time(const CallContext& call) {
+    if (const int64_t time = get_read_clock(call); time % 2 != 0) return time;
+    const Value state = call.get_process_local(get_table_key());
+    return state.is_false() ? 0 : load_slot(state, kSharingTime).get_fixnum();
+  }
+
+  template <typename Element>
+  Value allocate_array(size_t capacity) {
+    const auto array = heap_.allocate_array<ArrayRef<ObjectType::kBytevector, Element>>(capacity);
+    std::ranges::fill(Heap::get_writable_elements(array), Element{});
+    return array;
   }
 
   std::span<Entry> get_entries() const {
@@ -161,13 +201,14 @@ class CellAccessLog::Table {
     heap_.store_slot(state_, field, Value::from_fixnum(integer));
   }
 
-  Entry& find_slot(uint64_t cell_hash) const {
-    const std::span<Entry> entries = get_entries();
+  template <typename Element>
+  static Element& find_slot(std::span<Element> entries, uint64_t cell_hash) {
     for (size_t index = cell_hash >> 1;; ++index) {
-      Entry& entry = entries[index & (entries.size() - 1)];
+      Element& entry = entries[index & (entries.size() - 1)];
       if (entry.cell_hash == cell_hash || entry.cell_hash == 0) return entry;
     }
   }
+  Entry& find_slot(uint64_t cell_hash) const { return find_slot(get_entries(), cell_hash); }
 
   Entry& insert_entry(const Entry& entry) {
     set_integer(kSize, get_integer(kSize) + 1);
@@ -177,7 +218,9 @@ class CellAccessLog::Table {
   /// Doubles the capacity, or at the limit evicts the least recently used entries.
   void rebuild_table(int64_t time) {
     Heap::ensure_writable(state_);
-    const Value new_entries = allocate_entries(std::min(2 * get_entries().size(), kMaxCapacity));
+    const size_t capacity = std::min(2 * get_entries().size(), kMaxCapacity);
+    const Value new_entries = allocate_array<Entry>(capacity);
+    const Value new_hashes = allocate_array<uint64_t>(capacity);
     std::vector<Entry> entries;
     std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
     if (entries.size() > kRetainedCount) {
@@ -191,8 +234,14 @@ class CellAccessLog::Table {
       entries.resize(kRetainedCount);
     }
     heap_.store_slot(state_, kEntries, new_entries);
+    heap_.store_slot(state_, kRecentHashes, new_hashes);
     set_integer(kSize, 0);
-    for (const Entry& entry : entries) insert_entry(entry);
+    const std::span<uint64_t> hashes = get_recent_hashes();
+    for (const Entry& entry : entries) {
+      insert_entry(entry);
+      if (entry.last_read_time > 0 && time - entry.last_read_time < 2 * std::ssize(hashes))
+        get_recent_hash(hashes, entry.last_read_time) = entry.cell_hash;
+    }
   }
 
   CallContext& call_;
@@ -219,18 +268,32 @@ void CellAccessLog::Entry::observe_version(int64_t version) {
 
 CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell)
     : CellAccessLog(call, hash_cell(cell)) {
-  if (std::exchange(entry_->has_own_access, true)) return;
   // After an eviction, a new entry may replace one with a later read.
-  if (eviction_time_ == 0 && was_read_before_sharing(cell)) {
+  if (!std::exchange(entry_->has_own_access, true) && eviction_time_ == 0) find_initial_read(cell);
+}
+
+void CellAccessLog::find_initial_read(const BoundObject& cell) {
+  if (was_read_before_sharing(cell)) {
     entry_->first_read_time = -1;
     entry_->last_read_foreign_write_count = 0;
     entry_->is_last_read_imported = false;
+    return;
+  }
+  const Value trailer = call_.get_process_local(get_inherited_reads_key());
+  if (trailer.is_false() || entry_->first_read_time != 0) return;
+  TaskReads reads;
+  parse_read_trailer(get_raw_bytes(trailer), reads);
+  if (const auto read = reads.find(entry_->cell_hash); read != reads.end()) {
+    entry_->first_read_time = -1;
+    entry_->last_read_foreign_write_count = read->second;
+    entry_->is_last_read_imported = true;
   }
 }
 
 CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call) {
   Table table(call);
   entry_ = &table.ensure_entry(cell_hash, get_read_clock(call));
+  recent_hashes_ = table.get_recent_hashes();
   eviction_time_ = table.get_eviction_time();
   sharing_time_ = table.update_sharing_time(get_read_clock(call));
 }
@@ -254,6 +317,7 @@ void CellAccessLog::record_write(int64_t version) {
 void CellAccessLog::set_last_read() {
   entry_->is_last_read_imported = false;
   entry_->last_read_time = entry_->read_times[0];
+  get_recent_hash(recent_hashes_, entry_->last_read_time) = entry_->cell_hash;
   entry_->last_read_foreign_write_count = entry_->foreign_write_count;
   if (entry_->first_read_time == 0) entry_->first_read_time = entry_->last_read_time;
 }
@@ -283,17 +347,29 @@ void CellAccessLog::consume_reads(Value reads) {
 
 void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
   const std::optional<int64_t> version = find_last_read_version();
-  if (version && !is_last_read_imported) reads[cell_hash] = *version;
+  if (version && !is_last_read_imported) reads.try_emplace(cell_hash, *version);
 }
 
-TaskReads CellAccessLog::export_last_reads(const CallContext& call, Value read_set) {
-  const Value state = read_set.is_null() ? kFalse : call.get_process_local(get_table_key());
-  return state.is_false() ? TaskReads() : Table::export_last_reads(state, read_set);
+TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value end) {
+  if (!Table::exists(call)) return {};
+  return Table(call).list_last_reads(convert_time(start), convert_time(end), get_read_clock(call));
 }
 
-TaskReads CellAccessLog::export_reads(const CallContext& call) {
+void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {
+  for (auto& [cell_hash, version] : reads) {
+    if (version >= 0) version += Table::get_entry(call, cell_hash).own_write_count;
+  }
+}
+
+void CellAccessLog::inherit_reads(CallContext& call, Value trailer) {
+  call.set_process_local(get_inherited_reads_key(), trailer);
+}
+
+TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {
   const Value state = call.get_process_local(get_table_key());
-  return state.is_false() ? TaskReads() : Table::export_reads(state);
+  TaskReads reads = state.is_false() ? TaskReads() : Table::export_reads(state);
+  Table::add_unshared_reads(call, result, 0, reads);
+  return reads;
 }
 
 TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
@@ -302,7 +378,7 @@ TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
   Table table(call);
   table.ensure_writable();  // For record_reply.
   TaskReads reads = table.export_reply_reads(time);
-  if (reply.is_pointer()) table.add_unshared_reads(reply, time, reads);
+  Table::add_unshared_reads(call, reply, table.get_reply_time(), reads);
   return reads;
 }
 

@@ -23,7 +23,8 @@
 //    sender's previous reply, or a message, for those that its expression depends on.
 // 7. Any other store of a computed value depends on the process's *last read* of the cell. That is
 //    no read of an atomic update, unless the program uses its result, and none before a store of a
-//    literal.
+//    literal. Until a process has used a cell, its last read is any that the values which its
+//    procedure captures depend on.
 //
 // The clock and the log are process state, and migrate with it.
 //
@@ -57,10 +58,16 @@ class CellAccessLog {
   void consume_reads(Value reads);
   /// Adds the last read to `reads`, if the process made it itself.
   void export_last_read(TaskReads& reads) const { entry_->export_last_read(reads); }
-  /// Returns those of the same last reads that are in `read_set`, which has only intervals.
-  static TaskReads export_last_reads(const CallContext& call, Value read_set);
-  /// Returns the reads of the running process, which is a task.
-  static TaskReads export_reads(const CallContext& call);
+  /// Returns the last reads that the process made itself, of the cells that it read after the clock
+  /// value `start` and up to `end`. The versions omit its own writes; see add_own_writes.
+  static TaskReads list_last_reads(CallContext& call, Value start, Value end);
+  /// Converts a result of list_last_reads to the present versions.
+  static void add_own_writes(const CallContext& call, TaskReads& reads);
+  /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
+  static void inherit_reads(CallContext& call, Value trailer);
+  /// Returns the reads of the running process, which is a task. Those of the cells that `result`
+  /// reaches include reads from before the cells were shared.
+  static TaskReads export_reads(const CallContext& call, Value result = kFalse);
   /// Returns the last reads of the running process since its previous reply. Those of the cells
   /// that `reply` reaches include reads from before the cells were shared.
   static TaskReads export_reply_reads(CallContext& call, Value reply);
@@ -110,6 +117,8 @@ class CellAccessLog {
   class Table;
 
   CellAccessLog(CallContext& call, uint64_t cell_hash);
+  /// Sets the last read of a cell that the process uses for the first time.
+  void find_initial_read(const BoundObject& cell);
   void append_read(int64_t foreign_write_count);
   /// Makes the latest read count for the receiver of the task's outcome.
   void export_latest_read();
@@ -117,6 +126,7 @@ class CellAccessLog {
 
   CallContext& call_;
   Entry* entry_;
+  std::span<uint64_t> recent_hashes_;
   int64_t eviction_time_;  ///< No read after this time has been forgotten.
   int64_t sharing_time_;   ///< When the process last shared a cell.
 };

@@ -13,6 +13,11 @@ inline bool is_private_cell(Value value) {
   return has_type(value, ObjectType::kBox) || has_type(value, ObjectType::kVariable);
 }
 
+/// Whether `cell` is a private cell that has been read.
+inline bool has_read_flag(Value cell) {
+  return is_private_cell(cell) && get_header(cell).has_flag(Header::kReadFlag);
+}
+
 /// A SharedCell or its proxy.
 inline bool is_shared_cell(Value value) {
   return has_type(value, ObjectType::kSharedBox) || has_type(value, ObjectType::kSharedVariable);

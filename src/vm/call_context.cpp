@@ -17,6 +17,12 @@ void CallContext::set_process_local(Value key, Value content) {
               heap_.make_pair(heap_.make_pair(key, content), locals));
 }
 
+void CallContext::record_cell_sharing() {
+  const Value time = get_dynamic(DynamicRegister::kReadClock);
+  set_dynamic(DynamicRegister::kReadClock,
+              Value::from_fixnum(time.is_fixnum() ? (time.get_fixnum() + 1) | 1 : 1));
+}
+
 Value CallContext::handle_current_exception() noexcept {
   try {
     throw;
@@ -24,11 +30,7 @@ Value CallContext::handle_current_exception() noexcept {
     written_segment_ = request.segment;
     return make_request(Request::kCopySegment);
   } catch (const CollectionRequest& request) {
-    if (request.has_shared_cells) {  // Invariant 3 of node/cell_access_log.h.
-      const Value time = get_dynamic(DynamicRegister::kReadClock);
-      set_dynamic(DynamicRegister::kReadClock,
-                  Value::from_fixnum(time.is_fixnum() ? (time.get_fixnum() + 1) | 1 : 1));
-    }
+    if (request.has_shared_cells) record_cell_sharing();
     return collect_and_retry();
   } catch (SchemeError& error) {
     error_ = std::move(error);

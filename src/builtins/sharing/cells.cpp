@@ -84,10 +84,6 @@ Value load_variable(CallContext& call, CellRef cell) {
   return is_bound ? load_slot(cell, 0) : read_cell(call, cell);
 }
 
-bool has_read_flag(Value cell) {
-  return is_private_cell(cell) && get_header(cell).has_flag(Header::kReadFlag);
-}
-
 void clear_read_flag(Value cell) {
   if (has_read_flag(cell)) *cell.get_address() = get_header(cell).remove_flags(Header::kReadFlag);
 }
@@ -176,18 +172,6 @@ bool has_read_cell(CallContext& call, Value cell, Value reads) {
   return CellAccessLog(call, get_shared_cell(cell)).find_expected_version(reads).has_value();
 }
 
-Value attach_task_reads(CallContext& call, Value value) {
-  return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call));
-}
-
-Value attach_last_reads(CallContext& call, Value message, Value read_set, RestArguments cells) {
-  TaskReads reads = CellAccessLog::export_last_reads(call, read_set);
-  for (const Value cell : cells) {
-    if (is_shared_cell(cell)) CellAccessLog(call, get_shared_cell(cell)).export_last_read(reads);
-  }
-  return attach_reads(call.get_heap(), message, reads);
-}
-
 bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
@@ -234,7 +218,7 @@ Value finish_remote_update(CallContext& call, Value box, Value value) {
           : Value::from_fixnum(CellAccessLog(call, get_shared_cell(box)).get_known_version());
   const Value report = call.get_heap().make_object(ObjectType::kVector,
                                                    {value, version, save_default_generator(call)});
-  return call.finish(attach_task_reads(call, report));
+  return call.finish(attach_reads(call.get_heap(), report, CellAccessLog::export_reads(call)));
 }
 
 SharedCell& get_home_cell(BoxRef box) {
@@ -330,11 +314,6 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<may_mutate_data>},
     {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
      invoke_builtin<has_read_cell>},
-    {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
-     invoke_builtin<attach_task_reads>},
-    {"(%attach-last-reads message reads cell ...)",
-     "Adds the last reads in the read set `reads`, and that of each `cell`, to `message`.",
-     invoke_builtin<attach_last_reads>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",

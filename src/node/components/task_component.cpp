@@ -248,7 +248,8 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
                     has_read_trailer ? std::optional(find_task_index(worker.get_machine(), value))
                                      : std::nullopt);
   if (has_read_trailer && result_kind != ResultKind::kKilled) {
-    append_read_trailer(result.bytes, CellAccessLog::export_reads(worker.get_machine()));
+    const Value cell_root = result.dependencies.is_empty() ? kFalse : value;
+    append_read_trailer(result.bytes, CellAccessLog::export_reads(worker.get_machine(), cell_root));
   }
   std::shared_ptr<void> charge;
   const size_t size = compute_payload_size(result);

@@ -98,7 +98,8 @@ class Worker final : public MachineHost, public CallLimits {
     for (;;) {
       try {
         return function();
-      } catch (const CollectionRequest&) {
+      } catch (const CollectionRequest& request) {
+        if (request.has_shared_cells) machine_.record_cell_sharing();
         machine_.collect(CollectionKind::kMajor);
       } catch (const CopyOnWriteRequest& request) {
         machine_.make_segment_writable(*request.segment);

@@ -1,6 +1,6 @@
 ;; Sending the content of one of 5,000 shared boxes costs about as much as sending that of one of 2.
 ;; The control passes the content to another procedure, which sends it.
-;; case: severity=3 nodes=1
+;; case: severity=3 nodes=1 exclusive
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define (send-value value) (send (self) value))
 (define (measure-sends box-count)

@@ -71,3 +71,40 @@
   (send writer old)
   (check-equal (recv) 'conflict)
   (check-equal count 100))
+
+;; A second read by the sender hides neither a current read nor a stale one.
+(define (add-100!) (run-on (get-server 1) (lambda () (box-add! total 100) #t)))
+(check-update (lambda (receiver) (let ((old (get-total)) (new (get-total))) (send receiver old) new))
+              receive-any
+              'conflict)
+(check-equal (run-update (get-server 0)
+                         (lambda (receiver)
+                           (let ((old (unbox total))) (add-100!) (get-total) (send receiver old)))
+                         receive-any
+                         #f)
+             'conflict)
+
+;; The log grows between the read and the end of the expression.
+(define other-boxes (run-on (get-server 0) (lambda () (map box (iota 100)))))
+(for-each (lambda (count)
+            (check-update (lambda (receiver)
+                            (send receiver (let ((old (get-total)))
+                                             (for-each unbox (take other-boxes count))
+                                             old)))
+                          receive-any
+                          'conflict))
+          '(1 2 3 6 7 100))
+
+;; The value in a branch that does not unbox it is no cell.
+(for-each (lambda (value) (send (self) (if (box? value) (unbox value) value)))
+          (list (bytevector 1 2 3) (box 4)))
+(check-equal (list (recv) (recv)) (list (bytevector 1 2 3) 4))
+
+;; The message is the first send of the cell.
+(run-on (get-server 0)
+        (lambda ()
+          (let ((parent (self)))
+            (spawn (lambda () (let ((count (box 1))) (send parent (cons count (unbox count))))))
+            (match-let (((count . old) (recv)))
+              (run-on (get-server 1) (lambda () (box-add! count 100) #t))
+              (check-raises error-object? (set-box! count (+ old 1)))))))

@@ -1,0 +1,97 @@
+// The built-ins that make a message, a procedure or a result carry reads of shared cells; see
+// compiler/message_reads.h. A *source* is #f, a result of %encode-reads, or a cell, which stands
+// for its last read.
+
+#include "bytecode/closure.h"
+#include "codec/flatten.h"
+#include "node/carried_reads.h"
+#include "node/cell_access_log.h"
+#include "objects/shared_cell.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+/// Each child process keeps the reads of its procedure, so their number must be small.
+constexpr size_t kMaxCapturedReadCount = 64;
+/// The encoding of a read has a hash and at most 10 bytes of version.
+constexpr size_t kMaxCapturedReadBytes = kMaxCapturedReadCount * (sizeof(uint64_t) + 10);
+
+Value encode_interval_reads(CallContext& call, Value start, Value end) {
+  return encode_reads(call.get_heap(), CellAccessLog::list_last_reads(call, start, end));
+}
+
+Value filter_cell(Value value) {
+  return is_shared_cell(value) || has_read_flag(value) ? value : kFalse;
+}
+
+Value peek_global(ClosureRef thunk) {
+  const auto environment = convert_argument<EnvironmentRef>(thunk.get_environment());
+  return filter_cell(environment.load_slot(EnvironmentRef::kFirstGlobalSlot));
+}
+
+/// Shares the cells that `value` reaches, as the send that follows would, and then retries.
+void share_reached_cells(Heap& heap, Value value) {
+  if (!value.is_pointer() || is_private_cell(value)) return;
+  GraphCopy copy(make_send_policy({}));
+  flatten_value(heap, copy, value, /*moves_large_graphs=*/false);
+}
+
+/// Ignores each source whose encoding exceeds `max_source_bytes`.
+TaskReads export_source_reads(CallContext& call, Value value, RestArguments sources,
+                              size_t max_source_bytes) {
+  if (std::ranges::any_of(sources, has_read_flag)) share_reached_cells(call.get_heap(), value);
+  TaskReads reads;
+  for (const Value source : sources) {
+    if (BytevectorRef::matches(source) && get_raw_bytes(source).size() <= max_source_bytes)
+      parse_read_trailer(get_raw_bytes(source), reads);
+  }
+  CellAccessLog::add_own_writes(call, reads);
+  for (const Value source : sources) {
+    if (is_shared_cell(source))
+      CellAccessLog(call, BoundObject::from_value(source)).export_last_read(reads);
+  }
+  return reads;
+}
+
+Value attach_last_reads(CallContext& call, Value message, RestArguments sources) {
+  return attach_reads(call.get_heap(), message,
+                      export_source_reads(call, message, sources, SIZE_MAX));
+}
+
+Value encode_captured_reads(CallContext& call, Value procedure, RestArguments sources) {
+  return encode_reads(call.get_heap(),
+                      export_source_reads(call, procedure, sources, kMaxCapturedReadBytes));
+}
+
+void inherit_reads(CallContext& call, BytevectorRef reads) {
+  CellAccessLog::inherit_reads(call, reads);
+}
+
+Value attach_result_reads(CallContext& call, Value value) {
+  share_reached_cells(call.get_heap(), value);
+  return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call, value));
+}
+
+constexpr Builtin kReadAttachmentBuiltins[] = {
+    {"(%encode-reads start end)", "Returns the reads between two values of the read clock, or #f.",
+     invoke_builtin<encode_interval_reads>},
+    {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
+     invoke_builtin<filter_cell>},
+    {"(%peek-global thunk)", "As `%filter-cell`, for the only top-level variable of `thunk`.",
+     invoke_builtin<peek_global>},
+    {"(%attach-last-reads message source ...)", "Adds the reads of each `source` to `message`.",
+     invoke_builtin<attach_last_reads>},
+    {"(%encode-captured-reads procedure source ...)",
+     "Returns the argument of `%inherit-reads!` for a process that runs `procedure`, or #f.",
+     invoke_builtin<encode_captured_reads>},
+    {"(%inherit-reads! reads)", "Makes `reads` the last reads of the cells that are not used yet.",
+     invoke_builtin<inherit_reads>},
+    {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
+     invoke_builtin<attach_result_reads>},
+};
+
+const BuiltinTopic kTopic("Boxes", kReadAttachmentBuiltins, BuiltinEffect::kComputes);
+
+}  // namespace
+}  // namespace alate
