@@ -77,6 +77,10 @@ bool Reader::skip_line_ending() {
   return skip_prefix("\r\n") || skip_prefix("\n") || skip_prefix("\r");
 }
 
+bool Reader::skip_line_comment_marker() {
+  return skip_prefix(";") || skip_prefix("#!/") || skip_prefix("#! ");
+}
+
 void Reader::skip_line() {
   while (!is_at_end() && !skip_line_ending()) skip_bytes(1);
 }
@@ -89,10 +93,12 @@ bool Reader::skip_malformed_datum() {
   while (!is_at_end() && (offset_ < error_offset || !open_lists.empty())) {
     const SourcePosition start = position_;
     const char byte = peek_byte();
-    if (byte == ';') {
+    if (skip_line_comment_marker()) {
       skip_line();
     } else if (skip_prefix("#|")) {
       if (!skip_block_comment()) open_lists.push_back(start);
+    } else if (skip_prefix("#;")) {
+      continue;  // The datum that it comments out is balanced like any other.
     } else if (skip_prefix("#\\")) {
       skip_bytes(!is_at_end());
     } else if (skip_bytes(1); byte == '"' || byte == '|') {
@@ -129,7 +135,7 @@ void Reader::skip_whitespace_and_comments() {
       skip_bytes(size);
     } else if (peek_byte() != ';' && peek_byte() != '#') {
       return;
-    } else if (skip_prefix(";") || skip_prefix("#!/") || skip_prefix("#! ")) {
+    } else if (skip_line_comment_marker()) {
       skip_line();
     } else if (skip_prefix("#|")) {
       if (!skip_block_comment()) throw_truncation_error(start, "the comment has no closing |#");

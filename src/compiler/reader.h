@@ -43,6 +43,7 @@ class Reader {
   void skip_bytes(size_t count);
   bool skip_prefix(std::string_view prefix);
   bool skip_line_ending();
+  bool skip_line_comment_marker();
   void skip_line();
   void skip_whitespace_and_comments();
   /// Returns false if the text ends first.
