@@ -153,6 +153,10 @@ bool try_recover_process(Worker& worker, Value reason) {
   cancel_request();
   set_critical_section(nullptr);
   OwnerId owner = process.owner->get_id();
+  if (process.owner->is_killed()) {
+    const std::lock_guard guard(process.lock);
+    extension->killed_scope = static_cast<uint16_t>(owner.scope);
+  }
   owner.scope = 0;
   process.change_owner(*worker.get_runtime().owners.intern_owner(owner));
 
