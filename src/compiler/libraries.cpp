@@ -94,6 +94,7 @@ bool can_redefine_export(const LibraryVersion& version, const std::string& name,
 
 void load_library(TopLevelContext& context, const std::string& key, const std::string& path) {
   LibraryRegistry& registry = context.get_libraries();
+  registry.begin_change();
   registry.loading_names.insert(key);
   registry.exports.erase(key);
   SourceRecorder recorder;
@@ -208,6 +209,7 @@ void import_library(TopLevelContext& context, const Syntax& import_set) {
 void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,
                          ExportMap exports) {
   LibraryRegistry& registry = context.get_libraries();
+  registry.begin_change();
   const std::string& key = scope.get_library_name();
   const ExpressionBuilder builder = context.get_expander().get_builder(form);
   LibraryVersion version{get_canonical_path(form.position.file ? *form.position.file : "")};

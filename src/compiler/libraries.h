@@ -28,25 +28,43 @@ struct LibraryVersion {
 };
 
 /// The libraries that one process has defined.
-struct LibraryRegistry {
+struct LibraryDefinitions {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
-  /// Importers refer to a scope's variables even after its library has been redefined.
-  std::list<TopLevelScope> scopes;
   /// For each library from a file: the files that it and its imports were expanded from.
   std::map<std::string, SourceHashes> sources;
   std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
   /// A new version has replaced an export that other libraries cannot follow until they are loaded
   /// again: a built-in, another library's variable, or one of two names of a variable.
   bool has_stale_importers = false;
+};
+
+/// A compilation changes the definitions in one transaction.
+struct LibraryRegistry : LibraryDefinitions {
+  /// Importers refer to a scope's variables even after its library has been redefined.
+  std::list<TopLevelScope> scopes;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.
   std::set<std::string> loading_names;
 
-  /// Forgets the libraries of a compilation that failed, since their bodies have not run.
-  void discard_loading_libraries() {
-    for (const std::string& name : std::exchange(loading_names, {})) exports.erase(name);
+  /// Precedes each change of the definitions.
+  void begin_change() {
+    if (!committed_definitions_) committed_definitions_ = static_cast<LibraryDefinitions&>(*this);
   }
+  void commit_changes() {
+    committed_definitions_.reset();
+    loading_names.clear();
+  }
+  /// Forgets the libraries of a compilation that failed. Their bodies have not run, and a replay
+  /// will not define them.
+  void roll_back_changes() {
+    if (committed_definitions_)
+      static_cast<LibraryDefinitions&>(*this) = std::move(*committed_definitions_);
+    commit_changes();
+  }
+
+ private:
+  std::optional<LibraryDefinitions> committed_definitions_;
 };
 
 /// Returns the key of LibraryRegistry::exports. Throws a syntax error unless `name` is a list.

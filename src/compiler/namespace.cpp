@@ -66,7 +66,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   check_expansion_size(arena, {});  // A macro definition expands nothing.
   redefinitions_.discard_unused_sources(bindings, state.programs);
-  libraries_.discard_loading_libraries();
+  libraries_.roll_back_changes();
   libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
     return !variable.binding_index ||
            bindings.get_binding(heap, *variable.binding_index).get_content() != kUnbound;
@@ -91,7 +91,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   context.scan_forms(forms);
 
   const VectorRef thunks = link_forms(heap, bindings, context, state);
-  libraries_.loading_names.clear();
+  libraries_.commit_changes();
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
@@ -122,6 +122,7 @@ bool Namespace::may_update_environments(BindingTable bindings,
 }
 
 void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
+  libraries_.roll_back_changes();
   const auto get_content = [&](const GlobalVariable& variable) {
     return variable.binding_index
                ? bindings.get_binding(heap, *variable.binding_index).get_content()
