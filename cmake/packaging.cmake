@@ -14,6 +14,7 @@ foreach(package libasmjit-dev libboost1.81-dev libbsd-dev libcli11-dev libedit-d
   install(FILES /usr/share/doc/${package}/copyright OPTIONAL
     DESTINATION ${licence_directory} RENAME ${package})
 endforeach()
+install(FILES packaging/etcd-dependencies DESTINATION ${licence_directory})
 foreach(licence Apache-2.0 GPL-2 GPL-3 LGPL-3)
   install(FILES /usr/share/common-licenses/${licence} OPTIONAL DESTINATION ${licence_directory})
 endforeach()

@@ -31,7 +31,8 @@ def test_installed_product_runs_the_risk_example(alate, install_product):
     assert (prefix / "share/man/man1/alate.1.gz").exists()
     packages = (REPOSITORY_ROOT / "scripts/packages/build.txt").read_text().split()
     linked_packages = {name for name in packages if name.endswith("-dev")} - UNLINKED_PACKAGES
-    for name in [*linked_packages, "libstdc++6", "etcd", "Apache-2.0", "LGPL-3"]:
+    for name in [*linked_packages, "libstdc++6", "etcd", "etcd-dependencies", "Apache-2.0",
+                 "LGPL-3"]:
         assert b"copyright" in (prefix / "share/doc/alate/licenses" / name).read_bytes().lower()
     output = subprocess.check_output(
         [prefix / "bin/alate", "run", "--nodes=2", prefix / "share/alate/examples/risk/main.scm"],
