@@ -1,8 +1,8 @@
-# Drains exhaust job retries
+# Drains used up a job's retries
 
 - **Found by:** an independent model tester.
-- **Symptom:** this does not hold: A job without effects is "tried 10 times over about 5 minutes" while servers are down, also if
-  drains have moved it before, as in rolling restarts. The control omits the drains.
-- **Cause:** Drains count as retries.
-- **Fix:** none yet.
-- **Test:** `tests/cases/tasks/drains_exhaust_job_retries.py`, an expected failure.
+- **Symptom:** After nine drains, a job without effects failed at its first node-down error.
+- **Cause:** The limit was compared with `run_number`, which counts every run.
+- **Fix:** The record has a `retry_count` of the runs that ended with a node-down error.
+- **Cost:** One optional trailing field in a job's record. Earlier records read as zero.
+- **Test:** `tests/cases/tasks/drains_exhaust_job_retries.py`

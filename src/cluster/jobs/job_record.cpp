@@ -39,6 +39,7 @@ Bytes JobRecord::encode() const {
     writer.write_byte(content->has_value());
     if (*content) writer.write_bytes(**content);
   }
+  if (retry_count != 0) writer.write_varint(retry_count);
   return bytes;
 }
 
@@ -57,7 +58,8 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .progress = {.total = reader.read_varint(), .completed = reader.read_varint()},
           .failure = std::string(reader.read_bytes()),
           .inline_value = read_optional_bytes(reader),
-          .inline_log = read_optional_bytes(reader)};
+          .inline_log = read_optional_bytes(reader),
+          .retry_count = reader.is_at_end() ? 0 : reader.read_varint()};
 }
 
 JobRecord make_ended_record(JobRecord record, JobState state, std::string failure) {

@@ -50,6 +50,8 @@ struct JobRecord {
   /// The thunk while the job runs, then what it returned or raised. Nothing if that is in a file.
   std::optional<Bytes> inline_value = Bytes();
   std::optional<Bytes> inline_log = Bytes();  ///< Nothing if the log is in a file.
+  /// The number of runs that have ended with a node-down error. Encoded only if it is not zero.
+  uint64_t retry_count = 0;
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.

@@ -18,6 +18,8 @@ constexpr char kFetchMethod[] = "job.fetch_references";
 constexpr Duration kMinVerificationDelay = 1s;
 constexpr Duration kMaxVerificationDelay = 1min;
 
+}  // namespace
+
 std::vector<BoundReference> list_references(const Payload& value) {
   std::vector<BoundReference> references;
   std::set<ContentHash> visited_hashes;
@@ -32,8 +34,6 @@ std::vector<BoundReference> list_references(const Payload& value) {
   }
   return references;
 }
-
-}  // namespace
 
 JobReferences::JobReferences(const JobServices& services) : services_(services) {
   services.requests.register_method(kHoldMethod, [this](ReplyAddress address, ByteView request) {

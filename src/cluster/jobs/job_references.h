@@ -9,6 +9,9 @@
 
 namespace alate {
 
+/// The node-bound objects that `value` reaches, also through its blobs.
+std::vector<BoundReference> list_references(const Payload& value);
+
 /// Keeps alive the cells and ports that thunks and results reach, which a file names only by id.
 /// Two servers and the homes of the objects hold the references of a thunk until the job ends, and
 /// those of a result until the job is dropped. A holder whose partner stops finds another.

@@ -95,7 +95,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Returns false if `raised` is the outcome of the job.
   bool try_restart_job(const RaisedValue& raised);
   bool has_down_server() const;
-  void wait_for_servers(Instant deadline);
+  bool is_node_down(const std::string& node_name) const;
+  /// Waits for the node `node_name`, or for every server if that is empty.
+  void wait_for_servers(Instant deadline, const std::string& node_name);
 
   // In job_run_outcome.cpp.
   void handle_thunk_exit();

@@ -31,35 +31,47 @@ bool JobRun::has_down_server() const {
              services_.membership.get_servers().size();
 }
 
+bool JobRun::is_node_down(const std::string& node_name) const {
+  const Member* node = services_.membership.find_member(node_name);
+  return node == nullptr || services_.membership.is_down(node->id);
+}
+
 bool JobRun::try_restart_job(const RaisedValue& raised) {
   if (!raised.is_node_down || needs_claim_) return false;
   // Another run cannot use a cell or node that has failed, but may place its processes elsewhere.
-  const Member* named_node = services_.membership.find_member(raised.node_name);
-  const bool names_failed_node =
-      !raised.is_dataset_error &&
-      (named_node == nullptr || services_.membership.is_down(named_node->id)) &&
-      services_.servers.reaches_majority();
-  if (names_failed_node && !group_->has_lost_joined_node) return false;
+  const bool names_failed_node = !raised.is_dataset_error && is_node_down(raised.node_name) &&
+                                 services_.servers.reaches_majority();
+  // The outage that has ended an earlier run may also have stopped a server that the job names.
+  const bool awaits_named_node = names_failed_node && !group_->has_lost_joined_node &&
+                                 record_.run_number > 1 && !raised.node_name.empty() &&
+                                 services_.membership.get_self().store_id != 0 &&
+                                 list_references(group_->procedure).empty();
+  if (names_failed_node && !group_->has_lost_joined_node && !awaits_named_node) return false;
   const bool waits_for_servers =
-      !names_failed_node &&
-      (has_down_server() || !services_.files.get_store_table().has_read_catalog());
-  if (record_.run_number >= (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage))
+      names_failed_node
+          ? awaits_named_node
+          : has_down_server() || !services_.files.get_store_table().has_read_catalog();
+  if (record_.retry_count + 1 >= (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage))
     return false;
 
   services_.files.get_store_table().refresh_stores([](const auto& /*failure*/) {});
+  ++record_.retry_count;
   set_phase(Phase::kAwaitingRestart);
   stop_thunk();
-  const Duration delay = std::min<Duration>(1s * (1 << record_.run_number), kMaxRestartDelay);
-  wait_for_servers(services_.endpoint.get_now() + (waits_for_servers ? delay : Duration()));
+  const Duration delay = std::min<Duration>(1s * (1 << record_.retry_count), kMaxRestartDelay);
+  wait_for_servers(services_.endpoint.get_now() + (waits_for_servers ? delay : Duration()),
+                   awaits_named_node ? raised.node_name : "");
   return true;
 }
 
-void JobRun::wait_for_servers(Instant deadline) {
-  services_.endpoint.start_timer(kRetryDelay, bind_to_phase([=, this] {
-                                   if (services_.endpoint.get_now() < deadline && has_down_server())
-                                     return wait_for_servers(deadline);
-                                   hand_over_job();
-                                 }));
+void JobRun::wait_for_servers(Instant deadline, const std::string& node_name) {
+  const auto check_servers = [=, this] {
+    const bool is_down = node_name.empty() ? has_down_server() : is_node_down(node_name);
+    if (is_down && services_.endpoint.get_now() < deadline)
+      return wait_for_servers(deadline, node_name);
+    hand_over_job();
+  };
+  services_.endpoint.start_timer(kRetryDelay, bind_to_phase(check_servers));
 }
 
 }  // namespace alate
