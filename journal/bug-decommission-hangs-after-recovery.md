@@ -1,9 +1,9 @@
-# Decommission hangs after recovery
+# `decommission` waited for files that had no replica
 
 - **Found by:** an independent model tester.
-- **Symptom:** this does not hold: Step 4 of docs/operations.md#recovery ends after three of five machines are lost for good. Some
-  files had all their replicas on those machines, so nothing can move: the command must succeed, or report the lost files, instead
-  of waiting for its timeout (3600 s by default) at every attempt. The control drops the unreadable datasets first.
-- **Cause:** It waits for files that have no replica left.
-- **Fix:** none yet.
-- **Test:** `tests/cases/catalog/decommission_hangs_after_recovery.py`, an expected failure.
+- **Symptom:** After a recovery it waited for its whole timeout, and said that the move continued.
+- **Cause:** It counted files whose replicas were all lost like those that can move.
+- **Fix:** Once only files remain that no running store has, for 20 s, it lists them and exits with 1.
+- **Rejected:** Counting only replicas in decommissioned stores as lost. The first two of three lost machines would still wait.
+- **Cost:** The command also ends if the only machine with a file takes over 20 s to restart. The move continues.
+- **Test:** `tests/cases/catalog/decommission_hangs_after_recovery.py`

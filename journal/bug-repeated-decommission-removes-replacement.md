@@ -1,9 +1,10 @@
-# Repeated decommission removes replacement
+# A repeated `decommission` removed the replacement machine
 
 - **Found by:** an independent model tester.
-- **Symptom:** this does not hold: `decommission` of a label with a lost and a running store times out with "run this command
-  again". Doing so must not decommission the running replacement, of which no run has warned; there is no command that reverses
-  it. In the control, the first run does not time out.
-- **Cause:** The second run selects the running store with the same label.
-- **Fix:** none yet.
-- **Test:** `tests/cases/catalog/repeated_decommission_removes_replacement.py`, an expected failure.
+- **Symptom:** After a timeout, following "run this command again" decommissioned the running store with the same label.
+- **Cause:** A run selected the running store once the lost one's move was complete, which happens in the background.
+- **Fix:** A run that sees a move complete records that under `cluster/removed/`. The running store is selected only once every lost
+  one has that record, so an earlier run has reported the completion, with a warning if the label was in use.
+- **Rejected:** Changing only the advice in the message.
+- **Cost:** A label whose lost store was decommissioned by 0.2.0 takes two runs.
+- **Test:** `tests/cases/catalog/repeated_decommission_removes_replacement.py`

@@ -17,6 +17,8 @@ namespace {
 
 /// Every node has read the decommissioned stores before the first check.
 constexpr std::chrono::milliseconds kCheckInterval{2500};
+/// A machine that has the only replicas of some files may be restarting.
+constexpr std::chrono::seconds kUnavailabilityTimeout{20};
 
 struct DecommissionOptions {
   ClientOptions client;
@@ -63,15 +65,15 @@ std::set<StoreId> find_machine_stores(const std::string& machine) {
                                        fmt::join(machines, ", ")));
 }
 
-std::set<StoreId> read_decommissioned_stores() {
+std::set<StoreId> read_marked_stores(std::string_view prefix) {
   std::set<StoreId> stores;
-  visit_prefix(kDecommissionedPrefix,
+  visit_prefix(prefix,
                [&](const CatalogEntry& entry) { stores.insert(parse_store_key(entry.key)); });
   return stores;
 }
 
 StoreId find_remaining_store(std::set<StoreId> leaving_stores) {
-  leaving_stores.merge(read_decommissioned_stores());
+  leaving_stores.merge(read_marked_stores(kDecommissionedPrefix));
   const NodeLock lock;
   for (const Member* server : get_node().get_membership().get_servers()) {
     if (!leaving_stores.contains(server->store_id)) return server->store_id;
@@ -79,15 +81,14 @@ StoreId find_remaining_store(std::set<StoreId> leaving_stores) {
   throw std::runtime_error("no other live machine can take the data");
 }
 
-/// Returns false if another command has meanwhile marked the store that was to remain.
-bool try_mark_decommissioned(const std::set<StoreId>& stores, const std::string& machine) {
-  CatalogTransaction transaction{
-      .conditions = {{make_store_key(kDecommissionedPrefix, find_remaining_store(stores))}}};
+/// Adds to `transaction` a key with `prefix` for each of `stores`. Returns whether it committed.
+bool try_mark_stores(CatalogTransaction transaction, std::string_view prefix,
+                     const std::set<StoreId>& stores, const std::string& value) {
   bool is_committed = true;
   for (auto store = stores.begin(); store != stores.end() && is_committed;) {
     transaction.writes.clear();
     while (store != stores.end() && transaction.writes.size() < kMaxTransactionKeyCount)
-      transaction.writes.push_back({make_store_key(kDecommissionedPrefix, *store++), machine});
+      transaction.writes.push_back({make_store_key(prefix, *store++), value});
     await_catalog([&](Catalog& catalog, const FailureCallback& on_done) {
       catalog.commit_transaction(transaction,
                                  [&is_committed, on_done](const CatalogResult& result) {
@@ -99,36 +100,89 @@ bool try_mark_decommissioned(const std::set<StoreId>& stores, const std::string&
   return is_committed;
 }
 
-/// Describes what still depends on `stores`, or returns an empty string.
-std::string describe_remaining_state(const std::set<StoreId>& stores) {
-  size_t replica_count = 0;
+/// Returns false if another command has meanwhile marked the store that was to remain.
+bool try_mark_decommissioned(const std::set<StoreId>& stores, const std::string& machine) {
+  const std::string remaining_key =
+      make_store_key(kDecommissionedPrefix, find_remaining_store(stores));
+  return try_mark_stores({.conditions = {{remaining_key}}}, kDecommissionedPrefix, stores, machine);
+}
+
+std::set<StoreId> list_running_stores() {
+  std::set<StoreId> stores;
+  for (const NodeLock lock; const Member* server : get_node().get_membership().get_servers())
+    stores.insert(server->store_id);
+  return stores;
+}
+
+/// What still depends on some stores.
+struct RemainingState {
+  std::string description;  ///< Empty if nothing does.
+  /// Of the files that have no replica in a running store, if no other file remains.
+  std::vector<std::string> unavailable_keys;
+};
+
+RemainingState read_remaining_state(const std::set<StoreId>& stores) {
+  const std::set<StoreId> running_stores = list_running_stores();
+  const auto has_replica_in = [](const FileRecord& record, const std::set<StoreId>& candidates) {
+    return std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+      return candidates.contains(replica.store);
+    });
+  };
+  size_t file_count = 0;
+  std::vector<std::string> unavailable_keys;
   try {
     visit_prefix(kFileKeyPrefix, [&](const CatalogEntry& entry) {
       if (entry.value.empty()) return;  // The key of FileIndex::make_barrier().
       const std::optional<FileRecord> record = FileRecord::decode(entry.value, entry.revision);
-      for (const StoreId store : stores)
-        replica_count += !record || record->find_replica(store) != nullptr;
+      if (record && !has_replica_in(*record, stores)) return;
+      ++file_count;
+      if (record && !has_replica_in(*record, running_stores))
+        unavailable_keys.push_back(entry.key.substr(std::string_view(kFileKeyPrefix).size()));
     });
   } catch (const std::runtime_error& error) {
-    return error.what();
+    return {error.what()};
   }
-  if (replica_count > 0) return "it holds " + format_count(replica_count, "file");
+  if (unavailable_keys.size() < file_count) unavailable_keys.clear();
+  if (file_count > 0) return {"it holds " + format_count(file_count, "file"), unavailable_keys};
   const NodeLock lock;
   for (const auto& member : get_node().get_component<CatalogComponent>().get_status().members) {
-    if (stores.contains(member.store_id)) return "it is a member of the catalog";
+    if (stores.contains(member.store_id)) return {"it is a member of the catalog"};
   }
-  return "";
+  return {};
 }
 
-/// A running store may be the replacement of a lost one with its label, so the lost ones go first.
+/// A running store may be the replacement of a lost one with its label. It is selected only after
+/// an earlier command has reported that the lost ones are gone.
 std::set<StoreId> select_leaving_stores(const std::set<StoreId>& stores) {
   std::set<StoreId> lost_stores = stores;
-  for (const NodeLock lock; const Member* server : get_node().get_membership().get_servers())
-    lost_stores.erase(server->store_id);
-  const bool are_lost_stores_gone =
-      lost_stores.empty() || (std::ranges::includes(read_decommissioned_stores(), lost_stores) &&
-                              describe_remaining_state(lost_stores).empty());
-  return are_lost_stores_gone ? stores : lost_stores;
+  for (const StoreId store : list_running_stores()) lost_stores.erase(store);
+  return std::ranges::includes(read_marked_stores(kRemovedPrefix), lost_stores) ? stores
+                                                                                : lost_stores;
+}
+
+/// Throws if something still depends on `stores` at the timeout, or cannot move.
+void await_move(const std::set<StoreId>& stores, const DecommissionOptions& options) {
+  const Instant start_time = Clock::now();
+  for (Instant progress_time = start_time;;) {
+    std::this_thread::sleep_for(kCheckInterval);
+    const RemainingState remaining = read_remaining_state(stores);
+    if (remaining.description.empty()) return;
+    const Instant now = Clock::now();
+    if (remaining.unavailable_keys.empty()) progress_time = now;
+    if (now - start_time < Seconds(options.timeout_seconds) &&
+        now - progress_time < kUnavailabilityTimeout)
+      continue;
+    if (remaining.unavailable_keys.empty()) {
+      throw std::runtime_error(fmt::format(
+          "{} is not decommissioned yet: {}. The move continues; run this command again",
+          options.machine, remaining.description));
+    }
+    throw std::runtime_error(fmt::format(
+        "{} is not decommissioned yet: no running machine has a replica of these files:\n  {}\n"
+        "Start a machine that has them, or drop those datasets and jobs, and run this command "
+        "again",
+        options.machine, fmt::join(remaining.unavailable_keys, "\n  ")));
+  }
 }
 
 int run_decommission(const DecommissionOptions& options) {
@@ -137,16 +191,8 @@ int run_decommission(const DecommissionOptions& options) {
   const std::set<StoreId> machine_stores = find_machine_stores(options.machine);
   const std::set<StoreId> stores = select_leaving_stores(machine_stores);
   while (!try_mark_decommissioned(stores, options.machine)) continue;
-  for (const Instant start_time = Clock::now();;) {
-    std::this_thread::sleep_for(kCheckInterval);
-    const std::string remaining = describe_remaining_state(stores);
-    if (remaining.empty()) break;
-    if (Clock::now() - start_time >= Seconds(options.timeout_seconds)) {
-      throw std::runtime_error(fmt::format(
-          "{} is not decommissioned yet: {}. The move continues; run this command again",
-          options.machine, remaining));
-    }
-  }
+  await_move(stores, options);
+  try_mark_stores({}, kRemovedPrefix, stores, "");
   if (stores != machine_stores) {
     throw std::runtime_error(fmt::format(
         "only the lost data directories of {} are decommissioned. A running one has the "

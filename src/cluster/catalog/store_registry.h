@@ -18,6 +18,9 @@ inline constexpr std::string_view kCapacityPrefix = "capacity/";
 /// The stores whose files and vote must move away, and that get none again. Each value is the
 /// store's machine label.
 inline constexpr std::string_view kDecommissionedPrefix = "cluster/decommissioned/";
+/// The decommissioned stores whose move `alate decommission` has reported as complete. Each value
+/// is empty.
+inline constexpr std::string_view kRemovedPrefix = "cluster/removed/";
 
 struct CapacityRecord {
   uint64_t free_bytes = 0;
