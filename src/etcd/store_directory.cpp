@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "cluster/catalog/local_member.h"
 #include "etcd/store_json.h"
 #include "net/private_files.h"
 
@@ -111,8 +112,8 @@ SupervisorState StoreDirectory::load_state() const {
     const Bytes text = read_private_file(get_member_path());
     state.member = decode_checked_json<LocalMemberState>(text);
     const uint64_t birth_time = decode_birth_time(text);
-    state.member.is_copy |= state.member.key != 0 && birth_time != 0 &&
-                            birth_time != read_birth_time(get_member_path());
+    const bool is_other_file = birth_time != 0 && birth_time != read_birth_time(get_member_path());
+    state.member.is_copy |= state.member.key != 0 && (is_other_file || is_rolled_back(state));
     if (!are_etcd_files_intact(state.member))
       throw std::runtime_error("etcd's files are missing or have changed since it stopped");
   } catch (const std::exception& error) {
@@ -122,9 +123,28 @@ SupervisorState StoreDirectory::load_state() const {
   return state;
 }
 
-std::vector<std::string> StoreDirectory::list_peer_addresses() const {
+bool StoreDirectory::is_rolled_back(const SupervisorState& state) const {
+  try {
+    const auto record = decode_checked_json<LastRunRecord>(read_private_file(get_last_run_path()));
+    return record.identity == state.identity && is_old_disk(state.member.runs, record.run);
+  } catch (const std::exception&) {
+    return false;  // The file is not synced, and an earlier release did not write it.
+  }
+}
+
+void StoreDirectory::save_last_run(const SupervisorState& state) const {
+  try {
+    write_private_file(get_last_run_path(), encode_checked_json(LastRunRecord{
+                                                state.identity, state.member.runs.back()}));
+  } catch (const std::exception& error) {  // The member does not depend on this disk.
+    log_error("catalog_state_not_saved", {{"reason", error.what()}});
+  }
+}
+
+std::optional<std::vector<std::string>> StoreDirectory::list_peer_addresses() const {
   try {
     const auto member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
+    if (member.records.empty()) return std::nullopt;
     std::vector<std::string> addresses;
     addresses.reserve(member.records.size());
     for (const auto& [store_id, record] : member.records) {
@@ -132,7 +152,7 @@ std::vector<std::string> StoreDirectory::list_peer_addresses() const {
     }
     return addresses;
   } catch (const std::exception&) {
-    return {};  // The store is new, or load_state() reports the damage.
+    return std::nullopt;  // The store is new, or load_state() reports the damage.
   }
 }
 
@@ -154,6 +174,9 @@ void StoreDirectory::save_state(const SupervisorState& state,
   }
   if (has_new_identity)
     replace_file_durably(get_identity_path(), encode_checked_json(state.identity));
+  // It follows the member file, so that it never names a run that the disk lacks.
+  if (!state.member.runs.empty() && state.member.runs != saved_state.member.runs)
+    save_last_run(state);
 }
 
 void StoreDirectory::sync_etcd_directories() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "cluster/catalog/supervisor_status.h"
@@ -14,6 +15,7 @@ namespace alate {
 ///   data/etcd/            etcd's data directory, if the store is a member
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
+///   last_run.json         LastRunRecord, by which a rollback of data/ is recognized
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
@@ -38,10 +40,11 @@ class StoreDirectory {
   /// The id of the last store with a cluster id that delete_data() deleted, or zero.
   StoreId read_former_store_id() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
-  /// stop, and `is_copy` if the member file is not the one that was saved.
+  /// stop, and `is_copy` if the member file is not the one that was last saved.
   SupervisorState load_state() const;
-  /// The saved addresses of the cluster's other members. Empty if there is no readable record.
-  std::vector<std::string> list_peer_addresses() const;
+  /// The saved addresses of the cluster's other members, without the decommissioned ones. Nothing
+  /// if the store has no readable record of any peer.
+  std::optional<std::vector<std::string>> list_peer_addresses() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
@@ -62,6 +65,9 @@ class StoreDirectory {
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
   std::filesystem::path get_former_identity_path() const { return root_ / "former_identity.json"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
+  std::filesystem::path get_last_run_path() const { return root_ / "last_run.json"; }
+  bool is_rolled_back(const SupervisorState& state) const;
+  void save_last_run(const SupervisorState& state) const;
   bool are_etcd_files_intact(const LocalMemberState& member) const;
 
   std::filesystem::path root_;

@@ -14,6 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster
                                                 previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
                                                 stop_digest, runs, member_list, records, is_copy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LastRunRecord, identity, run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
@@ -71,6 +72,8 @@ uint64_t decode_birth_time(ByteView text) {
 template std::string encode_checked_json(const StoreIdentity&, uint64_t);
 template std::string encode_checked_json(const LocalMemberState&, uint64_t);
 template std::string encode_checked_json(const SupervisorStatus&, uint64_t);
+template std::string encode_checked_json(const LastRunRecord&, uint64_t);
+template LastRunRecord decode_checked_json(ByteView);
 template StoreIdentity decode_checked_json(ByteView);
 template LocalMemberState decode_checked_json(ByteView);
 template SupervisorStatus decode_checked_json(ByteView);

@@ -9,7 +9,7 @@ namespace alate {
 
 // The format of a supervisor's files and messages: {"checksum": N, "content": {...}}, where N is
 // the XXH3 hash of the compact content. A missing field has its default value. `T` is
-// StoreIdentity, LocalMemberState or SupervisorStatus.
+// StoreIdentity, LocalMemberState, LastRunRecord or SupervisorStatus.
 
 /// A nonzero `birth_time` is that of the file that will hold the result, and is a third field.
 template <typename T>

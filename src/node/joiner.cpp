@@ -20,11 +20,12 @@ constexpr Duration kRejoinTimeout = 3s;
 
 Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
                const std::vector<std::string>& addresses,
-               std::vector<std::string> former_peer_addresses)
+               const std::optional<std::vector<std::string>>& former_peer_addresses)
     : endpoint_(endpoint),
       membership_(membership),
       transport_(transport),
-      former_peer_addresses_(std::move(former_peer_addresses)),
+      former_peer_addresses_(former_peer_addresses.value_or(std::vector<std::string>())),
+      has_had_peers_(former_peer_addresses.has_value()),
       retry_delay_(kFirstRetryDelay) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
   endpoint.register_service(ServiceId::kAddresses, *this);
@@ -35,7 +36,7 @@ void Joiner::start_join() {
   if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
   resolve_seeds();
   if (seeds_.empty()) return schedule_founding();
-  if (former_peer_addresses_.empty()) return;
+  if (!has_had_peers_) return;
   endpoint_.start_timer(kRejoinTimeout, [this] {
     if (membership_.get_join_state() == JoinState::kJoining && !find_permanent_error())
       schedule_founding();

@@ -20,9 +20,11 @@ inline std::string describe_name_conflict(const std::string& name) {
 /// that restarts alone merges with the cluster again. Needs the NodeLock.
 class Joiner final : public Service {
  public:
-  /// A node that may found the cluster first tries `former_peer_addresses`.
+  /// A node that may found the cluster first tries `former_peer_addresses`. They are absent for a
+  /// node whose store has never had a peer.
   Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
-         const std::vector<std::string>& addresses, std::vector<std::string> former_peer_addresses);
+         const std::vector<std::string>& addresses,
+         const std::optional<std::vector<std::string>>& former_peer_addresses);
 
   void start_join();
   /// Why the join cannot succeed, if it cannot.
@@ -52,6 +54,7 @@ class Joiner final : public Service {
   Transport& transport_;
   std::map<std::string, Seed> seeds_;
   std::vector<std::string> former_peer_addresses_;
+  bool has_had_peers_;
   Duration retry_delay_;
   bool may_found_ = false;
 };

@@ -103,6 +103,12 @@ struct SupervisorState {
   bool operator==(const SupervisorState&) const = default;
 };
 
+/// A store's own record of its latest run, which it keeps outside its data directory.
+struct LastRunRecord {
+  StoreIdentity identity;
+  MemberRun run;
+};
+
 struct EtcdHealth {
   bool is_ready = false;    ///< It has caught up with its own admission, and answers.
   bool is_serving = false;  ///< It is a voter, and its last linearizable read succeeded.
