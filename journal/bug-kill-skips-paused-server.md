@@ -5,4 +5,4 @@
 - **Cause:** only live servers were asked or counted.
 - **Fix:** a server that is down, and has not exited, been replaced or been decommissioned, is reported and gives exit status 1.
 - **Cost:** None.
-- **Test:** `tests/cases/tasks/kill_skips_paused_server.py`.
+- **Tests:** `tests/cases/tasks/kill_skips_paused_server.py` and `tests/cases/catalog/kill_fails_after_decommission.py`.

@@ -5,4 +5,4 @@
 - **Cause:** By the code, a sweep listed the file while it was partial, and compared it after its commit.
 - **Fix:** A sweep ignores the partial file of a replica that was recorded after the sweep began.
 - **Cost:** None.
-- **Test:** None. The race was not reproduced.
+- **Test:** `Durability.ASweepDoesNotReportAReplicaThatWasPartialInItsListing`, which delays the result of the listing.

@@ -1,8 +1,7 @@
-# Restore on new machine duplicates names
+# A restore on a new machine duplicated node names
 
 - **Found by:** an independent model tester.
-- **Symptom:** this does not hold: The documented restore works with default node names if the recovered copy is on a new machine
-  and the cluster's original first machine follows it. The control recovers in the original DIR.
-- **Cause:** Both machines have the default names.
-- **Fix:** none yet.
-- **Test:** `tests/cases/catalog/restore_on_new_machine_duplicates_names.py`, an expected failure.
+- **Symptom:** The original first machine could not follow a backup that was recovered on a new machine.
+- **Cause:** Both machines had the default names.
+- **Fix:** That of `bug-follower-of-restored-copy-has-live-name.md`: a follower whose default name is live takes the host's prefix.
+- **Test:** `tests/cases/catalog/restore_on_new_machine_duplicates_names.py`

@@ -5,4 +5,4 @@
 - **Cause:** the start ended as soon as the wait for peers was over, while the member's new run was still being synced and so was published as waiting.
 - **Fix:** a waiting member is not settled.
 - **Cost:** one sync in such a start.
-- **Test:** `test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum`.
+- **Tests:** `LocalMemberTest.VoterWithoutAQuorumIsSettledOnlyOnceItsRunIsSaved` and `test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum`.

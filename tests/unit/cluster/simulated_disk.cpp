@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/storage/file_record.h"
+
 namespace alate {
 namespace {
 
@@ -65,6 +67,7 @@ void SimulatedDisk::commit_file(std::string path, const ContentHash& hash, Callb
     if (file == drive_.partial_files.end()) return make_failure(kNotFound);
     if (compute_content_hash(file->second) != hash) return make_failure(kHashMismatch);
     drive_.files[path] = std::move(drive_.partial_files.extract(file).mapped());
+    if (path.starts_with(kReplicaDirectory)) ++drive_.replica_commit_count;
     return DiskResult();
   };
   queue_operation(commit, std::move(callback));
@@ -114,7 +117,11 @@ void SimulatedDisk::list_files(std::string directory, Callback callback) {
     std::ranges::stable_sort(result.entries, {}, &DiskEntry::path);
     return result;
   };
-  queue_operation(list, std::move(callback));
+  if (drive_.listing_delay == Duration()) return queue_operation(list, std::move(callback));
+  queue_operation(list, [this, callback = std::move(callback)](const DiskResult& result) {
+    network_.schedule_event(drive_.listing_delay,
+                            [=, this] { network_.run_on_node(node_, [=] { callback(result); }); });
+  });
 }
 
 void SimulatedDisk::compute_hash(SharedBytes content, Callback callback) {

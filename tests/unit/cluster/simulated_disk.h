@@ -22,7 +22,9 @@ struct SimulatedDrive {
   FileMap partial_files;
   FileMap removed_files;  ///< Since the last power loss.
   uint64_t capacity_bytes = uint64_t{100} << 30;
-  bool is_failing = false;  ///< Every read and write fails with kIoError.
+  bool is_failing = false;   ///< Every read and write fails with kIoError.
+  Duration listing_delay{};  ///< Added to the time for which the result of a listing is in transit.
+  size_t replica_commit_count = 0;
 };
 
 /// Everything of a simulated cluster that survives a power loss.

@@ -71,6 +71,14 @@ TEST_F(LocalMemberTest, OnlyTheFirstAddressBootstrapsAndOnlyAfterAllAnswers) {
   }
 }
 
+TEST_F(LocalMemberTest, VoterWithoutAQuorumIsSettledOnlyOnceItsRunIsSaved) {
+  start_member(voter_);
+  member_->update_state(now_ += 1s);
+  EXPECT_FALSE(member_->is_settled(member_->make_status(), now_));
+  member_->handle_state_saved(member_->get_state());
+  EXPECT_TRUE(member_->is_settled(member_->make_status(), now_));
+}
+
 TEST_F(LocalMemberTest, EmptyFirstAddressAdoptsTheClusterOfAPeer) {
   start_member({{9}}, {"a:1", "b:1"});
   receive_status(member_->make_status(), "a:1");

@@ -137,6 +137,26 @@ TEST(Durability, TwoOfFiveMachinesAreLostAndTheirReplicasReplaced) {
   EXPECT_TRUE(cluster.wait_for_replicas(3));
 }
 
+TEST(Durability, ASweepDoesNotReportAReplicaThatWasPartialInItsListing) {
+  DurableCluster cluster(3);
+  for (auto& entry : cluster.storage.drives) entry.second.listing_delay = 1s;
+  // Every disk has a partial file for much of the time around the second sweep.
+  cluster.network.run_for(25s);
+  const Bytes value(kMaxInlineFileSize + 1, 'x');
+  constexpr size_t kPutCount = 3000;
+  for (size_t index = 0; index < kPutCount; ++index) {
+    cluster.client->datasets.put_dataset(
+        std::to_string(index), {}, {value}, "owner", {},
+        [](const std::optional<Failure>& failure) { EXPECT_FALSE(failure); });
+    cluster.network.run_for(2ms);
+  }
+  cluster.network.run_for(10s);
+  size_t commit_count = 0;
+  for (const auto& entry : cluster.storage.drives)
+    commit_count += entry.second.replica_commit_count;
+  EXPECT_EQ(commit_count, kTargetReplicaCount * kPutCount);
+}
+
 TEST(Durability, ReplicasFollowTheGrowthOfTheCluster) {
   DurableCluster cluster(1);
   ASSERT_FALSE(cluster.put_value());
