@@ -1,10 +1,11 @@
-# `dataset-ref` on a client fails after a quorum has crashed
+# `dataset-ref` on a client failed after a quorum had crashed
 
 - **Found by:** a model that saw an integration test fail in 3 of 12 runs.
-- **Symptom:** About 4 s after two of three machines are killed, a client's `dataset-ref` raises node-down although the
-  third has the value. Tasks still get it.
-- **Cause:** The fix in `bug-partitioned-server-reads-dropped-dataset.md`. A killed machine is silent like a partitioned one,
-  which may have committed a drop. The test passed only if its read preceded the failure report.
-- **Fix:** None, and none was implemented. Taking a refused connection for an exit is unsafe, because a firewall also refuses.
-- **Test:** `test_without_a_quorum_a_client_reads_datasets`, an expected failure. It has the unchanged assertion from
-  `test_without_a_quorum_maps_work_and_no_name_is_denied`, which now reads all three datasets in tasks.
+- **Symptom:** About 4 s after two of three machines were killed, a client's `dataset-ref` raised node-down although the
+  third had the value. Tasks still got it.
+- **Cause:** The fix in `bug-partitioned-server-reads-dropped-dataset.md`. A killed machine counted as silent, like a partitioned one
+  that may have committed a drop.
+- **Fix:** The supervisor reports the voters whose hosts refuse its connections, and those do not count as silent.
+- **Cost:** Behind a firewall that rejects instead of dropping, a cut-off server gives a dropped value to a client, as in 0.2.0.
+- **Limit:** A quorum that is powered off or paused cannot be told from one behind a partition, so the read then raises node-down.
+- **Tests:** `test_without_a_quorum_a_client_reads_datasets` and `test_while_a_quorum_is_silent_a_client_reads_the_value_or_raises_node_down`.

@@ -124,12 +124,16 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     CatalogStatus::Member& entry = status.members.emplace_back();
     entry.store_id = member.store_id;
     entry.role = member.is_learner ? Role::kLearner : Role::kVoter;
-    if (own_status.records.contains(member.store_id))
-      entry.machine = own_status.records.at(member.store_id).machine;
+    if (own_status.records.contains(member.store_id)) {
+      const PeerRecord& record = own_status.records.at(member.store_id);
+      entry.machine = record.machine;
+      if (peers_.is_refusing(record.address)) entry.contact = CatalogStatus::Contact::kRefused;
+    }
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
     const SupervisorStatus& store =
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
+    entry.contact = CatalogStatus::Contact::kLive;
     // Without a quorum no member serves, so a hung one cannot be told from the others.
     entry.is_up =
         store.key == member.key && store.phase == MemberPhase::kRunning &&

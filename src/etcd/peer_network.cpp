@@ -39,6 +39,11 @@ void PeerNetwork::dial_stream(const StreamConnectionPtr& connection, const std::
       [this, connection, address](const CloseReason& reason) {
         if (reason.is_permanent && incompatible_addresses_.insert(address).second)
           log_warning("connection_rejected", {{"address", address}, {"reason", reason.message}});
+        if (reason.message.ends_with(std::generic_category().message(ECONNREFUSED))) {
+          refusing_addresses_.insert(address);
+        } else {
+          refusing_addresses_.erase(address);
+        }
         connection->close();
       });
 }
@@ -151,6 +156,7 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
     const auto status = decode_checked_json<SupervisorStatus>(message);
     link->input_time = Clock::now();
     link->store_id = status.identity.store_id;
+    refusing_addresses_.erase(link->dialed_address);
     member_.handle_peer_status(status, link->dialed_address, link->input_time);
     on_change_();
   });

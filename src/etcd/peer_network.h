@@ -27,6 +27,11 @@ class PeerNetwork {
   /// Sends `status` on every link, and first on each later one.
   void broadcast_status(const SupervisorStatus& status);
 
+  /// Whether the last attempt to connect to `address` was refused, and no status has come since.
+  bool is_refusing(const std::string& address) const {
+    return refusing_addresses_.contains(address);
+  }
+
   /// Tunnels the local etcd's connections to each other member in `member_list`.
   void listen_for_members(const MemberList& member_list);
   /// Attaches `connection` to the client socket of the etcd of `voter`, or closes it.
@@ -60,6 +65,7 @@ class PeerNetwork {
   Bytes status_message_;
   std::list<Link> links_;
   std::map<std::string, Instant> next_dial_times_;
+  std::set<std::string> refusing_addresses_;
   std::set<std::string> incompatible_addresses_;  // Another secret, wire version or cluster id.
   std::map<std::string, int> listeners_;          // Descriptors by socket name.
 };

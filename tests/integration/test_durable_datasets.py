@@ -5,8 +5,6 @@ import shutil
 import signal
 import tarfile
 
-import pytest
-
 from harness import REPOSITORY_ROOT, wait_until
 
 PUT_DATASETS = """
@@ -129,21 +127,42 @@ def test_damaged_replicas_are_never_served_and_are_repaired(alate):
     wait_until(lambda: all(path.exists() and path.read_bytes() == content for path in paths))
 
 
-def start_machines_and_kill_quorum(alate):
-    """Returns the address of a surviving server."""
+def start_machines_and_list_quorum(alate):
+    """Returns the address of one machine's server, and the pids of the other two machines."""
     cluster = start_machines(alate)
     wait_until(lambda: "3" in cluster.evaluate(
         "(map (lambda (node) (cdr (assq 'file-count (node-stats node)))) '(c0 c1))"))
-    survivor = cluster.get_nodes()["c0"]["address"]
-    for pid in [pid for machine in cluster.machines[:2] for pid in machine.get_pids().values()]:
+    return (cluster.get_nodes()["c0"]["address"],
+            [pid for machine in cluster.machines[:2] for pid in machine.get_pids().values()])
+
+
+def start_machines_and_kill_quorum(alate):
+    """Returns the address of a surviving server."""
+    survivor, pids = start_machines_and_list_quorum(alate)
+    for pid in pids:
         os.kill(pid, signal.SIGKILL)
     return survivor
 
 
-@pytest.mark.xfail(strict=False, reason="dataset-ref on a client raises once a quorum is silent")
 def test_without_a_quorum_a_client_reads_datasets(alate):
     survivor = start_machines_and_kill_quorum(alate)
     assert alate.evaluate(READ_DATASETS, "--connect", survivor) == EXPECTED_VALUES
+    wait_until(lambda: alate.evaluate("(nodes)", "--connect", survivor) == "(c0 c1)")
+    assert alate.evaluate(READ_DATASETS, "--connect", survivor) == EXPECTED_VALUES
+
+
+def test_while_a_quorum_is_silent_a_client_reads_the_value_or_raises_node_down(alate):
+    survivor, pids = start_machines_and_list_quorum(alate)
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: alate.evaluate("(nodes)", "--connect", survivor) == "(c0 c1)")
+        assert alate.evaluate("""
+          (guard (raised ((node-down-error? raised) 'node-down)) (dataset-ref '(book small)))""",
+                              "--connect", survivor) in ("101.5", "node-down")
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
 
 
 def test_without_a_quorum_maps_work_and_no_name_is_denied(alate):

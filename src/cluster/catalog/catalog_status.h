@@ -28,11 +28,18 @@ enum class NodePhase : uint8_t { kJoining, kActive, kDraining };
 /// What one machine knows about the catalog's replication.
 struct CatalogStatus {
   enum class Role : uint8_t { kLearner, kVoter, kLeader };
+  /// What the store's own supervisor observes of another store's.
+  enum class Contact : uint8_t {
+    kSilent,   ///< It may be running behind a partition.
+    kRefused,  ///< Its machine answers that nothing listens on its port.
+    kLive,
+  };
   struct Member {
     StoreId store_id = 0;
     std::string machine;
     Role role = Role::kLearner;
     bool is_up = false;
+    Contact contact = Contact::kSilent;
 
     bool operator==(const Member&) const = default;
   };

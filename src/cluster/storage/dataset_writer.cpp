@@ -5,6 +5,7 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/storage/failure_encoding.h"
+#include "cluster/storage/second_copy.h"
 
 namespace alate {
 namespace {
@@ -49,6 +50,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
         request_(std::move(request)) {}
 
   void start_put() {
+    if (auto failure = check_second_copy(context_, "put dataset " + name_))
+      return finish_put(*failure);
     metadata_ = {request_.digest, context_.host.is_durable(), request_.has_fixed_holders};
     writer_.history_.load_count([this, self = shared_from_this()](const auto& failure) {
       if (failure)
@@ -250,11 +253,21 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     Bytes request = encode_fields(serial_);
     ByteWriter writer(request);
     if (keeps_staged_value) (*record)->write(writer);
-    const auto arrive = make_completion_barrier(
-        keeps_staged_value ? request_.holders.size() : 0,
-        [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
-          requests.send_reply(caller, reply);
-        });
+    const auto reply = std::make_shared<Bytes>(encode_lookup_result(result));
+    const auto arrive =
+        make_completion_barrier(1 + (keeps_staged_value ? request_.holders.size() : 0),
+                                [&requests = context_.requests, caller = caller_, reply] {
+                                  requests.send_reply(caller, *reply);
+                                });
+    if (record == nullptr) {
+      arrive();
+    } else {
+      sync_second_copy(context_, "put dataset " + name_, kDatasetFilePrefix + name_,
+                       (*record)->file, [=](const std::optional<Failure>& failure) {
+                         if (failure) *reply = encode_lookup_result(*failure);
+                         arrive();
+                       });
+    }
     if (!is_staged_) return;
     for (const NodeId node : request_.holders) {
       context_.requests.send_request(node, "dataset.unstage", request,

@@ -92,6 +92,7 @@ void FileIndex::finish_loading() {
 void FileIndex::release_entries() {
   has_loaded_markers_ = true;
   for (const auto& answer_lookup : std::exchange(waiting_lookups_, {})) answer_lookup();
+  markers_.cancel_syncs();
   destroy_incrementally(context_.endpoint, std::move(entries_));
 }
 
@@ -128,6 +129,16 @@ void FileIndex::add_announced_record(const std::string& key, FileRecord record) 
   if (record.revision > get_revision() && announced_records_.size() < kMaxAnnouncedRecordCount) {
     announced_records_[key] = std::move(record);
   }
+}
+
+void FileIndex::sync_marker(const std::string& key, const FileRecord& record,
+                            const MarkerLog::SyncCallback& on_done) {
+  if (!has_loaded_markers_) return on_done(false);
+  // The write of an earlier marker of `key` may have failed.
+  const std::optional<FileRecord> latest =
+      record.revision > get_revision() ? record : find_record(key);
+  if (latest) markers_.append_marker({key, latest->encode(), latest->revision});
+  markers_.sync_markers(on_done);
 }
 
 void FileIndex::handle_tick() {

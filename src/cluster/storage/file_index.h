@@ -87,6 +87,10 @@ class FileIndex {
   /// find_marker() uses `record` until the watch has reported it.
   void add_announced_record(const std::string& key, FileRecord record);
 
+  /// Writes the marker of the committed `record`, or of a later change of `key`, to disk.
+  void sync_marker(const std::string& key, const FileRecord& record,
+                   const MarkerLog::SyncCallback& on_done);
+
   /// A transaction with no effect, except that get_revision() reaches its revision.
   static CatalogTransaction make_barrier();
 

@@ -52,25 +52,33 @@ const Placement::StoreMap& Placement::get_stores() const {
     store.available_servers.push_back({server->id, hash_name(server->name)});
     available_servers_[server->name] = {server->id, &store};
   }
-  std::set<StoreId> silent_stores;
+  silent_stores_.clear();
   for (const auto& [name, server] : known_servers_) {
     const auto [node, store] = server;
-    if (!stores_.contains(store) && !endpoint_.has_exited(node)) silent_stores.insert(store);
+    if (!stores_.contains(store) && !endpoint_.has_exited(node)) silent_stores_.insert(store);
   }
-  silent_store_count_ = silent_stores.size();
   available_machine_count_ = available_machines.size();
   if (std::exchange(server_hash_, server_hash) != server_hash) ++version_;
   return stores_;
 }
 
-size_t Placement::count_running_stores() const {
-  const size_t reachable_count = get_stores().size();  // It updates the other count.
+bool Placement::is_silent(const CatalogStatus::Member& member) const {
+  if (get_stores().contains(member.store_id) || member.contact == CatalogStatus::Contact::kRefused)
+    return false;
   // After a restart in a partition, membership has no record of the other side.
-  const auto is_unknown = [this](StoreId store) {
-    return !known_stores_.contains(store) && !stores_.contains(store);
-  };
-  return reachable_count + silent_store_count_ +
-         (list_voters_ ? std::ranges::count_if(list_voters_(), is_unknown) : 0);
+  return silent_stores_.contains(member.store_id) || !known_stores_.contains(member.store_id);
+}
+
+size_t Placement::count_running_stores() const {
+  size_t store_count = get_stores().size();  // It updates `silent_stores_`.
+  store_count += silent_stores_.size();
+  if (!get_catalog_members_) return store_count;
+  for (const CatalogStatus::Member& member : get_catalog_members_()) {
+    if (member.role == CatalogStatus::Role::kLearner) continue;
+    store_count -= silent_stores_.count(member.store_id);
+    store_count += is_silent(member) ? 1 : 0;
+  }
+  return store_count;
 }
 
 bool Placement::may_be_outside_quorum(size_t store_count) const {

@@ -4,9 +4,11 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/catalog_status.h"
 #include "cluster/membership/server_view.h"
 #include "cluster/storage/dataset_record.h"
 
@@ -37,8 +39,10 @@ class Placement {
   Placement(Endpoint& endpoint, Membership& membership)
       : endpoint_(endpoint), membership_(membership), servers_(endpoint, membership) {}
 
-  using VoterSource = std::function<std::vector<StoreId>()>;
-  void set_voter_source(VoterSource list_voters) { list_voters_ = std::move(list_voters); }
+  using CatalogMemberSource = std::function<std::span<const CatalogStatus::Member>()>;
+  void set_catalog_member_source(CatalogMemberSource source) {
+    get_catalog_members_ = std::move(source);
+  }
   void record_member_change(const Member& member);
   const ServerView& get_servers() const { return servers_; }
   /// Increases when the reachable servers or their roles change, also if they change back.
@@ -46,6 +50,8 @@ class Placement {
 
   /// The stores that have a reachable server. Valid until the endpoint is next driven.
   const StoreMap& get_stores() const;
+  /// Whether the store of `member` is unreachable, and may be running behind a partition.
+  bool is_silent(const CatalogStatus::Member& member) const;
   /// The stores with a server that is reachable, or is not known to have exited.
   size_t count_running_stores() const;
   /// Whether enough of `store_count` running stores are unreachable to have a quorum of their own.
@@ -75,9 +81,9 @@ class Placement {
   ServerView servers_;
   std::map<std::string, std::pair<NodeId, StoreId>> known_servers_;  // By name. Only with disks.
   std::set<StoreId> known_stores_;
-  VoterSource list_voters_;
+  CatalogMemberSource get_catalog_members_;
   uint64_t change_count_ = 0;
-  mutable size_t silent_store_count_ = 0;
+  mutable std::set<StoreId> silent_stores_;
   mutable std::optional<uint64_t> input_version_;
   mutable uint64_t server_hash_ = 0;
   mutable uint64_t version_ = 0;

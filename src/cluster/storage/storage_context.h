@@ -31,8 +31,9 @@ class StorageHost {
   /// False while the start of this server can still fail. Its store is not registered until then.
   virtual bool has_started() { return true; }
   virtual uint64_t get_cluster_id() = 0;
-  /// The voters of the catalog that this node last knew of, also before a restart.
-  virtual std::vector<StoreId> list_voter_stores() { return {}; }
+  /// The members that this node last knew of, also before a restart. The result is valid until the
+  /// endpoint is next driven.
+  virtual std::span<const CatalogStatus::Member> get_catalog_members() { return {}; }
   virtual bool has_idle_worker() = 0;
   /// The bytes that one user's records and tombstones may take in the catalog.
   virtual int64_t get_catalog_share() = 0;

@@ -154,12 +154,8 @@ void StorageComponent::decode_dataset(SharedBytes content, ValueCallback on_done
   decode_in_background(std::move(content), SegmentKind::kDataset, std::move(on_done));
 }
 
-std::vector<StoreId> StorageComponent::list_voter_stores() {
-  std::vector<StoreId> stores;
-  for (const CatalogStatus::Member& member : catalog_.get_status().members) {
-    if (member.role != CatalogStatus::Role::kLearner) stores.push_back(member.store_id);
-  }
-  return stores;
+std::span<const CatalogStatus::Member> StorageComponent::get_catalog_members() {
+  return catalog_.get_status().members;
 }
 
 bool StorageComponent::has_idle_worker() {

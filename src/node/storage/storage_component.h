@@ -33,7 +33,7 @@ class StorageComponent final : private StorageHost {
   bool is_durable() override { return catalog_.get_data_directory().has_value(); }
   bool has_started() override { return has_started_; }
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }
-  std::vector<StoreId> list_voter_stores() override;
+  std::span<const CatalogStatus::Member> get_catalog_members() override;
   bool has_idle_worker() override;
   int64_t get_catalog_share() override;
   void report_store_usage(const std::optional<StoreUsage>& usage) override {
