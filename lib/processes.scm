@@ -77,23 +77,50 @@
   (%check-nested-cells "spawn-daemon" thunk)
   (%spawn-daemon node thunk))
 
-;; Raises if a cell that `thunk` reaches holds a cell or port whose home is a client. A cell whose
-;; home is down is skipped, since every use of it raises.
+;; Raises if a cell that `thunk` reaches holds a cell or port whose home is a client. Each home
+;; searches its own cells. One that is down is skipped, since every use of its cells raises.
 (define (%check-nested-cells procedure-name thunk)
   (let ((visited-cells (make-hash-table eq?)))
     (let visit ((cells (%list-captured-cells thunk)))
-      (cond ((null? cells))
-            ((hash-table-ref/default visited-cells (car cells) #f) (visit (cdr cells)))
-            (else
-             (hash-table-set! visited-cells (car cells) #t)
-             (let ((nested (guard (raised ((node-down-error? raised) '()))
-                             (%list-nested-cells (car cells)))))
-               (unless (list? nested)
-                 (error (string-append procedure-name
-                                       ": thunk reaches, through a cell of a server, an object "
-                                       "whose home is a client; create it on a server instead:")
-                        nested))
-               (visit (append nested (cdr cells)))))))))
+      (unless (null? cells)
+        (let*-values (((home) (node-of (car cells)))
+                      ((home-cells other-cells)
+                       (partition (lambda (cell) (eq? (node-of cell) home)) (cdr cells)))
+                      ((nested) (%search-cells-at-home (cons (car cells) home-cells))))
+          (unless (list? nested)
+            (error (string-append procedure-name
+                                  ": thunk reaches, through a cell of a server, an object "
+                                  "whose home is a client; create it on a server instead:")
+                   nested))
+          (visit (append (filter (lambda (cell) (%visit-cell! visited-cells cell)) nested)
+                         other-cells)))))))
+
+;; Returns whether `cell` is new in the table `visited-cells`.
+(define (%visit-cell! visited-cells cell)
+  (and (not (hash-table-exists? visited-cells cell))
+       (begin (hash-table-set! visited-cells cell #t) #t)))
+
+(define (%search-cells-at-home cells)
+  (guard (raised ((node-down-error? raised) '()))
+    (if (eq? (node-of (car cells)) (current-node))
+        (%search-cells cells)
+        (%call-at-home (car cells) (lambda () (%search-cells cells))))))
+
+;; Follows `cells`, and the cells of this node that they reach. Returns an object of a client, or
+;; else the cells of other nodes that it has found.
+(define (%search-cells cells)
+  (let ((visited-cells (make-hash-table eq?)))
+    (let visit ((cells cells) (remote-cells '()))
+      (if (null? cells)
+          remote-cells
+          (let ((nested (if (%visit-cell! visited-cells (car cells))
+                            (%list-nested-cells (car cells))
+                            '())))
+            (if (list? nested)
+                (let-values (((local remote)
+                              (partition (lambda (cell) (eq? (node-of cell) (current-node))) nested)))
+                  (visit (append local (cdr cells)) (append remote remote-cells)))
+                nested))))))
 
 ;; Gives `pid` the symbol `name` on this node, until it exits. Raises if `name` is in use.
 (define (register! name pid)

@@ -31,12 +31,18 @@
     (let loop ((cache (%get-memo-cache owner)))
       (match (hash-table-ref/default cache arguments #f)
         (#f (vector-ref (apply ensure-entry arguments) 0))
-        (#(result entry-arguments fingerprint)
-         (cond ((and (equal? (%compute-fingerprint entry-arguments) fingerprint)
-                     (equal? entry-arguments arguments))
-                result)
+        (entry
+         (cond ((%memo-entry-current? entry arguments) (vector-ref entry 0))
                (else (hash-table-delete! cache arguments)
                      (loop cache))))))))
+
+(define (%memo-entry-current? entry arguments)
+  (match-let ((#(_ entry-arguments fingerprint) entry))
+    (let ((new-fingerprint (%compute-fingerprint entry-arguments)))
+      (and (or (equal? new-fingerprint fingerprint)
+               (and (%matches-moved-value? entry-arguments fingerprint)
+                    (begin (vector-set! entry 2 new-fingerprint) #t)))
+           (equal? entry-arguments arguments)))))
 
 ;;; Only the first clause is taken. Stored continuations resume in the last, by instruction index.
 (define (%call-memoized owner procedure arguments)

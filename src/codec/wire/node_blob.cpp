@@ -132,6 +132,13 @@ const SegmentInstance* NodeBlob::find_segment() const {
   return static_cast<const SegmentInstance*>(&owner_);
 }
 
+uint64_t NodeBlob::read_origin_id() const {
+  const ByteView head = manifest_.head;
+  const size_t suffix_size = sizeof(uint64_t) + bound_objects_.size() * sizeof(GlobalId);
+  if (head.size() < suffix_size) return 0;
+  return ByteReader(head.substr(head.size() - suffix_size)).read_fixed<uint64_t>();
+}
+
 void NodeBlob::trace() const {
   for (const NodeBlob* blob : blobs_) blob->owner_.mark();
   std::ranges::for_each(bound_objects_, mark_if_collecting);

@@ -46,6 +46,10 @@ class NodeBlob : public Blob, public boost::intrusive::list_base_hook<> {
   /// The owner, or null if that is a Code.
   const SegmentInstance* find_segment() const;
 
+  /// The SegmentInstance::id of the segment on the node that made it, if that has an identity.
+  /// Otherwise it is arbitrary, but the same on every node.
+  uint64_t read_origin_id() const;
+
   void add_reference() const final { owner_.pin(); }
   void remove_reference() const final { owner_.unpin(); }
   const ContentHash& get_hash() const final { return hash_; }

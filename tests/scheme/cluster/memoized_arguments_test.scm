@@ -1,0 +1,43 @@
+;; `memoize` repeats a call exactly if its argument has been modified, also if the argument moves
+;; with its process, or into a segment.
+
+(load "tests/scheme/cluster/support.scm")
+
+(define-record-type trade (make-trade id) trade? (id trade-id))
+(define (get-rate) 0.03)
+
+(define (list-parts)
+  (list 'acme "globex" '(1 2) 1.5 (expt 7 80) (gensym) (self) (make-ref) (make-trade 1) (box 1)
+        (freeze (list 1)) (alist->hash-table '((rate . 1))) (string-copy "name") car
+        (make-vector 2000 'quote)))
+
+(define (check-calls part move!)
+  (for-each
+   (lambda (is-modified?)
+     (let ((draw-number (memoize (lambda (argument) (random-real))))
+           (argument (make-vector 2001 part)))
+       (let ((first-result (draw-number argument)))
+         (when is-modified? (vector-set! argument 1500 #f))
+         (move! argument)
+         (let ((second-result (draw-number argument)))
+           (check-equal (list part (= first-result second-result)) (list part (not is-modified?)))
+           (check-equal (draw-number argument) second-result)))))
+   '(#f #t)))
+
+(define (migrate-process! argument)
+  (migrate! (get-server (if (eq? (current-node) (get-server 0)) 1 0))))
+(define (share-argument! argument) (send (self) (box argument)) (recv))
+
+(run-on (get-server 0)
+        (lambda ()
+          (for-each (lambda (part) (check-calls part migrate-process!))
+                    (cons* get-rate (iota 100000) (list-parts)))
+          (for-each (lambda (part) (check-calls part share-argument!)) (list-parts))))
+
+;; A large argument is modified, and moves into a new segment before the next call.
+(let ((sum-prices (memoize (lambda (prices) (vector-fold + 0 prices))))
+      (prices (make-vector 300000 1)))
+  (do ((count 0 (+ count 1))) ((= count 4))
+    (check-equal (sum-prices prices) (+ 300000 count))
+    (vector-set! prices (+ 2000 count) 2)
+    (run-on (get-server 0) (lambda () (vector-length prices)))))
