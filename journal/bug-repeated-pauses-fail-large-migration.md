@@ -8,4 +8,5 @@
 - **Failed attempt:** Growing the buffer of a partial frame by a factor of 64, and letting the heartbeat thread read a
   backlog every 200 microseconds, changed nothing: 16 of 20 runs failed before, and 10 of 12 after.
 - **Test:** `tests/cases/migration/repeated_pauses_fail_large_migration.py`, an expected failure. The link's test keeps
-  its timing and its check, and now accepts either outcome of the migration; version 0.2.0 breaks the link after both.
+  its timing and its check, and accepts a migration that is not applied; version 0.2.0 breaks the link after both outcomes.
+  `slow_link_migration_keeps_link.py` slows the migration by limiting the bandwidth instead, and requires it to succeed.

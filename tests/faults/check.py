@@ -7,22 +7,23 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checkers import failures, messages, objects, processes, storage, tasks
+from checkers import deadlines, failures, messages, objects, processes, storage, tasks
 from history import read_history
 
 SAFETY_CHECKERS = (
     messages.check_order, messages.check_failed_sends, messages.check_gaps,
     messages.check_acknowledgements, messages.check_equality,
-    objects.check_counters, objects.check_logs, objects.check_registers,
+    objects.check_counters, objects.check_logs, objects.check_registers, objects.check_conflicts,
     processes.check_single_runner, processes.check_lost_processes, processes.check_exit_reports,
-    processes.check_unexpected_errors, processes.check_progress,
+    processes.check_unexpected_errors, processes.check_progress, processes.check_refused_migrations,
     tasks.check_answers, tasks.check_effects, tasks.check_console_output, tasks.check_dataset_names,
-    storage.check_stored_values, storage.check_durability,
+    tasks.check_cancelled_jobs, storage.check_stored_values, storage.check_durability,
 )
 # These hold only if the operating system runs each node at least every few seconds.
 TIMING_CHECKERS = (
-    messages.check_silent_losses, failures.check_false_failures, failures.check_report_delays,
-    failures.check_task_availability, failures.check_groups, storage.check_catalog_delays,
+    messages.check_silent_losses, failures.check_false_failures, failures.check_task_availability,
+    failures.check_groups, processes.check_drains, deadlines.check_report_delays,
+    deadlines.check_catalog_delays, deadlines.check_durations, deadlines.check_cancellations,
 )
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "internal error:")
 
@@ -43,7 +44,7 @@ def print_statistics(history):
     skew = max((send.start - receipt["time"] for send, receipt in deliveries), default=0)
     if skew > history.clock_error:
         print(f"--clock-error is too small: a message arrived {skew:.3f} s before it was sent")
-    delays = [delay for delay, _, _ in failures.measure_report_delays(history)]
+    delays = [delay for delay, _, _ in deadlines.measure_report_delays(history)]
     print(f"failure reports: {len(delays)}, the slowest after {max(delays, default=0):.2f} s")
     counts = Counter((operation.name, bool(operation.error)) for operation in history.operations)
     print(f"{'operation':<16}{'succeeded':>10}{'failed':>10}")

@@ -24,13 +24,16 @@ class ClientGroup:
                     (operation-interval {options.operation_interval})
                     (hot-cell-processes {options.hot_cell_processes})
                     (graph-vertices {options.graph_vertices})
+                    (dataset-mb {options.dataset_mb}) (client-memory-mb {options.client_memory_mb})
                     (workloads ({" ".join(options.workloads)})))"""
 
     def start_client(self, name, addresses, secret_file):
         """Returns once the client has connected."""
         _, prefix = self._network.add_host(name)
+        memory_mb = self._options.client_memory_mb
         command = [*prefix, self._options.alate, "run", f"--connect={addresses}",
                    *([f"--secret-file={secret_file}"] if secret_file else []),
+                   *([f"--max-memory={memory_mb}M"] if memory_mb else []),
                    WORKLOAD_PATH, "--", self._format_settings(name)]
         console_path = self._directory / f"{name}.console"
         log_path = self._directory / f"{name}.log"

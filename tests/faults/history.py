@@ -1,5 +1,6 @@
 """The recorded history of a run: actors, their operations, the faults and the console output."""
 
+import bisect
 import json
 import math
 from collections import defaultdict
@@ -8,16 +9,19 @@ from dataclasses import dataclass, field
 FAULT_FILE_NAME = "faults.jsonl"
 SEND_OPERATIONS = ("send", "try-send", "send/ack", "call")
 WATCH_OPERATIONS = ("monitor", "link", "monitor-node")
+NODE_FAULT_KINDS = ("kill", "pause", "partition", "partial-partition")
+STORAGE_FAULT_KINDS = ("catalog", "disk")
 
 
 @dataclass
 class Fault:
     """One line of faults.jsonl. Times are Unix times.
 
-    `kind` is kill, pause, partition, partial-partition (other paths remain), masked (it must have
-    no visible effect), or drain (it may only move processes). A partition separates `nodes` from
-    `peers`. The fault was possibly in effect from `start` to `end`, and certainly from
-    `active_start` to `active_end`. `machines` are the labels of the servers among `nodes`.
+    `kind` is kill, pause, partition, partial-partition (other paths remain), catalog or disk (only
+    that part of the machines of `nodes` fails), masked (it must have no visible effect), or drain
+    (it may only move processes). A partition separates `nodes` from `peers`. The fault was possibly
+    in effect from `start` to `end`, and certainly from `active_start` to `active_end`. `machines`
+    maps the label of every machine of the cluster to its nodes.
     """
 
     kind: str
@@ -28,8 +32,7 @@ class Fault:
     active_start: float | None = None
     active_end: float | None = None
     name: str = ""
-    machines: list = field(default_factory=list)
-    voter_count: int = 3
+    machines: dict = field(default_factory=dict)
 
     def __post_init__(self):
         self.active_start = self.active_start or self.start
@@ -85,12 +88,8 @@ class Actor:
     operations: list = field(default_factory=list)
 
     @property
-    def is_mobile(self):
-        return self.events[0].get("mobile", False)
-
-    @property
     def has_ended(self):
-        return self.events[-1]["type"] in ("end", "effect")
+        return self.events[-1]["type"] in ("end", "effect", "heartbeat")
 
     @property
     def last_time(self):
@@ -140,21 +139,11 @@ class History:
         for fault in self.faults:
             for side in filter(None, (fault.nodes, fault.peers)):
                 side[:] = [self.client_nodes.get(name, name) for name in side]
-        self._mark_evicted_actors()
-
-    def _mark_evicted_actors(self):
-        """An actor that a drain moved is checked like one that migrates."""
-        drains = [fault for fault in self.faults if fault.kind == "drain"]
-        for spawn in self.select_operations("spawn"):
-            actor, node = self.actors.get(spawn.arguments["child"]), spawn.arguments["peer"]
-            if actor and actor.events[-1]["node"] != node and any(
-                    drain.overlaps_interval(spawn.start, actor.last_time)
-                    for drain in drains if node in drain.nodes):
-                actor.events[0]["mobile"] = True
-        for operation in self.operations if drains else ():
-            target = self.actors.get(operation.arguments.get("target"))
-            if target and target.is_mobile:
-                operation.arguments["peer"] = False
+        self.machines = {label: nodes for fault in self.faults
+                         for label, nodes in fault.machines.items()}
+        self.servers = {node for nodes in self.machines.values() for node in nodes}
+        self.spawns_by_child = {spawn.arguments["child"]: spawn
+                                for spawn in self.select_operations("spawn")}
 
     def select_operations(self, *names):
         return [operation for name in names for operation in self._operations_by_name[name]]
@@ -166,12 +155,32 @@ class History:
     def get_round(self, actor):
         return self.actors.get("/".join(actor.name.split("/")[:3]), actor)
 
-    def find_faults(self, start, end, kind=None, node=None):
-        """Returns the unmasked faults in an interval, optionally of one kind or on one node."""
+    def get_own_client(self, actor):
+        return self.client_nodes.get(actor.name.split("/")[0])
+
+    def find_faults(self, start, end, kinds=NODE_FAULT_KINDS, node=None):
+        """Returns the faults of `kinds` in an interval, optionally only those on `node`."""
         return [fault for fault in self.faults
                 if fault.overlaps_interval(start - self.clock_error, end + self.clock_error)
-                and fault.kind not in ("masked", "drain") and kind in (None, fault.kind)
-                and (node is None or node in fault.nodes)]
+                and fault.kind in kinds and (node is None or node in fault.nodes)]
+
+    def find_possible_nodes(self, actor, start, end):
+        """Returns every node on which `actor` can have been between the times `start` and `end`."""
+        def find_index(time):
+            return bisect.bisect(actor.events, time, key=lambda event: event["time"])
+
+        start, end = start - self.clock_error, end + self.clock_error
+        first_index = max(0, find_index(start) - 1)
+        events = actor.events[first_index:max(first_index + 1, find_index(end))]
+        nodes, known_time = {event["node"] for event in events}, events[0]["time"]
+        nodes.update(migration.arguments["destination"]
+                     for migration in self.migrations_by_target.get(actor.name, ())
+                     if migration.start <= end and migration.outcome != "not-applied"
+                     and (migration.error or migration.end + self.clock_error >= known_time))
+        if first_index == 0 and actor.name in self.spawns_by_child:
+            nodes.add(self.spawns_by_child[actor.name].arguments["peer"])
+        drains = self.find_faults(known_time, end, ["drain"])
+        return nodes | self.servers if any(nodes & {*drain.nodes} for drain in drains) else nodes
 
 
 def read_json_lines(path):

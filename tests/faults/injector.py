@@ -14,7 +14,11 @@ from history import FAULT_FILE_NAME, Fault
 # Below, near and above the 3.5 s after which a channel fails.
 OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
 SHORT_DURATION_RANGE = (0.1, 1)
-MAX_VOTER_COUNT = 5
+DRAIN_TIMEOUT = 3
+
+
+def list_node_names(machines):
+    return [name for machine in machines for name in machine.node_names]
 
 
 def signal_processes(pids, signal_number):
@@ -32,13 +36,21 @@ def pause_processes(pids, node_names):
         signal_processes(pids, signal.SIGCONT)
 
 
+def pause_etcd_members(machines):
+    pids = [pid for machine in machines for pid in machine.list_etcd_pids()]
+    assert pids, f"no etcd runs on {[machine.name for machine in machines]}"
+    return pause_processes(pids, list_node_names(machines))
+
+
 class FaultInjector:
     """Each fault is a context manager that yields the `nodes` and `peers` of its Fault.
 
-    Concurrent injectors need disjoint `targets`, a slice of the machines and of the clients.
+    Concurrent injectors need disjoint `targets`, a slice of the machines and of the clients. With
+    `has_long_outages`, every outage lasts until it must have been reported.
     """
 
-    def __init__(self, cluster, client_processes, targets, directory, seed):
+    def __init__(self, cluster, client_processes, targets, directory, seed, has_long_outages):
+        self._has_long_outages = has_long_outages
         self._machines = cluster.machines[targets]
         self._client_names = list(client_processes)[targets]
         self._cluster = cluster
@@ -93,6 +105,15 @@ class FaultInjector:
         return pause_processes([self._client_processes[name].pid], [name])
 
     @contextmanager
+    def sleep_client(self):
+        """Pauses a client and drops its packets. The network returns after the client wakes."""
+        name = self._random.choice(self._client_names)
+        with self._isolate_hosts([name]):
+            with pause_processes([self._client_processes[name].pid], [name]) as sides:
+                yield sides
+            time.sleep(self._random.uniform(*SHORT_DURATION_RANGE))
+
+    @contextmanager
     def kill_router(self):
         signal_processes(self._draw_router_pids(), signal.SIGKILL)
         yield [], None
@@ -101,15 +122,68 @@ class FaultInjector:
         return pause_processes(self._draw_router_pids(), [])
 
     def pause_etcd(self):
-        return pause_processes(self._draw_machine().list_etcd_pids(), [])
+        return pause_etcd_members([self._draw_machine()])
+
+    def pause_catalog(self):
+        return pause_etcd_members(self._cluster.machines)
+
+    @contextmanager
+    def _cut_power(self, machines):
+        pids = [pid for machine in machines
+                for pid in (*machine.list_etcd_pids(), *machine.get_pids().values())]
+        for machine in machines:  # No sync may be confirmed after the copy.
+            machine.disk.select_fault = lambda operation, inode: "hang"
+        roots = [machine.disk.copy_durable_state(self._random.random() < 0.5)
+                 for machine in machines]
+        signal_processes(pids, signal.SIGKILL)
+        for machine in machines:
+            machine.disk.clear_faults()
+        yield list_node_names(machines), None
+        for machine, root in zip(machines, roots):
+            machine.close()
+            machine.disk.mount_root(root)
+        for machine in self._random.sample(machines, len(machines)):
+            self._cluster.start_machine(machine)
+
+    def cut_machine_power(self):
+        return self._cut_power([self._draw_machine()])
+
+    def cut_cluster_power(self):
+        return self._cut_power(self._cluster.machines)
+
+    @contextmanager
+    def fail_disk(self, fault="error"):
+        machine = self._draw_machine()
+        machine.disk.select_fault = lambda operation, inode: (
+            fault if operation in ("read", "write", "sync") else None)
+        try:
+            yield machine.node_names, None
+        finally:
+            machine.disk.clear_faults()
+
+    def hang_disk(self):
+        return self.fail_disk("hang")
 
     @contextmanager
     def drain_node(self):
         """The processes move. The drain does not finish, since the history files stay open."""
         machine, name = self._draw_node()
-        self._cluster.run_admin_command(machine, "drain", name, "--timeout=3")
+        self._cluster.run_admin_command(machine, "drain", name, f"--timeout={DRAIN_TIMEOUT}")
         yield [name], None
         self._cluster.run_admin_command(machine, "undrain", name).check_returncode()
+
+    @contextmanager
+    def stop_drained_node(self):
+        """Records the drain as a Fault of its own. The stop begins when the drain has ended."""
+        machine, name = self._draw_node()
+        self._cluster.run_admin_command(machine, "drain", name, f"--timeout={DRAIN_TIMEOUT}")
+        active_start = time.time()
+        time.sleep(DRAIN_TIMEOUT)
+        self._record_fault("drain", "drain-node", [name], None, active_start, time.time())
+        self._start_time = time.time()
+        signal_processes([machine.get_pids()[name]], signal.SIGKILL)
+        yield [name], None
+        machine.restart_node(name)
 
     @contextmanager
     def reset_connections(self):
@@ -125,12 +199,18 @@ class FaultInjector:
             yield tuple([node for host in side for node in self._nodes_by_host[host]]
                         for side in (hosts, other_hosts))
 
+    def _isolate_hosts(self, hosts, is_one_way=False):
+        other_hosts = [host for host in self._nodes_by_host if host not in hosts]
+        return self._partition_hosts(hosts, other_hosts, is_one_way)
+
+    def isolate_client(self):
+        return self._isolate_hosts([self._random.choice(self._client_names)])
+
     def partition_machine(self, is_one_way=False):
         """Separates one machine, and a quarter of the clients, from the other hosts."""
         hosts = [self._draw_machine().name,
                  *(name for name in self._client_processes if self._random.random() < 0.25)]
-        other_hosts = [host for host in self._nodes_by_host if host not in hosts]
-        return self._partition_hosts(hosts, other_hosts, is_one_way)
+        return self._isolate_hosts(hosts, is_one_way)
 
     def split_servers(self):
         """Separates one machine from the others, while the clients reach all of them."""
@@ -148,16 +228,19 @@ class FaultInjector:
 
     def inject_fault(self, name):
         kind, start_fault, duration_ranges = FAULT_TYPES[name]
-        duration = self._random.uniform(*self._random.choice(duration_ranges))
-        start = time.time()
+        duration = self._random.uniform(*self._random.choice(
+            duration_ranges[-1:] if self._has_long_outages else duration_ranges))
+        self._start_time = time.time()
         with start_fault(self) as (nodes, peers):
             active_start = time.time()
             time.sleep(duration)
             active_end = time.time()
-        machines = self._cluster.machines
-        fault = Fault(kind, start, time.time(), nodes, peers, active_start, active_end, name,
-                      [machine.name for machine in machines if {*machine.node_names} & {*nodes}],
-                      min(len(machines), MAX_VOTER_COUNT))
+        self._record_fault(kind, name, nodes, peers, active_start, active_end)
+
+    def _record_fault(self, kind, name, nodes, peers, active_start, active_end):
+        machines = {machine.name: machine.node_names for machine in self._cluster.machines}
+        fault = Fault(kind, self._start_time, time.time(), nodes, peers, active_start, active_end,
+                      name, machines)
         with self._path.open("a") as file:
             print(json.dumps(dataclasses.asdict(fault)), file=file)
 
@@ -190,8 +273,10 @@ PROCESS_FAULT_TYPES = {
     "pause-client": ("pause", FaultInjector.pause_client, OUTAGE_DURATION_RANGES),
     "kill-router": ("masked", FaultInjector.kill_router, [SHORT_DURATION_RANGE]),
     "pause-router": ("masked", FaultInjector.pause_router, OUTAGE_DURATION_RANGES),
-    "pause-etcd": ("masked", FaultInjector.pause_etcd, OUTAGE_DURATION_RANGES),
+    "pause-etcd": ("catalog", FaultInjector.pause_etcd, OUTAGE_DURATION_RANGES),
+    "pause-catalog": ("catalog", FaultInjector.pause_catalog, OUTAGE_DURATION_RANGES),
     "drain-node": ("drain", FaultInjector.drain_node, [SHORT_DURATION_RANGE]),
+    "drain-and-stop": ("kill", FaultInjector.stop_drained_node, [SHORT_DURATION_RANGE]),
 }
 NETWORK_FAULT_TYPES = {
     "reset": ("masked", FaultInjector.reset_connections, [SHORT_DURATION_RANGE]),
@@ -199,5 +284,15 @@ NETWORK_FAULT_TYPES = {
     "partition-one-way": ("partition", FaultInjector.partition_one_way, OUTAGE_DURATION_RANGES),
     "partition-pair": ("partial-partition", FaultInjector.partition_pair, OUTAGE_DURATION_RANGES),
     "split-servers": ("partial-partition", FaultInjector.split_servers, OUTAGE_DURATION_RANGES),
+    "isolate-client": ("partition", FaultInjector.isolate_client, OUTAGE_DURATION_RANGES),
+    "sleep-client": ("pause", FaultInjector.sleep_client, OUTAGE_DURATION_RANGES),
 }
-FAULT_TYPES = PROCESS_FAULT_TYPES | NETWORK_FAULT_TYPES
+DISK_FAULT_TYPES = {
+    "power-loss": ("kill", FaultInjector.cut_machine_power, OUTAGE_DURATION_RANGES),
+    "power-loss-all": ("kill", FaultInjector.cut_cluster_power, OUTAGE_DURATION_RANGES),
+    "fail-disk": ("disk", FaultInjector.fail_disk, OUTAGE_DURATION_RANGES),
+    "hang-disk": ("disk", FaultInjector.hang_disk, OUTAGE_DURATION_RANGES),
+}
+FAULT_TYPES = PROCESS_FAULT_TYPES | NETWORK_FAULT_TYPES | DISK_FAULT_TYPES
+# These affect every machine, so they cannot overlap the faults of another injector.
+EXCLUSIVE_FAULT_NAMES = ("pause-catalog", "power-loss-all")

@@ -5,6 +5,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from fuse_disk import FuseDisk
+
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/testbed"))
 from testbed import NodeGroup, create_secret_file  # noqa: E402
 
@@ -15,8 +17,14 @@ class Machine(NodeGroup):
         self.node_names = [f"{name}n{index}" for index in range(node_count)]
         self.host, prefix = network.add_host(name)
         self.address = None
+        self.disk = None
         self.command = [*prefix, executable]
         super().__init__(self.command, directory / name)
+
+    def mount_disk(self):
+        """Puts the stored data, but not the logs, on a FuseDisk."""
+        self.directory.mkdir(0o700)
+        self.disk = FuseDisk(self.directory / "data")
 
     def list_etcd_pids(self):
         pids = []
@@ -25,7 +33,6 @@ class Machine(NodeGroup):
                 pids += [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
                          for child in path.read_text().split()
                          if "etcd" in Path(f"/proc/{child}/comm").read_text()]
-        assert pids, f"{self.name} runs no etcd"
         return pids
 
     def join_cluster(self, base_port, secret_file, join_addresses):

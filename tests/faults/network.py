@@ -79,6 +79,11 @@ class NamespaceNetwork:
         yield
         self._run_script(self._gateway_prefix, f"action=delete\n{script}")
 
+    def limit_bandwidth(self, name, megabits_per_second):
+        """Limits the rate at which the host `name` sends."""
+        self._run_script(self._prefixes[name], "tc qdisc replace dev uplink root tbf burst 256kb "
+                                               f"latency 20ms rate {megabits_per_second}mbit")
+
     def reset_connections(self, name):
         """Aborts the TCP connections of the host `name`, and returns their number."""
         script = "ss --kill --tcp --numeric --no-header state established"

@@ -6,6 +6,7 @@ first. Afterwards, collect those directories, list your faults in faults.jsonl a
 """
 
 import argparse
+import os
 import shutil
 import signal
 import sys
@@ -19,10 +20,12 @@ from check import add_check_options, check_directory
 from checkers.failures import RECOVERY_TIMEOUT
 from clients import ClientGroup
 from history import FAULT_FILE_NAME, read_json_lines
-from injector import FAULT_TYPES, NETWORK_FAULT_TYPES, FaultInjector
+from injector import (DISK_FAULT_TYPES, EXCLUSIVE_FAULT_NAMES, FAULT_TYPES, NETWORK_FAULT_TYPES,
+                      FaultInjector)
 from machines import Machine, SimulatedCluster
 from network import LoopbackNetwork, NamespaceNetwork
 
+MOUNT_NAMESPACE_VARIABLE = "FAULT_TEST_HAS_MOUNT_NAMESPACE"
 # Name, type, default, description.
 NUMERIC_OPTIONS = (
     ("seed", int, 1, "selects the faults and the operations, but not their interleaving"),
@@ -36,6 +39,8 @@ NUMERIC_OPTIONS = (
     ("operation-interval", float, 0.02, "mean seconds between two messages of one sender"),
     ("hot-cell-processes", int, 200, "processes that share the hot cell"),
     ("graph-vertices", int, 4000, "size of the cyclic graph that is sent repeatedly"),
+    ("dataset-mb", float, 20, "size of each dataset that a job reads"),
+    ("client-memory-mb", int, 0, "if not 0, the --max-memory of a client; see refusals.scm"),
     ("fault-gap", float, 3, "mean seconds between two faults"),
     ("concurrent-faults", int, 1, "faults that may overlap; at most --machines and --clients"),
     ("recovery-time", float, RECOVERY_TIMEOUT, "seconds from the last fault to the final rounds"),
@@ -50,7 +55,9 @@ def parse_options():
     parser.add_argument("--secret-file", help="the secret of the cluster given by --connect")
     parser.add_argument("--history-directory", type=lambda text: Path(text).resolve(),
                         help="an empty directory; by default a temporary one, kept on a violation")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_TYPES, default=list(FAULT_TYPES))
+    parser.add_argument("--faults", nargs="+", choices=FAULT_TYPES, help="(default: all)")
+    parser.add_argument("--long-outages", action="store_true",
+                        help="make every outage last until it must have been reported")
     parser.add_argument("--workloads", nargs="+", default=[],
                         help="names from workload/main.scm (default: all)")
     for name, kind, default, description in NUMERIC_OPTIONS:
@@ -64,7 +71,23 @@ def parse_options():
         parser.error(f"--history-directory {options.history_directory} is not empty")
     if options.concurrent_faults > min(options.machines, options.clients):
         parser.error("--concurrent-faults exceeds --machines or --clients")
+    allowed_faults = [name for name in FAULT_TYPES
+                      if options.concurrent_faults == 1 or name not in EXCLUSIVE_FAULT_NAMES]
+    options.faults = options.faults or allowed_faults
+    if names := set(options.faults) - set(allowed_faults):
+        parser.error(f"the faults {sorted(names)} require --concurrent-faults=1")
     return options
+
+
+def has_disk_faults(options):
+    return not options.connect and any(name in DISK_FAULT_TYPES for name in options.faults)
+
+
+def enter_mount_namespace():
+    """Restarts this program as root of its own user and mount namespaces."""
+    if MOUNT_NAMESPACE_VARIABLE not in os.environ:
+        os.environ[MOUNT_NAMESPACE_VARIABLE] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--mount", sys.executable, *sys.argv])
 
 
 def start_clients(options, stack, network, addresses, secret_file):
@@ -89,12 +112,15 @@ def record_simulated_cluster(options, stack):
         closing(NamespaceNetwork() if needs_namespaces else LoopbackNetwork()))
     cluster = stack.enter_context(closing(SimulatedCluster(network, directory, options.base_port)))
     for index in range(options.machines):
-        cluster.start_machine(
-            Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network))
+        machine = Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network)
+        if has_disk_faults(options):
+            machine.mount_disk()
+        cluster.start_machine(machine)
     clients = start_clients(options, stack, network, cluster.get_addresses(), cluster.secret_file)
     count = options.concurrent_faults
     injectors = [FaultInjector(cluster, clients.processes, slice(index, None, count), directory,
-                               options.seed * count + index) for index in range(count)]
+                               options.seed * count + index, options.long_outages)
+                 for index in range(count)]
     with ThreadPoolExecutor(count) as executor:
         for future in [executor.submit(injector.inject_faults, options.faults, options.duration,
                                        options.fault_gap) for injector in injectors]:
@@ -109,6 +135,8 @@ def record_simulated_cluster(options, stack):
 
 def main():
     options = parse_options()
+    if has_disk_faults(options):
+        enter_mount_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the nodes, as Ctrl-C does.
     is_temporary = not options.history_directory
     if is_temporary:

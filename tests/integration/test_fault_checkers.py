@@ -3,11 +3,12 @@
 import pytest
 
 import check
-from checkers import failures, messages, objects, processes, storage, tasks
+from checkers import deadlines, failures, messages, objects, processes, storage, tasks
 from history import Fault, History
 
 UNKNOWN = {"error": "node-down", "outcome": "unknown"}
 NOT_APPLIED = {"error": "node-down", "outcome": "not-applied"}
+MACHINES = {"m0": ["b"], "m1": ["c"], "m2": ["d"]}
 CASES = []
 
 
@@ -26,6 +27,11 @@ def make_actor(name, *steps, node="a", end_time=100, **start_fields):
     events += make_event("end", end_time) if end_time else []
     return [{"actor": f"c/w/0/{name}".rstrip("/"), "index": index, "node": node, **event}
             for index, event in enumerate(events)]
+
+
+def make_fault(*arguments, **fields):
+    """A fault in a cluster of the servers b, c and d. The node a is a client."""
+    return Fault(*arguments, **{"machines": MACHINES, **fields})
 
 
 def add_cases(checker, valid, *invalid):
@@ -140,6 +146,15 @@ def build_register(results):
         ("register-write", 9, 10, True, 3))
 
 
+@add_cases(objects.check_conflicts, (3, 1), (3, 2), (1, 1), (9, 1))
+def build_conflicting_store(arguments):
+    other_start, conflict_count = arguments
+    read = make_operation("register-read", 2, 2.5, 0, object="o")
+    store = make_operation("register-write", 5, 6, conflict_count, object="o")
+    swap = make_operation("register-swap", other_start, other_start + 0.5, 0, object="o")
+    return History(make_actor("first", read, store) + make_actor("second", swap))
+
+
 @add_cases(objects.check_registers, 1, 0)
 def build_concurrent_swaps(result):
     return make_object_history(("register-swap", 1, 2, 0, 1), ("register-swap", 1, 2, result, 2))
@@ -156,9 +171,12 @@ def build_unfinished_process(fault):
     return History(make_actor("process", end_time=None), [Fault(fault[0], 1, 2, [fault[1]])])
 
 
-@add_cases(processes.check_lost_processes, "b", "c")
-def build_lost_spawn(paused_node):
-    return History(make_actor("", make_operation("spawn", 1, 1, child="c/w/0/child", peer="b")),
+@add_cases(processes.check_lost_processes, ("b", 1), ("c", 1), ("b", 0))
+def build_lost_spawn(arguments):
+    paused_node, report_count = arguments
+    spawn = make_operation("spawn", 1, 1, child="c/w/0/child", peer="b")
+    report = make_event("child-down", 5, child="c/w/0/child", reason="node-down")
+    return History(make_actor("", spawn, report * report_count),
                    [Fault("pause", 0, 9, [paused_node])])
 
 
@@ -187,7 +205,11 @@ def build_exit_report(report):
 @add_cases(tasks.check_answers, make_operation("job", 1, 2, [4, 15], inputs=[2, 32]),
            make_operation("job", 1, 2, [15, 4], inputs=[2, 32]))
 @add_cases(failures.check_groups, make_operation("group-change", 1, 2),
-           make_operation("group-change", 1, 2, False))
+           make_operation("group-change", 1, 2, False, observer="b"))
+@add_cases(processes.check_refused_migrations, make_operation("refused-migrate", 1, 2, "refused"),
+           make_operation("refused-migrate", 1, 2, "moved"))
+@add_cases(tasks.check_cancelled_jobs, make_operation("job-state", 1, 2, "cancelled"),
+           make_operation("job-state", 1, 2, "running"))
 def build_final_round(events):
     return History(make_actor("", events, final=True))
 
@@ -211,18 +233,18 @@ def build_late_loss_reports(sequences):
                    [Fault("pause", 0.5, 5, ["b"])])
 
 
-@add_cases(failures.check_report_delays, (25.9, "pause", 30), (26.1, "pause", 30))
-@add_cases(failures.check_report_delays, (40, "pause", 22), (40, "kill", 22))
+@add_cases(deadlines.check_report_delays, (25.9, "pause", 30), (26.1, "pause", 30))
+@add_cases(deadlines.check_report_delays, (40, "pause", 22), (40, "kill", 22))
 def build_late_report(arguments):
     end, kind, fault_end = arguments
     return make_failed_monitor(end, Fault(kind, 21, fault_end, ["b"]))
 
 
-@add_cases(failures.check_report_delays, ("c", "drain"), ("b", "drain"), ("c", "masked"))
+@add_cases(deadlines.check_report_delays, ("c", "drain"), ("b", "drain"), ("b", "masked"))
 def build_kill_after_a_drain(arguments):
     last_node, kind = arguments
-    target = make_actor("target", node="b")
-    target[-1]["node"] = last_node
+    target = make_actor("target", make_event("receive", 9.5), node="b")
+    target[-2]["node"] = target[-1]["node"] = last_node
     watcher = make_actor("", make_operation("spawn", 0, 1, child="c/w/0/target", peer="b"),
                          make_operation("monitor", 2, 100, target="c/w/0/target", peer="b"))
     return History(target + watcher, [Fault(kind, 5, 9, ["b"]), Fault("kill", 10, 11, ["b"])])
@@ -235,7 +257,7 @@ def build_kill_after_a_drain(arguments):
 def build_failed_map(arguments):
     name, fault_kind, nodes = arguments
     return History(make_actor("", make_operation(name, 1, 5, UNKNOWN, holders=["b", "c"])),
-                   [Fault(fault_kind, 1, 9, nodes)])
+                   [make_fault(fault_kind, 1, 9, nodes)])
 
 
 @add_cases(tasks.check_effects, UNKNOWN, NOT_APPLIED)
@@ -292,22 +314,91 @@ def build_listing_before_drop(listing):
                               make_operation("stored-drop", 5, 6, True, key="k")))
 
 
-@add_cases(storage.check_catalog_delays, ("stored-put", 5.5),
+@add_cases(deadlines.check_catalog_delays, ("stored-put", 5.5),
            ("stored-list", 6.5), ("stored-put", 6.5), ("job-submit", 6.5))
 def build_failed_catalog_operation(arguments):
     name, end_time = arguments
     return History(make_actor("", make_operation(name, 1, end_time, NOT_APPLIED)))
 
 
-@add_cases(failures.check_task_availability, ("m1", 3), ("m0", 3), ("m1", 5))
+@add_cases(failures.check_task_availability, ("c", 3), ("b", 3), ("c", 5))
 def build_job_that_failed_in_two_faults(arguments):
-    machine, voter_count = arguments
+    second_node, machine_count = arguments
+    machines = {node: [node] for node in "bcdef"[:machine_count]}
     return History(make_actor("", make_operation("job", 1, 2, UNKNOWN)),
-                   [Fault("pause", 1, 9, [node], machines=[label], voter_count=voter_count)
-                    for node, label in [("b", "m0"), ("c", machine)]])
+                   [Fault("pause", 1, 9, [node], machines=machines) for node in ("b", second_node)])
 
 
-@add_cases(failures.check_report_delays, 24, 40)
+SPLIT = make_fault("partial-partition", 1, 30, ["b"], ["c", "d"])
+CLIENT_IN_MINORITY = make_fault("partition", 1, 30, ["a", "b"], ["c", "d"])
+CATALOG_OUTAGE = make_fault("catalog", 1, 30, ["b", "c"])
+
+
+@add_cases(failures.check_false_failures, ("stored-put", CATALOG_OUTAGE), ("stored-put", SPLIT),
+           ("stored-put", make_fault("disk", 1, 30, ["b"])), ("dataset-map", CATALOG_OUTAGE),
+           ("stored-read", make_fault("kill", 1, 30, ["b"])))
+@add_cases(failures.check_false_failures, ("job-submit", CLIENT_IN_MINORITY),
+           ("map", CLIENT_IN_MINORITY))
+@add_cases(failures.check_task_availability, ("effect-map", SPLIT),
+           ("effect-map", make_fault("pause", 1, 30, ["a"])))
+def build_failure_in_fault(arguments):
+    return History(make_actor("", make_operation(arguments[0], 2, 3, UNKNOWN)), [arguments[1]])
+
+
+@add_cases(deadlines.check_catalog_delays, (6.9, CATALOG_OUTAGE), (31, CATALOG_OUTAGE),
+           (7.1, CLIENT_IN_MINORITY))
+@add_cases(deadlines.check_durations, (44, CATALOG_OUTAGE), (46, CATALOG_OUTAGE), (22, SPLIT))
+def build_slow_read(arguments):
+    return History(make_actor("", make_operation("name-read", 2, arguments[0])), [arguments[1]])
+
+
+@add_cases(deadlines.check_durations, [9], [12], [])
+def build_read_that_never_returned(kill_times):
+    return History(make_actor("", make_event("invoke", 1, operation="name-read"), end_time=None),
+                   [make_fault("kill", time, 50, ["a"]) for time in kill_times])
+
+
+@add_cases(failures.check_false_failures, ("c", 25), ("d", 25))
+@add_cases(deadlines.check_report_delays, ("c", 25), ("c", 27))
+def build_monitor_of_migrated_process(arguments):
+    paused_node, end = arguments
+    target = make_actor("t", make_event("receive", 5), node="c")
+    target[0]["node"] = "b"
+    monitor = make_operation("monitor", 20, end, "node-down", target="c/w/0/t", peer=False)
+    return History(target + make_actor("", monitor), [make_fault("pause", 21, 30, [paused_node])])
+
+
+@add_cases(deadlines.check_report_delays, 28, 30)
+def build_report_to_paused_watcher(end):
+    return make_failed_monitor(end, Fault("kill", 21, 22, ["b"]), Fault("pause", 23, 24, ["a"]))
+
+
+@add_cases(failures.check_groups, "b", "c")
+def build_stale_group(paused_node):
+    return History(make_actor("", make_operation("group-change", 2, 3, False, observer="b")),
+                   [make_fault("pause", 1, 9, [paused_node])])
+
+
+@add_cases(processes.check_drains, -1, 1)
+def build_process_on_stopped_node(drain_time):
+    return History(make_actor("", node="b", end_time=None),
+                   [make_fault("drain", drain_time, 7, ["b"]),
+                    make_fault("kill", 7, 8, ["b"], name="drain-and-stop")])
+
+
+@add_cases(failures.check_false_failures, ("b", NOT_APPLIED), ("c", NOT_APPLIED), ("b", UNKNOWN))
+def build_migration_in_drain(arguments):
+    migration = make_operation("migrate", 2, 3, arguments[1], target="c/w/0", destination="b")
+    return History(make_actor("", migration), [make_fault("drain", 1, 9, [arguments[0]])])
+
+
+@add_cases(deadlines.check_cancellations, 6, 8)
+def build_heartbeat(time):
+    return History(make_actor("", make_operation("task-cancel", 1, 2),
+                              make_event("heartbeat", time, owner="c/w/0")))
+
+
+@add_cases(deadlines.check_report_delays, 24, 40)
 def build_monitor_that_never_returned(kill_time):
     invocation = make_event("invoke", 1, operation="monitor", peer="b")
     return History(make_actor("", invocation, end_time=None),

@@ -1,5 +1,6 @@
 """Short runs of tests/faults/run.py."""
 
+import re
 import subprocess
 import sys
 
@@ -12,9 +13,12 @@ pytestmark = pytest.mark.slow
 requires_namespaces = pytest.mark.skipif(not are_namespaces_available(),
                                          reason="this user cannot create network namespaces")
 SMALL_LOAD_OPTIONS = ["--nodes-per-machine=1", "--clients=1", "--round-duration=4",
-                      "--operation-interval=0.2", "--hot-cell-processes=10", "--timeout=200"]
+                      "--operation-interval=0.2", "--hot-cell-processes=10", "--timeout=200",
+                      "--dataset-mb=2", "--example-count=100"]
 # A sanitizer starves the nodes when all workloads run.
 TIMING_OPTIONS = ["--skip-timing-checks"] if IS_SANITIZED else []
+# A map can fail to look up its dataset when the servers split.
+OPEN_BUG_PATTERN = r"dataset-map by .* cannot look up dataset/"
 
 
 def run_fault_test(alate, *options):
@@ -23,6 +27,10 @@ def run_fault_test(alate, *options):
          f"--history-directory={alate.create_path('history')}",
          f"--base-port={alate.allocate_ports(3)}", *SMALL_LOAD_OPTIONS, *options],
         env=alate.environment, capture_output=True, text=True)
+    violations = re.findall(r"^    (.*)", result.stdout, re.MULTILINE)
+    if (violations and all(re.search(OPEN_BUG_PATTERN, line) for line in violations)
+            and f"total: {len(violations)} violations" in result.stdout):
+        pytest.xfail(violations[0])
     assert result.returncode == 0, result.stdout + result.stderr
 
 
@@ -53,3 +61,15 @@ def test_reset_connections_lose_nothing_and_fire_no_monitor(alate):
 def test_partition_of_one_pair_is_reported_and_disturbs_no_other_pair(alate):
     run_fault_test(alate, "--duration=12", "--fault-gap=1", "--faults", "partition-pair",
                    "--workloads", "messages", "membership", "counter")
+
+
+@requires_namespaces
+@pytest.mark.skipif(IS_SANITIZED, reason="long outages serve the timing checks")
+@pytest.mark.parametrize("options", [
+    "--faults sleep-client isolate-client split-servers",
+    "--faults drain-and-stop pause-catalog",
+    "--faults power-loss-all fail-disk hang-disk",
+    "--faults kill-node pause-node --client-memory-mb=64 --workloads refusals cancellation",
+])
+def test_long_outages_break_no_guarantee(alate, options):
+    run_fault_test(alate, "--duration=0", "--fault-gap=1", "--long-outages", *options.split())

@@ -69,11 +69,14 @@ def test_each_remote_read_of_a_setting_is_a_wait(cluster):
     result = cluster.run_program("""
         (define rate 0)
         (set! rate 2)
-        (define (sum-rates count) (fold + 0 (map (lambda (_) rate) (iota count))))
+        (define task-count (box 0))
+        (define (sum-rates count)
+          (box-add! task-count 1)  ; After an effect, no hedge repeats the reads.
+          (fold + 0 (map (lambda (_) rate) (iota count))))
         (define (sum-nested count) (parallel-sum sum-rates (list count count)))
         (display (profile (parallel-sum sum-nested (make-list 100 5))))""")
     assert result.stdout == "2000"
-    assert count_setting_waits(result.stderr) >= 1000  # A hedged task reads again.
+    assert count_setting_waits(result.stderr) == 1000
 
 
 def test_a_read_after_a_known_dataset_is_a_wait(cluster):
@@ -81,8 +84,11 @@ def test_a_read_after_a_known_dataset_is_a_wait(cluster):
         (define rate 0)
         (set! rate 2)
         (dataset-put! 'curve 3)
-        (define (compute-price _) (let ((curve (dataset-ref 'curve))) (* curve rate)))
+        (define task-count (box 0))
+        (define (compute-price _)
+          (box-add! task-count 1)  ; After an effect, no hedge repeats the read.
+          (let ((curve (dataset-ref 'curve))) (* curve rate)))
         (parallel-sum compute-price (iota 200))
         (display (profile (parallel-sum compute-price (iota 200))))""")
     assert result.stdout == "1200"
-    assert count_setting_waits(result.stderr) >= 200  # A hedged task reads again.
+    assert count_setting_waits(result.stderr) == 200

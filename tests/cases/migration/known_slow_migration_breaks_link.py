@@ -1,6 +1,6 @@
 # A link between two live processes stays intact when both migrate, however long one
 # of the migrations takes, and whether or not it succeeds. No pause here exceeds 1.5 s.
-# repeated_pauses_fail_large_migration.py checks the outcome of the migration.
+# slow_link_migration_keeps_link.py also requires the migration to succeed.
 # case: severity=1
 import time
 
@@ -20,7 +20,13 @@ destination_pids = [cluster.get_node_pid("a1")]
 # The pauses of the destination slow down the transfer of the large heap.
 with pause_processes(destination_pids):
     client.run_setup("""
-      (spawn (lambda () (capture-error (migrate! large 'a1))))
+      (define migration
+        (async (current-node)
+               (lambda ()
+                 (guard (raised ((and (node-down-error? raised) (eq? (error-node raised) 'a1))
+                                 (if (eq? (error-outcome raised) 'not-applied) 'a0 raised)))
+                   (migrate! large 'a1)
+                   'a1))))
       (sleep 0.5)
       (call small (lambda () (migrate! 'b1) (send large 'moved) #t))
       (sleep 0.5)""")
@@ -30,3 +36,5 @@ for _ in range(0 if IS_CONTROL else 5):
         time.sleep(1)
 time.sleep(4)
 check_equal("the states", "(#t #t)", client.evaluate_source("(get-states)"))
+check_equal("the node after the migration", client.evaluate_source("(await migration)"),
+            client.evaluate_source("(call large current-node)"))

@@ -1,25 +1,10 @@
 """Compares the reported failures with the injected faults."""
 
+import math
+
+from checkers.reachability import (RECOVERY_TIMEOUT, REPORT_TIMEOUT, find_blocking_faults,
+                                   find_fatal_faults, find_recent_faults, separates_any_pair)
 from history import SEND_OPERATIONS
-
-REPORT_TIMEOUT = 5
-# How long after the end of a fault a node may still be reported as down.
-RECOVERY_TIMEOUT = 5
-
-
-def find_fatal_faults(history, actor):
-    """Returns the kills of the nodes on which `actor` can have been after its last event."""
-    nodes = {actor.events[-1]["node"]}
-    for migration in history.migrations_by_target.get(actor.name, ()):
-        if migration.error or migration.end + history.clock_error >= actor.last_time:
-            nodes.add(migration.arguments["destination"])
-    return [fault for fault in history.faults
-            if fault.kind == "kill" and nodes.intersection(fault.nodes)
-            and fault.active_end + history.clock_error >= actor.last_time]
-
-
-def find_recent_faults(history, operation):
-    return history.find_faults(operation.start - RECOVERY_TIMEOUT, operation.end)
 
 
 def was_peer_unreachable(history, operation, peer):
@@ -34,7 +19,7 @@ def was_spawn_disturbed(history, spawn):
 
 def was_killed_in_round(history, operation, node):
     round_start = history.get_round(operation.actor).events[0]["time"]
-    return bool(history.find_faults(round_start, operation.end, "kill", node))
+    return bool(history.find_faults(round_start, operation.end, ["kill"], node))
 
 
 def was_target_lost(history, operation):
@@ -54,36 +39,28 @@ def reports_earlier_loss(history, operation):
     operations = operation.actor.operations
     for previous in reversed(operations[:operations.index(operation)]):
         if previous.name in ("send", "try-send"):
-            return not previous.error and was_path_disturbed(history, previous)
+            return not previous.error and bool(find_blocking_faults(history, previous))
         if previous.name in SEND_OPERATIONS and previous.outcome != "unknown":
             break
     return False
 
 
-def was_path_disturbed(history, operation):
-    peer = operation.arguments.get("peer")
-    if peer and not operation.actor.is_mobile:
-        return was_peer_unreachable(history, operation, peer)
-    return bool(find_recent_faults(history, operation))
-
-
-def was_refused_by_drain(history, operation):
-    return operation.name == "migrate" and operation.outcome == "not-applied" and any(
-        fault.kind == "drain" and operation.arguments["destination"] in fault.nodes
-        and fault.overlaps_interval(operation.start - history.clock_error,
-                                    operation.end + history.clock_error)
-        for fault in history.faults)
-
-
 def is_failure_justified(history, operation):
-    if was_refused_by_drain(history, operation):
-        return True
-    return (was_path_disturbed(history, operation) or was_target_lost(history, operation)
+    if operation.name == "migrate" and operation.outcome == "not-applied" and any(
+            operation.arguments["destination"] in drain.nodes
+            for drain in find_recent_faults(history, operation, ["drain"])):
+        return True  # A draining node accepts no process.
+    if operation.name == "effect-job":  # A fault of its servers ends it, also before the wait.
+        round_start = operation.actor.events[0]["time"]
+        if any(separates_any_pair(fault, history.servers)
+               for fault in history.find_faults(round_start - RECOVERY_TIMEOUT, operation.end)):
+            return True
+    return (find_blocking_faults(history, operation) or was_target_lost(history, operation)
             or reports_earlier_loss(history, operation))
 
 
 def check_false_failures(history):
-    """A node-down needs a fault between the two nodes, or any fault if the nodes are unknown."""
+    """A node-down needs a fault that denied the operation one of its nodes, or the quorum."""
     for operation in history.operations:
         if operation.error == "node-down" and not is_failure_justified(history, operation):
             yield f"no fault explains {operation}"
@@ -96,70 +73,14 @@ def check_false_failures(history):
 
 def check_groups(history):
     for operation in history.select_operations("group-change"):
-        if operation.result is False and not find_recent_faults(history, operation):
+        if operation.result is False and not was_peer_unreachable(
+                history, operation, operation.arguments["observer"]):
             yield f"another node did not see {operation}"
 
 
-def find_report_deadline(history, operation, fault):
-    """Returns the time by which `operation` must have completed because of `fault`, or None."""
-    nodes = (operation.node, operation.arguments["peer"])
-    if nodes[0] == nodes[1] or not fault.separates_nodes(*nodes):
-        return None
-    if fault.kind == "partial-partition" and set(nodes) & set(history.client_nodes.values()):
-        return None  # Another machine relays a client's traffic.
-    own_client = history.client_nodes.get(operation.actor.name.split("/")[0])
-    if "object" in operation.arguments and nodes[1] == own_client:
-        return None  # It waits for its client: see "A client that sleeps" in docs/guarantees.md.
-    deadline = max(operation.start, fault.active_start) + REPORT_TIMEOUT + history.clock_error
-    is_permanent = fault.kind == "kill" and operation.start + history.clock_error < fault.start
-    if not is_permanent and fault.active_end < deadline:
-        return None
-    is_observer_stopped = any(history.find_faults(fault.start, deadline, kind, operation.node)
-                              for kind in ("pause", "kill"))
-    return None if is_observer_stopped else deadline
-
-
-def measure_report_delays(history):
-    """Yields (seconds, operation, fault) for each operation that had to report a fault."""
-    for operation in history.operations:
-        if (not operation.arguments.get("peer") or operation.actor.is_mobile
-                or operation.name == "await-loss"
-                or not operation.error and operation.end - operation.start < REPORT_TIMEOUT):
-            continue
-        # An operation that never returned was still waiting when its node was killed.
-        end = min([operation.end, *(fault.start for fault in history.find_faults(
-            operation.start, operation.end, "kill", operation.node))])
-        for fault in history.find_faults(operation.start, end):
-            if deadline := find_report_deadline(history, operation, fault):
-                yield end - deadline + REPORT_TIMEOUT, operation, fault
-
-
-def check_report_delays(history):
-    for delay, operation, fault in measure_report_delays(history):
-        if delay > REPORT_TIMEOUT:
-            yield f"no report for {delay:.2f} s of the {fault.kind} at {fault.start}: {operation}"
-
-
-def may_lack_quorum(faults):
-    """Whether half of the voters were affected at one time, or were still recovering."""
-    return any(2 * len({machine for other in faults for machine in other.machines
-                        if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)})
-               >= fault.voter_count for fault in faults)
-
-
 def check_task_availability(history):
-    """Work without effects fails only if its client is isolated, or every copy is unreachable."""
-    for operation in history.select_operations("map", "sum", "job", "dataset-map"):
-        if not operation.error:
-            continue
-        faults = [fault for fault in find_recent_faults(history, operation)
-                  if fault.kind != "pause" or operation.node not in fault.nodes]
-        if any(operation.node in fault.nodes for fault in faults):
-            continue
-        if operation.name == "job" and may_lack_quorum(faults):
-            continue
-        holders = operation.name == "dataset-map" and operation.arguments["holders"]
-        if holders and all(any(fault.separates_nodes(operation.node, holder) for fault in faults)
-                           for holder in holders):
-            continue
-        yield f"work without effects failed: {operation}"
+    """A client's tasks and its waits for jobs outlast its sleep."""
+    for operation in history.select_operations("map", "sum", "job", "dataset-map", "effect-map"):
+        sleeps = history.find_faults(-math.inf, operation.end, ["pause"], operation.node)
+        if operation.error and not find_blocking_faults(history, operation, ignored_faults=sleeps):
+            yield f"work failed although its servers were reachable: {operation}"

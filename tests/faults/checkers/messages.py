@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from checkers.failures import REPORT_TIMEOUT
+from checkers.reachability import REPORT_TIMEOUT, find_fatal_faults
 from history import SEND_OPERATIONS, Actor, group_by
 
 
@@ -71,11 +71,11 @@ def check_gaps(history):
 
 def was_receiver_killed_before(history, stream, time):
     receiver = stream.receiver
-    return receiver and not receiver.is_mobile and not receiver.has_ended and any(
-        fault.active_start + history.clock_error < time
-        and fault.start > receiver.events[0]["time"] + history.clock_error
-        for fault in history.find_faults(receiver.last_time, time, "kill",
-                                         receiver.events[0]["node"]))
+    kills = find_fatal_faults(history, receiver) if receiver and not receiver.has_ended else []
+    killed_nodes = {node for fault in kills for node in fault.nodes
+                    if receiver.events[0]["time"] + history.clock_error < fault.start
+                    and fault.active_start + history.clock_error < time}
+    return kills and killed_nodes >= history.find_possible_nodes(receiver, math.inf, time)
 
 
 def check_silent_losses(history):
@@ -85,8 +85,6 @@ def check_silent_losses(history):
         send = stream.find_lost_sends().get(max(stream.sends))
         if wait.name != "await-loss" or wait.error or not send or send.name != "send":
             continue
-        if history.find_faults(send.start, wait.end, "pause", wait.node):
-            continue  # The timer that ends the wait may expire before the failure detector's.
         if (send.end + REPORT_TIMEOUT < stream.get_close_time()
                 or was_receiver_killed_before(history, stream, send.start)):
             yield f"lost with no report: {send}"

@@ -116,3 +116,23 @@ def check_registers(history):
                 yield f"two swaps replaced the value of {reads[0]}"
             zones.append((first_end, last.start, last))
         yield from check_zones(zones)
+
+
+def check_conflicts(history):
+    """Each conflict of a store needs a write by another actor since this actor's last read."""
+    for operations in group_by_object(history, "register-write", "register-swap", "register-read"):
+        writes = [operation for operation in operations if operation.name != "register-read"]
+        read_times = {}
+        for operation in sorted(operations, key=lambda operation: operation.start):
+            if operation.name == "register-write" and operation.result:
+                read_time = read_times.get(operation.actor, operation.start)
+                write_count = sum(write.actor is not operation.actor
+                                  and write.start <= get_latest_effect_time(history, operation)
+                                  and get_latest_effect_time(history, write) >= read_time
+                                  for write in writes)
+                if operation.result > write_count:
+                    yield f"only {write_count} writes can conflict with {operation}"
+            if operation.name == "register-read":
+                read_times[operation.actor] = operation.start
+            else:  # A swap reads too, and so does a store after a conflict.
+                read_times.setdefault(operation.actor, operation.start)

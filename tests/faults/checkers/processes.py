@@ -1,6 +1,7 @@
 """One runner per process, no lost process, one report per monitor, and progress."""
 
-from checkers.failures import find_fatal_faults, was_spawn_disturbed
+from checkers.failures import was_spawn_disturbed
+from checkers.reachability import find_fatal_faults
 
 
 def check_single_runner(history):
@@ -24,8 +25,27 @@ def check_lost_processes(history):
         if spawn.error or child in history.actors:
             continue
         reason = reasons.get(child)
-        if reason not in (None, "node-down") or not was_spawn_disturbed(history, spawn):
+        is_reported = reason == "node-down" or reason is None and not spawn.actor.has_ended
+        if not is_reported or not was_spawn_disturbed(history, spawn):
             yield f"the process never started, and its monitor reported {reason}: {spawn}"
+
+
+def check_drains(history):
+    """The stop of a drained node kills no process that is older than the drain."""
+    for actor in history.actors.values():
+        kills = [] if actor.has_ended else find_fatal_faults(history, actor)
+        if kills and all(
+                kill.name == "drain-and-stop" and any(
+                    actor.events[0]["time"] < drain.start for drain in
+                    history.find_faults(kill.start - 1, kill.start, ["drain"], kill.nodes[0]))
+                for kill in kills):
+            yield f"lost with a drained node after {actor.events[-1]}"
+
+
+def check_refused_migrations(history):
+    for operation in history.select_operations("refused-migrate"):
+        if operation.result == "moved":
+            yield f"a node that cannot hold the process accepted it: {operation}"
 
 
 def check_exit_reports(history):
@@ -45,8 +65,8 @@ def check_unexpected_errors(history):
     for event in history.select_events("crash"):
         yield f"uncaught error: {event}"
     for operation in history.operations:
-        if operation.error == "unexpected" or (operation.error == "dataset"
-                                               and not operation.name.startswith("name-")):
+        if operation.error in ("unexpected", "limit") or (
+                operation.error == "dataset" and not operation.name.startswith("name-")):
             yield f"undocumented error: {operation}"
 
 

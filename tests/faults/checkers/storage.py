@@ -1,6 +1,5 @@
 """What was confirmed as stored is never lost or changed, and what was dropped does not return."""
 
-from checkers.failures import REPORT_TIMEOUT
 from history import group_by
 
 
@@ -32,12 +31,3 @@ def check_durability(history):
                         yield f"confirmed, but lost: {write}"
                 elif is_dropped or write.outcome == "not-applied":
                     yield f"dropped or not applied, but listed: {write}"
-
-
-def check_catalog_delays(history):
-    """An operation on the catalog raises node-down in time or not at all."""
-    for operation in history.select_operations("stored-list", "stored-drop", "stored-put",
-                                               "stored-submit", "dataset-put", "job-submit"):
-        if (operation.error == "node-down" and operation.end - operation.start > REPORT_TIMEOUT
-                and not history.find_faults(operation.start, operation.end, node=operation.node)):
-            yield f"raised after more than {REPORT_TIMEOUT} s: {operation}"

@@ -33,6 +33,12 @@ def check_effects(history):
             yield f"has an effect although reported as not applied: {operation}"
 
 
+def check_cancelled_jobs(history):
+    for operation in select_successes(history, "job-state"):
+        if operation.result == "running":
+            yield f"a job was running after job-cancel! had returned: {operation}"
+
+
 def get_expected_lines(operation):
     return [f"{operation.actor.name} {number} {suffix}"
             for number in operation.arguments["inputs"] for suffix in ("before", "after")]

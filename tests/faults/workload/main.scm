@@ -15,7 +15,7 @@
 (define (is-stopping?) (file-exists? (string-append history-directory "/stop")))
 
 (include "recording.scm" "samples.scm" "messages.scm" "streams.scm" "objects.scm" "tasks.scm"
-         "storage.scm")
+         "storage.scm" "cancellation.scm" "refusals.scm")
 
 ;; Each entry is (name concurrent-round-count run-round).
 (define workloads
@@ -37,6 +37,9 @@
     (effects 1 ,run-effect-round)
     (jobs 1 ,run-job-round)
     (datasets 1 ,run-dataset-round)
+    (dataset-jobs 1 ,run-dataset-job-round)
+    (cancellation 1 ,run-cancellation-round)
+    (refusals 1 ,run-refusal-round)
     (storage 1 ,run-storage-round)
     (names 1 ,run-name-round)))
 

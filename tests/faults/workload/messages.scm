@@ -55,10 +55,18 @@
                            ((send/ack) (send/ack pid message) #t)
                            ((call) (call pid message)))))))
 
+;; Starts again if the node is paused meanwhile, because its failure detector does too.
+(define (sleep-without-pause duration)
+  (let loop ((start-time (current-second)) (previous-time (current-second)))
+    (sleep 0.25)
+    (let ((time (current-second)))
+      (cond ((> time (+ previous-time 1)) (loop time time))
+            ((< time (+ start-time duration)) (loop start-time time))))))
+
 ;; Waits in a `recv` with no `after` clause, which must raise if a message was lost.
 (define (await-loss-report)
   (let ((waiter (self)))
-    (spawn (lambda () (sleep loss-timeout) (send waiter 'timeout)))
+    (spawn (lambda () (sleep-without-pause loss-timeout) (send waiter 'timeout)))
     (recv ('timeout #t))))
 
 ;; Bursts keep several messages of one sender in flight while a route changes.
@@ -75,9 +83,19 @@
     (let ((burst-count (repeat-until actor deadline (* burst-size operation-interval) send-burst!)))
       (if mobile?
           (send-message! actor receiver 'send/ack (* burst-count burst-size) (draw-sample actor #f))
-          (record-operation! actor 'await-loss (describe-target receiver) await-loss-report)))))
+          (record-operation! actor 'await-loss
+                             (cons* 'until (+ (current-second) loss-timeout)
+                                    (describe-target receiver))
+                             await-loss-report)))))
 
 (define (get-candidate-nodes mobile?) (if mobile? servers all-nodes))
+
+(define (spawn-senders-and-watchers round receiver candidates mobile? deadline)
+  (let* ((senders (spawn-actors round 'sender 4 candidates mobile?
+                                (lambda (actor) (send-messages actor receiver mobile? deadline))))
+         (watchers (spawn-actors round 'watcher 4 candidates mobile?
+                                 (lambda (actor) (watch-process actor receiver deadline)))))
+    (append senders watchers)))
 
 (define (run-message-round round mobile?)
   (let* ((deadline (draw-deadline round))
@@ -86,12 +104,8 @@
                                 (lambda (actor)
                                   (receive-messages actor mobile? (+ deadline loss-timeout))))))
     (when receiver
-      (let* ((senders (spawn-actors round 'sender 4 candidates mobile?
-                                    (lambda (actor)
-                                      (send-messages actor receiver mobile? deadline))))
-             (watchers (spawn-actors round 'watcher 4 candidates mobile?
-                                     (lambda (actor) (watch-process actor receiver deadline))))
-             (handles (cons receiver (append senders watchers))))
+      (let ((handles (cons receiver
+                           (spawn-senders-and-watchers round receiver candidates mobile? deadline))))
         (await-actors round (append handles
                               (if mobile? (spawn-migrators round handles deadline) '())))))))
 
@@ -118,7 +132,8 @@
 
 (define (watch-node actor)
   (let ((node (draw-element actor servers)))
-    (when (record-operation! actor 'monitor-node (list 'peer node)
+    (when (record-operation! actor 'monitor-node
+                             (list 'peer node 'until (+ (current-second) (* 2 round-duration)))
                              (lambda ()
                                (monitor-node node)
                                (recv (('down _ _ reason) reason)

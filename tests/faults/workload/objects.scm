@@ -40,14 +40,19 @@
                                      (write-string (format "~a\n" value) port)
                                      #t))))))
 
+(define max-conflict-count 100)
+
 ;; A store after a stale read raises and is not applied, so a blind write reads and tries again.
+;; Returns the number of conflicts, each of which check_conflicts() matches with another write.
 (define (overwrite-cell! read-cell store!)
-  (guard (raised ((and (error-object? raised)
-                       (string-contains (error-object-message raised) "would be lost"))
-                  (read-cell)
-                  (overwrite-cell! read-cell store!)))
-    (store!)
-    #t))
+  (let loop ((conflict-count 0))
+    (guard (raised ((and (< conflict-count max-conflict-count)
+                         (error-object? raised)
+                         (string-contains (error-object-message raised) "would be lost"))
+                    (read-cell)
+                    (loop (+ conflict-count 1))))
+      (store!)
+      conflict-count)))
 
 (define (make-register-methods)
   (let ((cell (box 0)))
@@ -72,7 +77,7 @@
   (let ((table (make-weak-table))
         (key (make-ref)))
     `((register-read ,(lambda (value) (weak-table-ref table key 0)))
-      (register-write ,(lambda (value) (weak-table-set! table key value) #t)))))
+      (register-write ,(lambda (value) (weak-table-set! table key value) 0)))))
 
 (define object-constructors
   `((counter ,make-counter-methods) (input-port ,make-input-port-methods)
@@ -118,7 +123,7 @@
     (define (move-and-use! actor methods)
       (let ((previous-node (current-node)))
         (record-migration! actor (actor-name actor) (self))
-        (record-operation! actor 'collect-garbage '()
+        (record-operation! actor 'collect-garbage (list 'peer previous-node)
                            (lambda () (await (async previous-node collect-garbage)) #t))
         (apply-method! actor name home (draw-element actor methods) #f)))
     (define (run-holder actor)

@@ -72,6 +72,7 @@
   (list 'error (cond ((node-down-error? raised) 'node-down)
                      ((dataset-error? raised) 'dataset)
                      ((no-process-error? raised) 'no-process)
+                     ((limit-error? raised) 'limit)
                      (else 'unexpected))
         'outcome (and (node-down-error? raised) (error-outcome raised))
         'message (if (error-object? raised)

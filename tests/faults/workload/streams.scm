@@ -47,7 +47,7 @@
          (candidates (get-candidate-nodes mobile?))
          (receiver (spawn-actor round 'receiver (draw-element round candidates) mobile?
                                 (lambda (actor)
-                                  (record-operation! actor 'receive-streams '()
+                                  (record-operation! actor 'receive-streams (list 'until deadline)
                                                      (lambda () (receive-streams deadline)))))))
     (when receiver
       (let ((handles (cons receiver

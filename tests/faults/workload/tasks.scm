@@ -101,6 +101,31 @@
                         (record-operation! round 'dataset-map (list 'inputs inputs 'holders holders)
                                            map-dataset)))))))
 
+;; Jobs without effects whose nested maps read large datasets.
+(define (run-dataset-job-round round)
+  (let* ((inputs (draw-inputs round))
+         (names (list-tabulate 3 (lambda (index) (list run-id (actor-name round) index))))
+         (element-count (exact (ceiling (* (get-setting 'dataset-mb) 125000)))))
+    (define (put-shard! name)
+      (record-operation! round 'dataset-put '()
+                         (lambda ()
+                           (dataset-put! name (cons name (make-f64vector element-count
+                                                                         (inexact (car inputs)))))
+                           #t)))
+    (define (read-shard shard offset)
+      (compute-answer (+ offset (exact (f64vector-ref (cdr shard) (- element-count 1))))))
+    (define (map-shards offset) (dataset-map read-shard names (iota 3 offset)))
+    (define (run-job) (concatenate (parallel-map map-shards (iota (/ task-count 3) 0 3))))
+    (define (submit-and-await! index)
+      (let ((name (list run-id (actor-name round) index)))
+        (and (record-operation! round 'job-submit '() (lambda () (job-submit name run-job) #t))
+             (record-operation! round 'job (list 'inputs inputs) (lambda () (job-result name))))))
+    (when (every put-shard! names)
+      (repeat-until round (draw-deadline round) operation-interval submit-and-await!)
+      (for-each (lambda (name)
+                  (record-operation! round 'dataset-drop '() (lambda () (dataset-drop! name) #t)))
+                names))))
+
 ;; Actors on several nodes put different values under each name at about the same time.
 (define (run-name-round round)
   (let ((prefix (actor-name round))

@@ -93,10 +93,15 @@ class SimulatedNetwork {
   void resume_node(SimulatedNode& node);
   /// Drops the packets from `source` to `destination`.
   void block_link(NodeId source, NodeId destination) {
-    blocked_links_.emplace(source, destination);
+    blocked_links_.try_emplace({source, destination}, now_);
   }
   void unblock_link(NodeId source, NodeId destination) {
     blocked_links_.erase({source, destination});
+  }
+  /// For how long every packet from `source` to `destination` has been dropped.
+  Duration get_blocked_duration(NodeId source, NodeId destination) const {
+    const auto link = blocked_links_.find({source, destination});
+    return link == blocked_links_.end() ? Duration() : now_ - link->second;
   }
   /// Delivers the packets from `source` to `destination` only after `duration`, in order.
   void stall_link(NodeId source, NodeId destination, Duration duration);
@@ -166,8 +171,8 @@ class SimulatedNetwork {
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;
   boost::unordered_flat_map<std::tuple<NodeId, NodeId, Lane>, Instant> last_arrival_times_;
-  std::set<std::pair<NodeId, NodeId>> blocked_links_;
-  std::vector<Event> events_;  // A min-heap.
+  std::map<std::pair<NodeId, NodeId>, Instant> blocked_links_;  // With the start of the block.
+  std::vector<Event> events_;                                   // A min-heap.
   Duration next_packet_delay_{};
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;

@@ -9,6 +9,7 @@ using enum ProxyReply::Status;
 
 size_t CellHistory::record_start(const SimulatedNode& caller, GlobalId cell, GlobalId target,
                                  bool is_write) {
+  pending_indexes_.insert(operations_.size());
   operations_.push_back({&caller, cell, target, is_write, network_.get_now(), get_version(cell)});
   return operations_.size() - 1;
 }
@@ -32,6 +33,7 @@ uint64_t CellHistory::record_write(size_t index) {
 void CellHistory::record_result(size_t index, ProxyReply::Status status, uint64_t version) {
   Operation& operation = operations_.at(index);
   history_.check(!std::exchange(operation.status, status), "P3: an operation returned twice");
+  pending_indexes_.erase(index);
   operation.end_index = operations_.size();
   if (status != kApplied) {
     history_.check(status == kUnknown || !operation.written_version,
@@ -52,17 +54,19 @@ void CellHistory::record_collection(GlobalId cell, bool has_moved) {
   Cell& record = cells_[cell];
   record.must_be_unused = true;
   record.has_moved = has_moved;
-  // A documented limit: a node that exits may take along the grants that it has just forwarded.
   for (const auto& [id, holder] : record.holders) {
     if (!holder->is_crashed) continue;
     for (const auto& other : record.holders) {
-      if (other.second->endpoint.has_exited(id)) record.must_be_unused = false;
+      if (other.second->endpoint.has_exited(id)) record.has_exited_holder = true;
     }
   }
 }
 
-void CellHistory::check_lifetime(GlobalId cell, bool may_have_successor) {
+void CellHistory::check_lifetime(const SimulatedNode& user, GlobalId cell,
+                                 bool may_have_successor) {
   const Cell& record = cells_[cell];
+  // A documented limit: a node that exits may take along the grants that it forwarded to clients.
+  if (record.has_exited_holder && user.membership.get_self().is_client) return;
   history_.check(!record.must_be_unused || (record.has_moved && may_have_successor),
                  "P3: a cell was collected while it had a proxy");
 }
@@ -75,6 +79,15 @@ void CellHistory::check_failure_reports(NodeId home, Instant time,
                        operation.start_time > time ||
                        find_awaited_home(operation.caller->get_id(), operation.target) != home,
                    "P5: a proxy operation did not fail within 5 s");
+  }
+}
+
+void CellHistory::for_each_pending_operation(
+    const std::function<void(NodeId, GlobalId, Instant)>& visit) {
+  for (const size_t index : pending_indexes_) {
+    const Operation& operation = operations_[index];
+    if (operation.caller->is_running())
+      visit(operation.caller->get_id(), operation.target, operation.start_time);
   }
 }
 

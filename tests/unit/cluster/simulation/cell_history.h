@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/proxy/proxy_service.h"
@@ -33,11 +34,13 @@ class CellHistory {
   void record_holder(const SimulatedNode& node, GlobalId cell);
   /// The home has freed `cell`.
   void record_collection(GlobalId cell, bool has_moved);
-  /// A proxy of `cell` is in use. One that has a successor does not need the cell itself.
-  void check_lifetime(GlobalId cell, bool may_have_successor);
+  /// `user` has a proxy of `cell`. One that has a successor does not need the cell itself.
+  void check_lifetime(const SimulatedNode& user, GlobalId cell, bool may_have_successor);
 
   /// Checks that no operation that another node began on a cell of `home` by `time` is pending.
   void check_failure_reports(NodeId home, Instant time, const HomeResolver& find_awaited_home);
+  /// Passes the caller, the target and the start of each pending operation of a running node.
+  void for_each_pending_operation(const std::function<void(NodeId, GlobalId, Instant)>& visit);
   /// Checks that every operation of a live caller has a result.
   void check_completion();
   size_t count_failed_operations() const;
@@ -61,11 +64,13 @@ class CellHistory {
     std::map<NodeId, const SimulatedNode*> holders;
     bool must_be_unused = false;
     bool has_moved = false;
+    bool has_exited_holder = false;  ///< When it was collected.
   };
 
   const SimulatedNetwork& network_;
   History& history_;
   std::vector<Operation> operations_;
+  std::set<size_t> pending_indexes_;
   std::map<GlobalId, Cell> cells_;
 };
 

@@ -168,7 +168,7 @@ class DatasetWorkload final : public Workload {
       if (const auto* failure = std::get_if<Failure>(&result)) {
         history_.check(!must_exist() || failure->kind != FailureKind::kInvalidName,
                        "datasets: a confirmed name was reported as invalid");
-        return history_.check(!must_exist() || faults_.may_lack_majority(reader),
+        return history_.check(!must_exist() || faults_.may_lack_majority(reader, /*start=*/{}),
                               "datasets: a confirmed dataset was unreadable");
       }
       const auto& [bytes, dependencies] = std::get<Payload>(result);

@@ -30,6 +30,8 @@ enum class FaultInjector::Fault : uint8_t {
   kCount
 };
 
+/// A partition that is no longer than this must have no visible effect.
+constexpr Duration kMaxResetDuration = 140ms;
 constexpr std::array kFaultNames = {
     "crash",          "machine_crash",     "stop",         "pause",     "isolation",   "split",
     "pair_partition", "one_way_partition", "stall",        "reset",     "drain",       "join",
@@ -163,9 +165,10 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
     case Fault::kOneWayPartition:
       return block_link(node.get_id(), other, duration);
     case Fault::kStall:
+      outages_.record_link_outage(node.get_id(), other, duration);
       return network_.stall_link(node.get_id(), other, duration);
     case Fault::kReset:
-      return partition_nodes(side, network_.draw_duration(10ms, 140ms));
+      return partition_nodes(side, network_.draw_duration(10ms, kMaxResetDuration));
     case Fault::kDrain:
       if (node.membership.get_self().is_client) return;
       return network_.run_on_node(node, [&node] { node.membership.set_draining(true); });
@@ -176,10 +179,12 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
     case Fault::kDamagedDisk:
       return damage_drive(node, duration);
     case Fault::kFullDisk:
+      outages_.record_disk_outage(node.membership.get_self().machine, duration);
       drive.capacity_bytes = 0;
       return network_.schedule_event(
           duration, [&drive] { drive.capacity_bytes = SimulatedDrive().capacity_bytes; });
     case Fault::kFailingDisk:
+      outages_.record_disk_outage(node.membership.get_self().machine, duration);
       drive.is_failing = true;
       return network_.schedule_event(duration, [&drive] { drive.is_failing = false; });
     default:
@@ -188,6 +193,7 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
 }
 
 void FaultInjector::block_link(NodeId source, NodeId destination, Duration duration) {
+  if (duration > kMaxResetDuration) outages_.record_link_outage(source, destination, duration);
   network_.block_link(source, destination);
   network_.schedule_event(duration, [=, this] { network_.unblock_link(source, destination); });
 }
@@ -230,6 +236,8 @@ void FaultInjector::damage_drive(SimulatedNode& node, Duration duration) {
   const auto old_files = network_.draw_boolean(0.5) ? drive.files : SimulatedDrive::FileMap();
   network_.schedule_event(duration / 2, [=, this, &node, &drive] {
     lose_power(node.membership.get_self().machine, duration / 2);
+    // A sweep or a read finds the damage only later.
+    outages_.record_disk_outage(node.membership.get_self().machine, 1min);
     if (network_.draw_boolean(0.4)) return drive.corrupt_files(network_);
     drive.files = old_files;
   });

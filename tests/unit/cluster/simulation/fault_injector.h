@@ -31,9 +31,11 @@ class FaultInjector {
   /// Whether `node` has been cut off from some other node, or has stopped.
   bool is_affected(NodeId node) const;
   bool exceeds_one_failure() const { return exceeds_one_failure_; }
-  /// Whether the faults so far may have denied `node` the catalog, or a majority of the servers or
-  /// of some replicas.
-  bool may_lack_majority(NodeId node) const { return exceeds_one_failure_ || is_affected(node); }
+  /// Whether the faults since `start` may have denied `node` the catalog, or a majority of the
+  /// servers or of some replicas.
+  bool may_lack_majority(NodeId node, Instant start) const {
+    return (exceeds_one_failure_ || is_affected(node)) && outages_.has_storage_outage(node, start);
+  }
 
  private:
   enum class Fault : uint8_t;
@@ -54,6 +56,7 @@ class FaultInjector {
 
   Simulation& simulation_;
   SimulatedNetwork& network_;
+  OutageHistory& outages_ = simulation_.get_world().outages;
   FaultProfile profile_;
   std::set<NodeId> affected_nodes_;
   size_t initial_node_count_ = network_.get_nodes().size();

@@ -80,11 +80,13 @@ class JobWorkload final : public Workload {
     name.accepted_user = user;
   }
 
-  void record_failure(const ModelNode& caller, const std::optional<Failure>& failure) {
+  void record_failure(const ModelNode& caller, Instant start_time,
+                      const std::optional<Failure>& failure) {
     if (!failure || failure->kind == FailureKind::kInvalidName) return;
     ++world_.node_down_count;
-    history_.check(faults_.may_lack_majority(caller.get_member().id) && !have_faults_ended_,
-                   "jobs: an operation failed although its caller had a quorum");
+    history_.check(
+        faults_.may_lack_majority(caller.get_member().id, start_time) && !have_faults_ended_,
+        "jobs: an operation failed although its caller had a quorum");
   }
 
   void submit_job(ModelNode& node, Name& name) {
@@ -94,12 +96,13 @@ class JobWorkload final : public Workload {
     job.script.job_number = ++world_.job_count;
     const Payload thunk = world_.draw_payload(node.get_memory(), job.script.encode().bytes);
     job.thunk = thunk.bytes;
+    const Instant start_time = network_.get_now();
     const auto finish = world_.begin_operation(node, "progress: a submission never ended");
     get_client(node).submit_job(
         {.name = name.text, .user = user, .is_idempotent = job.is_idempotent}, thunk,
         [=, this, &node, &name, &job](const std::optional<Failure>& failure) {
           finish();
-          record_failure(node, failure);
+          record_failure(node, start_time, failure);
           job.is_refused = failure && failure->kind != FailureKind::kNodeDownUnknown;
           if (!failure) record_acceptance(name, user);
         });
@@ -107,10 +110,11 @@ class JobWorkload final : public Workload {
 
   void cancel_job(ModelNode& node, Name& name) {
     name.may_be_cancelled = true;
+    const Instant start_time = network_.get_now();
     const auto finish = world_.begin_operation(node, "progress: a cancellation never ended");
     get_client(node).cancel_job(name.text, [=, this, &node, &name](const auto& failure) {
       finish();
-      record_failure(node, failure);
+      record_failure(node, start_time, failure);
       name.has_ended |= !failure;
     });
   }
@@ -118,15 +122,17 @@ class JobWorkload final : public Workload {
   void drop_job(ModelNode& node, Name& name) {
     if (!name.outcome) return;
     name.may_be_dropped = true;
+    const Instant start_time = network_.get_now();
     const auto finish = world_.begin_operation(node, "progress: a drop of a job never ended");
     get_client(node).drop_job(name.text, *name.accepted_user,
                               [=, this, &node](const auto& failure) {
                                 finish();
-                                record_failure(node, failure);
+                                record_failure(node, start_time, failure);
                               });
   }
 
   void query_job(ModelNode& node, Name& name) {
+    const Instant start_time = network_.get_now();
     const auto finish = world_.begin_operation(node, "progress: a query of a job never ended");
     const bool must_exist = name.accepted_user || name.has_ended;
     const bool must_have_ended = name.has_ended || have_faults_ended_;
@@ -136,7 +142,7 @@ class JobWorkload final : public Workload {
         history_.check(
             failure->kind != FailureKind::kInvalidName || !must_exist || name.may_be_dropped,
             "jobs: a confirmed job was not found");
-        return record_failure(node, *failure);
+        return record_failure(node, start_time, *failure);
       }
       const auto& report = std::get<JobReport>(result);
       record_acceptance(name, report.record.user);

@@ -150,7 +150,7 @@ size_t ModelMemory::collect_garbage() {
     }
   }
   for (const auto& [id, object] : objects_)
-    history_.check_lifetime(id, object->successor != nullptr);
+    history_.check_lifetime(node_, id, object->successor != nullptr);
   return blob_count + objects_.size();
 }
 
@@ -163,7 +163,7 @@ BoundReference ModelMemory::intern_reference(GlobalId id, ByteView /*descriptor*
   if (object == nullptr) {
     object = new Object(id);
     history_.record_holder(node_, id);
-    history_.check_lifetime(id, /*may_have_successor=*/true);
+    history_.check_lifetime(node_, id, /*may_have_successor=*/true);
   }
   return object;
 }

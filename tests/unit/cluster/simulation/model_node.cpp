@@ -29,7 +29,8 @@ Payload ModelWorld::draw_payload(ModelMemory& memory, Bytes bytes) {
 }
 
 std::function<void()> ModelWorld::begin_operation(ModelNode& node, const char* violation) {
-  const auto entry = pending_operations.emplace(pending_operations.end(), &node, violation);
+  const auto entry =
+      pending_operations.emplace(pending_operations.end(), &node, violation, network.get_now());
   return [this, entry] { pending_operations.erase(entry); };
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/migration/migration.h"
 #include "unit/cluster/simulated_disk.h"
 #include "unit/cluster/simulation/model_cells.h"
+#include "unit/cluster/simulation/outage_history.h"
 #include "unit/cluster/tasks/task_node.h"
 
 namespace alate {
@@ -56,7 +57,8 @@ struct ModelWorld {
   History history;
   SimulatedStorage storage{network};
   CellHistory cell_history{network, history};
-  std::list<std::pair<ModelNode*, const char*>> pending_operations;
+  OutageHistory outages{storage.quorum};
+  std::list<std::tuple<ModelNode*, const char*, Instant>> pending_operations;
   std::map<Bytes, int> effect_counts;   ///< See TaskNode.
   std::vector<ModelProcess> snapshots;  ///< A snapshot's bytes are its index here.
   std::vector<GlobalId> pids;           ///< Every pid, including those whose spawn is in flight.

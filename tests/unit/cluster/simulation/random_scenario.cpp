@@ -1,6 +1,7 @@
 #include "unit/cluster/simulation/random_scenario.h"
 
 #include "base/mix_bits.h"
+#include "unit/cluster/simulation/deadline_checker.h"
 #include "unit/cluster/simulation/workload.h"
 
 namespace alate {
@@ -9,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSettlingDuration = 29s;
+/// That of Joiner.
+constexpr Duration kReconnectionInterval = 3s;
 
 class RandomScenario {
  public:
@@ -22,6 +25,7 @@ class RandomScenario {
     for (size_t count = network_.draw_integer(3); count > 0; --count)
       world_.owning_client = simulation_.add_client();
     network_.run_for(100ms);
+    schedule_reconnection();
     FaultInjector faults(simulation_);
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
@@ -68,6 +72,13 @@ class RandomScenario {
     });
   }
 
+  void schedule_reconnection() {
+    network_.schedule_event(kReconnectionInterval, [this] {
+      simulation_.reconnect_clients();
+      schedule_reconnection();
+    });
+  }
+
   uint64_t count_migrations() const {
     uint64_t count = 0;
     for (const auto& node : simulation_.get_nodes())
@@ -104,6 +115,7 @@ class RandomScenario {
   Simulation simulation_;
   ModelWorld& world_ = simulation_.get_world();
   SimulatedNetwork& network_ = simulation_.get_network();
+  DeadlineChecker deadline_checker_{simulation_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   bool is_load_running_ = true;
 };

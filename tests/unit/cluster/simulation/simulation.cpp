@@ -25,10 +25,14 @@ NodeId Simulation::add_client() {
 }
 
 void Simulation::reconnect_clients() {
+  std::set<std::string> seed_names;
+  for (size_t index = 0; index < server_count_; ++index)
+    seed_names.insert(nodes_[index]->get_member().name);
   for (const auto& client : get_network().get_nodes()) {
     if (!client->is_running() || !client->membership.get_self().is_client) continue;
     for (const auto& seed : nodes_) {
-      if (!seed->get_member().is_client) client->membership.join_cluster(seed->get_node().get_id());
+      if (seed_names.contains(seed->get_member().name))
+        client->membership.join_cluster(seed->get_node().get_id());
     }
   }
 }
@@ -99,7 +103,6 @@ void Simulation::drain_and_stop_node(ModelNode& node, const std::function<void()
 void Simulation::restart_node(const SimulatedNode& node) {
   const Member& member = node.membership.get_self();
   add_node(get_network().add_node({.name = member.name, .machine = member.machine}));
-  get_network().schedule_event(5s, [this] { reconnect_clients(); });
 }
 
 void Simulation::restart_stopped_machines() {
@@ -159,24 +162,27 @@ bool Simulation::wait_until(const std::function<bool()>& condition, Duration tim
   return true;
 }
 
+NodeId Simulation::find_awaited_home(NodeId caller, GlobalId cell) {
+  ModelNode& host = *world_.nodes.at(caller);
+  const GlobalId first_target = cell;
+  for (BoundReference reference = host.get_memory().find_reference(cell); reference;
+       reference = get_handle(reference).get_successor()) {
+    cell = get_handle(reference).get_id();
+    // A notice of the move does not end a request to the former home.
+    if (std::ranges::count(host.get_cells().get_service().list_requested_objects(cell.node), cell) >
+        0)
+      return cell.node;
+  }
+  // A cell can return to its first home while the request waits at an intermediate one.
+  return cell == first_target ? cell.node : kNoNode;
+}
+
 void Simulation::check_failure_reports(NodeId node) {
   const Instant failure_time = get_network().get_now() - 5s;
   ModelNode& failed = *world_.nodes.at(node);
   world_.cell_history.check_failure_reports(
-      node, failure_time, [this](NodeId caller, GlobalId cell) {
-        ModelNode& host = *world_.nodes.at(caller);
-        const GlobalId first_target = cell;
-        for (BoundReference reference = host.get_memory().find_reference(cell); reference;
-             reference = get_handle(reference).get_successor()) {
-          cell = get_handle(reference).get_id();
-          // A notice of the move does not end a request to the former home.
-          if (std::ranges::count(host.get_cells().get_service().list_requested_objects(cell.node),
-                                 cell) > 0)
-            return cell.node;
-        }
-        // A cell can return to its first home while the request waits at an intermediate one.
-        return cell == first_target ? cell.node : kNoNode;
-      });
+      node, failure_time,
+      [this](NodeId caller, GlobalId cell) { return find_awaited_home(caller, cell); });
   for_each_process([&](ModelNode& host, ModelProcess& process) {
     // A paused watcher could not see a report, and gets it just after it resumes.
     if (&host == &failed || !host.get_node().has_run_since(failure_time) || process.is_paused ||
@@ -278,7 +284,7 @@ void Simulation::check_cleanup() {
     run_process(pid, [](ModelNode& node, ModelProcess& process) { node.exit_process(process); });
   }
   get_network().run_for(6s);
-  for (const auto& [node, violation] : world_.pending_operations) {
+  for (const auto& [node, violation, start_time] : world_.pending_operations) {
     world_.history.check(node->get_node().is_crashed, violation);
   }
   // A task's remote process waits for its caller, since a crash looks like a partition. The tasks

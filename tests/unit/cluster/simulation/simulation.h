@@ -31,7 +31,7 @@ class Simulation {
 
   void add_server() { add_node(*get_network().add_servers(1)[0]); }
   NodeId add_client();
-  /// Each client that reaches no server contacts its seed again, as Joiner does periodically.
+  /// Each client that reaches no server contacts the initial servers again, as Joiner does.
   void reconnect_clients();
   /// A client that joins at the first call, and so has cached nothing.
   ModelNode& get_late_client();
@@ -50,6 +50,8 @@ class Simulation {
   bool wait_until(const std::function<bool()>& condition,
                   Duration timeout = std::chrono::minutes(1));
 
+  /// The node at which the operations of `caller` on `cell` now wait.
+  NodeId find_awaited_home(NodeId caller, GlobalId cell);
   /// `node` has been crashed or cut off for 5 s: checks that no older watch on it remains.
   void check_failure_reports(NodeId node);
   /// Checks that no migration has kept a process paused for the last `duration`.

@@ -47,7 +47,9 @@ TEST_F(StrandedClient, TellsARestartedClusterThatItsEarlierServersAreDown) {
     network_.crash_node(get_node(get_server(index)).get_node());
   simulation_.add_server();
   network_.run_for(20s);
-  simulation_.reconnect_clients();
+  const NodeId server = simulation_.get_nodes().back()->get_member().id;
+  for (const NodeId client : {first_client_, second_client_})
+    get_node(client).get_node().membership.join_cluster(server);
   ASSERT_TRUE(network_.run_until_converged(10s));
   network_.run_for(1s);
   const GlobalId sender = simulation_.get_nodes().back()->create_process().pid;

@@ -31,6 +31,7 @@ class TaskWorkload final : public Workload {
   enum class Outcome : uint8_t { kUnknown, kReturned, kNotApplied };
   struct Submission {
     NodeId caller;
+    Instant start_time;
     TaskScript script;
     bool is_idempotent;
     std::vector<Bytes> arguments;
@@ -39,8 +40,9 @@ class TaskWorkload final : public Workload {
   };
 
   void submit_group(ModelNode& node) {
-    Submission& submission = submissions_.emplace_back(Submission{
-        node.get_node().get_id(), simulation_.draw_script(500ms), network_.draw_boolean(0.1)});
+    Submission& submission = submissions_.emplace_back(
+        Submission{node.get_node().get_id(), network_.get_now(), simulation_.draw_script(500ms),
+                   network_.draw_boolean(0.1)});
     const auto group = std::make_shared<TaskGroup>();
     group->context = Bytes(submissions_.size() % 8, '@');
     group->procedure = world_.draw_payload(node.get_memory(), submission.script.encode().bytes);
@@ -99,9 +101,10 @@ class TaskWorkload final : public Workload {
     }
     // A server can always run its own tasks.
     const bool is_client = world_.nodes.at(submission.caller)->get_member().is_client;
-    history_.check(submission.script.has_effect != 0 || group.pinned_node != kNoNode ||
-                       (is_client && faults_.may_lack_majority(submission.caller)),
-                   "tasks: a task without effects failed");
+    history_.check(
+        submission.script.has_effect != 0 || group.pinned_node != kNoNode ||
+            (is_client && faults_.may_lack_majority(submission.caller, submission.start_time)),
+        "tasks: a task without effects failed");
   }
 
   void check_effects(const Submission& submission, int effect_count) {

@@ -1,0 +1,86 @@
+"""The nodes and the quorum that an operation needs, and the faults that deny them."""
+
+import itertools
+import math
+
+from history import NODE_FAULT_KINDS, STORAGE_FAULT_KINDS
+
+REPORT_TIMEOUT = 5
+# How long after the end of a fault a node may still be reported as down.
+RECOVERY_TIMEOUT = 5
+OUTAGE_KINDS = NODE_FAULT_KINDS + STORAGE_FAULT_KINDS
+JOB_RESULT_OPERATIONS = ("job", "effect-job", "stored-read")
+CATALOG_OPERATIONS = (
+    *JOB_RESULT_OPERATIONS, "stored-list", "stored-drop", "stored-put", "stored-submit",
+    "dataset-put", "dataset-drop", "dataset-nodes", "name-put", "name-read", "job-submit",
+    "job-log", "job-cancel", "job-state")
+
+
+def find_recent_faults(history, operation, kinds=NODE_FAULT_KINDS):
+    return history.find_faults(operation.start - RECOVERY_TIMEOUT, operation.end, kinds)
+
+
+def find_fatal_faults(history, actor):
+    """Returns the kills of the nodes on which `actor` can have been after its last event."""
+    return [fault for fault in history.faults
+            if fault.kind == "kill" and fault.active_end + history.clock_error >= actor.last_time
+            and history.find_possible_nodes(actor, math.inf, fault.active_end) & {*fault.nodes}]
+
+
+def find_needed_nodes(history, operation):
+    """Returns the caller's nodes, its peer, and every node that can forward to its target."""
+    arguments = operation.arguments
+    nodes = history.find_possible_nodes(operation.actor, operation.start - RECOVERY_TIMEOUT,
+                                        operation.end)
+    nodes.update(filter(None, map(arguments.get, ("peer", "destination", "observer"))))
+    if target := history.actors.get(arguments.get("target")):
+        nodes |= history.find_possible_nodes(target, -math.inf, operation.end)
+    return nodes
+
+
+def separates_any_pair(fault, nodes):
+    return any(itertools.starmap(fault.separates_nodes, itertools.product(nodes, repeat=2)))
+
+
+def are_all_unreachable(faults, node, peers):
+    return bool(peers) and all(any(fault.separates_nodes(node, peer) for fault in faults)
+                               for peer in peers)
+
+
+def denies_quorum(history, faults, node, combine_nodes=any):
+    """Whether `faults` together deny `node` half of the voters.
+
+    A machine counts if `any` of its nodes is unavailable, or with `all`, if each is.
+    """
+    def is_unavailable(peer):
+        return any(peer in fault.nodes if fault.kind in STORAGE_FAULT_KINDS
+                   else fault.separates_nodes(node, peer) for fault in faults)
+
+    machine_count = len(history.machines)
+    voter_count = 5 if machine_count >= 5 else 3 if machine_count >= 3 else 1
+    return 2 * sum(combine_nodes(map(is_unavailable, nodes))
+                   for nodes in history.machines.values()) > voter_count
+
+
+def find_quorum_faults(history, faults, node):
+    """Returns those of `faults` at whose start `node` may have lost the quorum."""
+    return [fault for fault in faults if denies_quorum(
+        history, [other for other in faults
+                  if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)], node)]
+
+
+def find_blocking_faults(history, operation, ignored_faults=()):
+    """Returns the recent faults that made a node or the quorum unreachable for `operation`."""
+    faults = [fault for fault in find_recent_faults(history, operation, OUTAGE_KINDS)
+              if fault not in ignored_faults]
+    if operation.name in CATALOG_OPERATIONS:
+        return find_quorum_faults(history, faults, operation.node)
+    faults = [fault for fault in faults if fault.kind in NODE_FAULT_KINDS]
+    if operation.name in ("map", "sum", "async", "nodes", "dataset-map"):
+        holders = operation.name == "dataset-map" and operation.arguments.get("holders")
+        candidates = holders or history.servers
+        return faults if are_all_unreachable(faults, operation.node, candidates) else []
+    nodes = find_needed_nodes(history, operation)
+    if operation.name in ("effect-map", "group-change"):  # Any server can take part.
+        nodes |= history.servers
+    return [fault for fault in faults if separates_any_pair(fault, nodes)]

@@ -1,0 +1,87 @@
+#include "unit/cluster/simulation/outage_history.h"
+
+#include <algorithm>
+
+namespace alate {
+namespace {
+
+std::pair<NodeId, NodeId> make_link_key(NodeId first, NodeId second) {
+  return std::minmax(first, second);
+}
+
+bool has_recent_interval(const auto& intervals, const auto& key, Instant start) {
+  const auto entry = intervals.find(key);
+  return entry != intervals.end() && entry->second.end + kFailureReportTimeout >= start;
+}
+
+}  // namespace
+
+void OutageHistory::extend_interval(Interval& interval, Duration duration, Duration max_gap) const {
+  const Instant now = network_.get_now();
+  if (interval.end + max_gap < now) interval.start = now;
+  interval.end = std::max(interval.end, now + duration);
+}
+
+void OutageHistory::sample_nodes() {
+  const Instant now = network_.get_now();
+  const Duration interval = now - std::exchange(sample_time_, now);
+  std::map<std::string, const SimulatedNode*> latest_servers;
+  for (const auto& node : network_.get_nodes()) {
+    const Member& member = node->membership.get_self();
+    if (!member.is_client) latest_servers[member.name] = node.get();
+    if (!node->is_running()) extend_interval(node_outages_[member.id], {}, interval);
+    if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
+      extend_interval(quorum_outages_[member.id], {}, interval);
+  }
+  for (const auto& [name, server] : latest_servers) {
+    const Member& member = server->membership.get_self();
+    const bool is_joining = server->membership.get_join_state() == JoinState::kJoining;
+    if (!server->is_running() || member.is_draining || is_joining)
+      extend_interval(machine_outages_[member.machine], {}, interval);
+  }
+}
+
+void OutageHistory::record_link_outage(NodeId first, NodeId second, Duration duration) {
+  if (first == second) return;
+  extend_interval(link_outages_[make_link_key(first, second)], duration, {});
+}
+
+void OutageHistory::record_disk_outage(const std::string& machine, Duration duration) {
+  extend_interval(machine_outages_[machine], duration, {});
+}
+
+bool OutageHistory::has_outage(const std::set<NodeId>& nodes, Instant start) const {
+  for (const auto& node : network_.get_nodes()) {
+    const NodeId id = node->get_id();
+    if (!nodes.contains(id)) continue;
+    if (!node->is_running() || has_recent_interval(node_outages_, id, start)) return true;
+    for (const NodeId peer : nodes) {
+      if (has_recent_interval(link_outages_, make_link_key(id, peer), start)) return true;
+    }
+  }
+  return false;
+}
+
+bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
+  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start)) return true;
+  std::set<std::string> machines;
+  for (const auto& server : network_.get_nodes()) {
+    const Member& member = server->membership.get_self();
+    if (!member.is_client &&
+        (has_recent_interval(machine_outages_, member.machine, start) ||
+         has_recent_interval(link_outages_, make_link_key(node, member.id), start)))
+      machines.insert(member.machine);
+  }
+  return machines.size() >= 2;
+}
+
+bool OutageHistory::is_unreachable_for(NodeId node, NodeId peer, Duration duration) const {
+  if (node == peer) return false;
+  const auto outage = node_outages_.find(peer);
+  return (outage != node_outages_.end() && outage->second.start + duration <= sample_time_ &&
+          outage->second.end >= sample_time_) ||
+         network_.get_blocked_duration(node, peer) >= duration ||
+         network_.get_blocked_duration(peer, node) >= duration;
+}
+
+}  // namespace alate

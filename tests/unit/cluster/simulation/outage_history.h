@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "unit/cluster/simulated_catalog.h"
+
+namespace alate {
+
+/// The time in which a failure must be reported, and for which it may be reported after its end.
+inline constexpr Duration kFailureReportTimeout = std::chrono::seconds(5);
+
+/// When each node, link and disk was unavailable, and when each node had no quorum. A query about
+/// the time since `start` also covers the kFailureReportTimeout before it.
+class OutageHistory {
+ public:
+  explicit OutageHistory(SimulatedQuorum& quorum)
+      : quorum_(quorum), network_(quorum.get_network()) {}
+
+  /// Records the nodes that are now stopped or without a quorum.
+  void sample_nodes();
+  void record_link_outage(NodeId first, NodeId second, Duration duration);
+  void record_disk_outage(const std::string& machine, Duration duration);
+
+  /// Whether one of `nodes`, or a link between two of them, has been unavailable since `start`.
+  bool has_outage(const std::set<NodeId>& nodes, Instant start) const;
+  /// Whether `node` has been stopped or without a quorum since `start`, or has been denied a server
+  /// or the disk of each of two machines, which can have every copy of a value.
+  bool has_storage_outage(NodeId node, Instant start) const;
+  /// Whether `peer` has been stopped, or cut off from `node`, for all of the last `duration`.
+  bool is_unreachable_for(NodeId node, NodeId peer, Duration duration) const;
+
+ private:
+  struct Interval {
+    Instant start;
+    Instant end;
+  };
+
+  /// Starts a new interval, unless `interval` has ended at most `max_gap` ago.
+  void extend_interval(Interval& interval, Duration duration, Duration max_gap) const;
+
+  SimulatedQuorum& quorum_;
+  const SimulatedNetwork& network_;
+  Instant sample_time_;
+  std::map<NodeId, Interval> node_outages_;
+  std::map<std::pair<NodeId, NodeId>, Interval> link_outages_;
+  std::map<NodeId, Interval> quorum_outages_;
+  std::map<std::string, Interval> machine_outages_;
+};
+
+}  // namespace alate
