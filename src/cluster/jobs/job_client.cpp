@@ -238,10 +238,15 @@ void JobClient::find_and_cancel_job(const std::string& name, Instant deadline,
     if (failure.kind == FailureKind::kNodeDownNotApplied) failure.kind = node_down_kind;
     on_done(failure);
   };
+  // The node that committed the cancellation may fail before its own fence has left it.
+  const auto report_end = [=, this](const JobRecord& record) {
+    services_.fence_if_stopped(record);
+    on_done(std::nullopt);
+  };
   find_job(name, report_failure, [=, this](const JobEntry& job) {
-    if (job.record->state != JobState::kRunning) return on_done(std::nullopt);
+    if (job.record->state != JobState::kRunning) return report_end(*job.record);
     const auto handle_record = [=, this](const std::optional<JobRecord>& record) {
-      if (record && record->state != JobState::kRunning) return on_done(std::nullopt);
+      if (record && record->state != JobState::kRunning) return report_end(*record);
       if (!record || services_.endpoint.get_now() >= deadline)
         return commit_cancellation(job, on_done);
       find_and_cancel_job(name, deadline, FailureKind::kNodeDownUnknown, on_done);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "cluster/jobs/job_services.h"
 
 namespace alate {
@@ -24,9 +27,11 @@ class FakeJobHost final : public JobHost {
   }
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
   RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
-  void fence_job(const std::string& /*name*/) override {}
+  void fence_job(const std::string& name) override { fenced_names.insert(name); }
   bool has_job_state(const std::optional<JobUsers>& /*jobs*/) override { return false; }
   bool can_start_job(const std::string& /*user*/) override { return true; }
+
+  std::set<std::string> fenced_names;
 
  private:
   Endpoint& endpoint_;

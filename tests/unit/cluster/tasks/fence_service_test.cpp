@@ -55,6 +55,22 @@ TEST_F(FenceServiceTest, KillsOneScopeOnceAPartitionHeals) {
   EXPECT_EQ(server_hosts_[3].fences.size(), 1);
 }
 
+// The server times out first, so the client never finds it unreachable.
+TEST_F(FenceServiceTest, ResendsAFenceWhoseEpochTheServerEnded) {
+  SimulatedNode& server = *servers_[3];
+  network_.run_on_node(server, [&] { server.endpoint.watch_peer(client_.get_id()); });
+  network_.run_for(2s);
+  network_.block_link(client_.get_id(), server.get_id());
+  issue_on_client(kScopeFence);
+  network_.run_for(100ms);
+  network_.pause_node(client_);
+  ASSERT_TRUE(network_.run_until([&] { return server.endpoint.is_unreachable(client_.get_id()); }));
+  network_.run_for(1s);
+  network_.heal_partitions();
+  network_.resume_node(client_);
+  EXPECT_TRUE(wait_for_fence(server_hosts_[3], kScopeFence));
+}
+
 TEST_F(FenceServiceTest, ReachesAServerThatWasDownForLongerThanTheAbandonmentTimeout) {
   network_.isolate_node(servers_[3]->get_id());
   network_.run_for(20s);

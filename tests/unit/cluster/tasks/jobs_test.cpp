@@ -146,6 +146,31 @@ TEST_F(Jobs, StopAndKeepTheirLogWhenCancelled) {
   EXPECT_EQ(count_effects(), 0);
 }
 
+TEST_F(Jobs, AreFencedByTheCallerIfTheirRunnerCrashesWhileItCommitsTheCancellation) {
+  ASSERT_FALSE(submit_job({1h}));
+  TaskNode& runner = get_runner();
+  get_client().cancel_job(kName, [](const Completion& failure) { EXPECT_FALSE(failure); });
+  ASSERT_TRUE(network_.run_until([&] { return !runner.job_host.fenced_names.empty(); }));
+  network_.crash_node(runner.node);
+  network_.run_for(10s);
+  EXPECT_TRUE(cluster_.client->job_host.fenced_names.contains(kName));
+}
+
+TEST_F(Jobs, AreFencedAgainByARepeatedCancellation) {
+  ASSERT_FALSE(submit_job({1h}));
+  ASSERT_FALSE(cancel_job());
+  cluster_.client->job_host.fenced_names.clear();
+  ASSERT_FALSE(cancel_job());
+  EXPECT_TRUE(cluster_.client->job_host.fenced_names.contains(kName));
+}
+
+TEST_F(Jobs, AreNotFencedByACancellationAfterTheyHaveReturned) {
+  ASSERT_FALSE(submit_job({}));
+  ASSERT_TRUE(has_result());
+  ASSERT_FALSE(cancel_job());
+  EXPECT_TRUE(cluster_.client->job_host.fenced_names.empty());
+}
+
 TEST_F(Jobs, DiscloseNoOutcomeBeforeItIsCommitted) {
   const auto failure = cluster_.wait_for_result<Completion>([&](auto on_done) {
     get_client().submit_job({.name = kName}, TaskScript{500ms}.encode(), on_done);
