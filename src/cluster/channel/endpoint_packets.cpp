@@ -47,7 +47,13 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
     }
     const bool was_silent = silent_peers_.erase(source) > 0;
     if (was_silent) ++reachability_version_;
-    if (header.epoch > channel.epoch) end_epoch(channel, header.epoch);
+    if (header.epoch > channel.epoch) {
+      // The peer may have timed out because it gets no packets, so this one confirms nothing.
+      const Duration silence_duration = get_silence_duration(channel);
+      end_epoch(channel, header.epoch);
+      if (!was_silent && !has_resumed_within(kFailureTimeout) && silence_duration > Duration())
+        inherit_unconfirmed_duration(source, silence_duration);
+    }
     if (was_silent) {
       for_each_service([&](Service& service) { service.handle_peer_reachable(source); });
     }

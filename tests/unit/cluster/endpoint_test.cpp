@@ -167,6 +167,16 @@ TEST_F(EndpointTest, OneWayPartitionEndsTheEpochOnBothSides) {
   EXPECT_GE(receiver_events_.epoch_end_count, 1);
 }
 
+TEST_F(EndpointTest, TimeoutDoesNotRestartWhenThePeerEndsTheEpochInAOneWayPartition) {
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  network_.run_for(10s);
+  network_.block_link(sender_.get_id(), receiver_.get_id());
+  network_.run_for(1s);
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  network_.run_for(3800ms);
+  EXPECT_TRUE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+}
+
 TEST_F(EndpointTest, IdlePeerLearnsOfTheEpochEndWhenThePartitionHeals) {
   network_.partition_pair(sender_.get_id(), receiver_.get_id());
   send_frame("lost");
