@@ -9,5 +9,5 @@
 - **Test:** `Jobs.AreFencedByTheCallerIfTheirRunnerCrashesWhileItCommitsTheCancellation`, `Jobs.AreFencedAgainByARepeatedCancellation`.
 
 The reports of the fault test had two other causes. A fence was lost if its receiver ended the epoch; it is now sent again
-(`FenceServiceTest.ResendsAFenceWhoseEpochTheServerEnded`). And the workload's job could raise node-down before `job-cancel!`, which then
-does nothing, as documented. The job now handles that error.
+(`FenceServiceTest.ResendsAFenceWhoseEpochTheServerEnded`). And the workload's job or task could raise node-down before its cancellation, which then
+does nothing, as documented. It now handles that error.

@@ -1,6 +1,5 @@
 """Short runs of tests/faults/run.py."""
 
-import re
 import subprocess
 import sys
 
@@ -17,8 +16,6 @@ SMALL_LOAD_OPTIONS = ["--nodes-per-machine=1", "--clients=1", "--round-duration=
                       "--dataset-mb=2", "--example-count=100"]
 # A sanitizer starves the nodes when all workloads run.
 TIMING_OPTIONS = ["--skip-timing-checks"] if IS_SANITIZED else []
-# A map can fail to look up its dataset when the servers split.
-OPEN_BUG_PATTERN = r"dataset-map by .* cannot look up dataset/"
 
 
 def run_fault_test(alate, *options):
@@ -27,10 +24,6 @@ def run_fault_test(alate, *options):
          f"--history-directory={alate.create_path('history')}",
          f"--base-port={alate.allocate_ports(3)}", *SMALL_LOAD_OPTIONS, *options],
         env=alate.environment, capture_output=True, text=True)
-    violations = re.findall(r"^    (.*)", result.stdout, re.MULTILINE)
-    if (violations and all(re.search(OPEN_BUG_PATTERN, line) for line in violations)
-            and f"total: {len(violations)} violations" in result.stdout):
-        pytest.xfail(violations[0])
     assert result.returncode == 0, result.stdout + result.stderr
 
 

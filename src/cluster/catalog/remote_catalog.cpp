@@ -155,7 +155,13 @@ void RemoteCatalog::handle_late_message(ByteView message) {
   ByteReader reader(message);
   if (reader.read_fixed<CatalogMessage>() != CatalogMessage::kResult) return;
   const auto request = requests_.find(reader.read_varint());
-  if (request != requests_.end() && request->second.is_detached) handle_message(message);
+  if (request == requests_.end() || !request->second.is_detached) return;
+  const CatalogResult result = read_catalog_result(reader);
+  if (!is_connected_ || !result.failure ||
+      result.failure->kind != CatalogFailure::Kind::kNotApplied)
+    return complete_request(request->first, result);
+  request->second.is_detached = false;
+  send_request(request->second);
 }
 
 void RemoteCatalog::handle_message(ByteView message) {

@@ -40,8 +40,8 @@ class RemoteCatalog final : public Catalog {
   bool is_connected() const { return is_connected_; }
   bool has_pending_request() const { return !requests_.empty(); }
 
-  /// Cancels the session's watches and disconnects. A write that was sent is not sent again, and
-  /// waits for handle_late_message().
+  /// Cancels the session's watches and disconnects. A write that was sent waits for
+  /// handle_late_message(), and is sent again only if that reports it as not applied.
   void close_connection();
 
   void handle_connected();

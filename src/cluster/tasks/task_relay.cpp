@@ -239,15 +239,18 @@ void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest
   // The lookup can wait for a node that has failed, so a loss does not wait for the lookup.
   if (request.avoided_node != kNoNode && services_.locator.find_record(name))
     report_failure(make_holders_lost_failure(name, kNoNode));
-  TimerId lookup_timer;
-  if (flow->upstream != get_self()) {
-    lookup_timer = services_.endpoint.start_timer(kEntryLookupTimeout, [=, this, id = request.id] {
-      accept_report(kNoNode, {{id}, ResultKind::kMisplaced, get_self(), name});
-    });
-  }
+  // An entry may be cut off from the catalog although its caller is not.
+  const bool is_entry = flow->upstream != get_self();
+  const auto return_to_caller = [=, this, id = request.id] {
+    accept_report(kNoNode, {{id}, ResultKind::kMisplaced, get_self(), name});
+  };
+  const TimerId lookup_timer =
+      is_entry ? services_.endpoint.start_timer(kEntryLookupTimeout, return_to_caller) : TimerId();
   services_.locator.refresh_location(
       name, [=, this, request = std::move(request)](const std::optional<Failure>& failure) {
         services_.endpoint.cancel_timer(lookup_timer);
+        if (is_entry && failure && failure->kind == FailureKind::kNodeDownNotApplied)
+          return return_to_caller();
         if (failure) return report_failure(*failure);
         if (!routes_.contains(request.id)) return;
         flow->unplaced_requests.push_back({request});

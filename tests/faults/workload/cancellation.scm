@@ -17,12 +17,11 @@
          (deadline (+ (current-second) heartbeat-duration))
          (child-node (draw-element round servers)))
     (define (run-heartbeats) (record-heartbeats! owner deadline))
+    ;; It must not raise, because a cancellation does nothing to a task or job that has ended.
     (define (run-parent)
       (async run-heartbeats)
-      (spawn child-node run-heartbeats)
+      (guard (raised ((node-down-error? raised) #f)) (spawn child-node run-heartbeats))
       (run-heartbeats))
-    ;; `job-cancel!` does nothing to a job that has raised.
-    (define (run-job) (guard (raised ((node-down-error? raised) (run-heartbeats))) (run-parent)))
     (define (record-cancellation! operation cancel!)
       (sleep (draw-duration round 1))
       (record-operation! round operation '() (lambda () (cancel!) #t)))
@@ -31,7 +30,7 @@
           (and (record-operation! round 'async '()
                                   (lambda () (vector-set! task 0 (async run-parent)) #t))
                (record-cancellation! 'task-cancel (lambda () (task-cancel! (vector-ref task 0))))))
-        (and (record-operation! round 'job-submit '() (lambda () (job-submit name run-job) #t))
+        (and (record-operation! round 'job-submit '() (lambda () (job-submit name run-parent) #t))
              (record-cancellation! 'job-cancel (lambda () (job-cancel! name)))
              (record-operation! round 'job-state '()
                                 (lambda () (cdr (assq 'state (job-status name)))))))))

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/catalog/catalog_messages.h"
 #include "cluster/catalog/catalog_session.h"
 #include "cluster/catalog/memory_catalog.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -129,6 +131,25 @@ TEST_F(RemoteCatalogTest, ReadUsesTheNextSessionWhileAWriteWaitsForTheFormerOne)
   for (const Bytes& message : late_messages) remote_.handle_late_message(message);
   ASSERT_EQ(results_.size(), 2);
   EXPECT_TRUE(results_[1].is_committed);
+}
+
+TEST_F(RemoteCatalogTest, WriteThatTheFormerSessionDidNotApplyUsesTheNextOne) {
+  // This catalog never answers.
+  struct DisconnectedLink final : RemoteCatalog::Link {
+    void send_message(ByteView /*message*/) override {}
+  } link;
+  RemoteCatalog unreachable{endpoint_, link, [](const CatalogStatus&) {}};
+  session_ = std::make_unique<CatalogSession>(unreachable, [](ByteView /*message*/) {});
+  remote_.handle_connected();
+  remote_.commit_transaction({{{"key"}}, {{"key", "value"}}}, make_recorder());
+  remote_.close_connection();
+  connect_session();
+  Bytes failure = make_request_header(CatalogMessage::kResult, 1);
+  write_catalog_result(ByteWriter(failure), {.failure = CatalogFailure{Kind::kNotApplied}});
+  remote_.handle_late_message(failure);
+  run_timers();
+  ASSERT_EQ(results_.size(), 1);
+  EXPECT_TRUE(results_[0].is_committed);
 }
 
 TEST_F(RemoteCatalogTest, CancelledWatchGetsNoQueuedChange) {

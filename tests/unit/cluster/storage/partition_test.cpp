@@ -88,6 +88,19 @@ TEST(Partition, AMapFindsDatasetsThatWerePutWhileItsEntryWasCutOff) {
   }
 }
 
+// As when the map's lookup joins an earlier one that is about to time out.
+TEST(Partition, AMapSucceedsIfTheLookupOfItsEntryFailsAtOnce) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    cluster.partition_servers(5, false);
+    cluster.network.run_for(15s);
+    const std::vector<std::string> names = cluster.put_datasets(*cluster.servers[0]);
+    cluster.storage.quorum.request_timeout = {};
+    cluster.expect_values(cluster.submit_map(names), 1s);
+  }
+}
+
 TEST(Partition, AClientThatJoinsThroughTheMinorityUsesTheMajority) {
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
