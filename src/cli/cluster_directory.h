@@ -62,6 +62,8 @@ class ClusterDirectory {
   static constexpr const char* kLauncherName = "launcher";
   /// The lock of the process that uses the stored data: a router, or an `alate node`.
   static constexpr const char* kStoreName = "store";
+  /// The lock of a router while its catalog member runs.
+  static constexpr const char* kCatalogName = "catalog";
 
   /// For `alate node`. Nodes of different clusters on one host may have the same `name`.
   static std::filesystem::path get_default_node_path(const std::string& name, int port);

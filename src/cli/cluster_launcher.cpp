@@ -9,6 +9,7 @@
 
 #include "base/machine_cores.h"
 #include "base/machine_memory.h"
+#include "cli/catalog_stopper.h"
 #include "cli/child_process.h"
 #include "cli/cluster_secret.h"
 #include "cli/host_environment.h"
@@ -296,6 +297,7 @@ void stop_cluster(const ClusterDirectory& directory) {
   for (const int index : directory.find_running_nodes(configuration)) {
     names.push_back(configuration.get_node_name(index));
   }
+  stop_processes(directory, {ClusterDirectory::kCatalogName}, CatalogStopper::kStopSignal);
   stop_processes(directory, names, SIGINT);
   stop_processes(directory, {ClusterDirectory::kRouterName}, SIGTERM);
 }

@@ -141,8 +141,9 @@ void check_recovery(Node& node, bool& was_superseded) {
   if (std::exchange(was_superseded, is_superseded) && is_superseded) throw_superseded_error(status);
 }
 
+/// `supervisor` is null if the router has it.
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
-                        const std::function<void()>& report_ready) {
+                        const std::function<void()>& report_ready, CatalogSupervisor* supervisor) {
   // The node has joined, so it may get work that a stop must drain.
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -166,6 +167,8 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   log_info("node_stopping", {{"signal", signal_number}});
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
   if (signal_number == SIGTERM) drain_before_exit(node, server);
+  // It must not record files that the store no longer receives; see CatalogStopper.
+  if (supervisor != nullptr) supervisor->stop_threads();
   node.stop();
   return 0;
 }
@@ -202,7 +205,8 @@ int run_standalone_node(const NodeCommandOptions& options) {
   supervisor->start_threads();
   const auto node = start_node(std::move(node_options), std::move(transport));
   node->wait_until_joined(1, kJoinTimeout);
-  return serve_until_stopped(*node, address, options.server, report_ready_to_systemd);
+  return serve_until_stopped(*node, address, options.server, report_ready_to_systemd,
+                             supervisor.get());
 }
 
 bool knows_nodes_of_router(Node& node, int node_count) {
@@ -261,7 +265,7 @@ int run_cluster_node(const NodeCommandOptions& options) {
       node_options, attach_to_router_process(directory, configuration, index, start_count));
   join_local_cluster(*node, options.cluster_size);
   return serve_until_stopped(*node, configuration.get_node_address(index), configuration.server,
-                             finish_startup_reports);
+                             finish_startup_reports, nullptr);
 }
 
 int run_node(const NodeCommandOptions& options) {

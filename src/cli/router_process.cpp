@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/machine_cores.h"
 #include "base/resource_usage.h"
+#include "cli/catalog_stopper.h"
 #include "cli/child_process.h"
 #include "cli/cluster_secret.h"
 #include "cli/termination_watcher.h"
@@ -74,6 +75,7 @@ void serve_cluster(const ClusterDirectory& directory) {
   RouterServerOptions options = make_server_options(directory, configuration);
   const FileDescriptor store_lock = directory.lock_store();
   std::unique_ptr<CatalogSupervisor> supervisor;
+  std::optional<CatalogStopper> stopper;
   if (configuration.client_pid == 0) {
     supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
                                             .secret = options.router.secret,
@@ -81,12 +83,13 @@ void serve_cluster(const ClusterDirectory& directory) {
                                             .address = configuration.get_node_address(0),
                                             .join_addresses = configuration.server.join_addresses});
     options.router.catalog_port = supervisor.get();
+    stopper.emplace(directory, *supervisor);
   }
   RouterServer server(options);
   std::optional<TerminationWatcher> termination_watcher;
-  if (supervisor != nullptr) {
-    supervisor->start_threads();
-    termination_watcher.emplace([&] { supervisor->stop_threads(); });
+  if (stopper) {
+    stopper->start_catalog();
+    termination_watcher.emplace([&] { stopper->stop_catalog(); });
   }
   write_startup_report(kReadyReport);
   finish_startup_reports();
