@@ -134,9 +134,13 @@ int run_kill(KillOptions options) {
   using enum AdminComponent::KillRound;
   const ClientSession session(options.client);
   if (!options.job.empty()) options.job = resolve_job_name(options.job);
-  const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;
   std::set<std::string> silent_names;
-  const uint64_t process_count = run_kill_round(options, kFence, silent_names);
+  const uint64_t initial_count = run_kill_round(options, kCount, silent_names);
+  // A job that saw its tasks die first would record an outcome of its own.
+  std::optional<Failure> job_failure = cancel_jobs(options);
+  const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;
+  const uint64_t process_count =
+      std::max(initial_count, run_kill_round(options, kFence, silent_names));
   // A process in transit is on no server during one round, and has arrived by the next.
   size_t empty_round_count = process_count == 0 ? 1 : 0;
   while (empty_round_count < 2 && silent_names.empty() && Clock::now() < deadline) {
@@ -145,7 +149,7 @@ int run_kill(KillOptions options) {
         run_kill_round(options, kFence, silent_names) == 0 ? empty_round_count + 1 : 0;
   }
   run_kill_round(options, kRelease, silent_names);
-  const std::optional<Failure> job_failure = cancel_jobs(options);
+  if (!job_failure) job_failure = cancel_jobs(options);  // Those that were submitted meanwhile.
   if (job_failure)
     fmt::print(stderr, "alate: matching jobs may start again: {}\n", job_failure->message);
   for (const Member& server : list_down_servers()) {

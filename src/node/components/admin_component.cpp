@@ -37,7 +37,13 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
   const auto matches = [&](const OwnerId& owner) {
     return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
   };
-  const size_t process_count = get_scheduler().kill_owners(matches);
+  size_t process_count = 0;
+  if (round == KillRound::kCount) {
+    for (const OwnerPtr& owner : get_runtime().owners.list_owners())
+      process_count += matches(owner->get_id()) ? owner->get_process_count() : 0;
+    return node_.get_requests().send_reply(address, std::to_string(process_count));
+  }
+  process_count = get_scheduler().kill_owners(matches);
   get_task_component().get_dispatcher().cancel_groups([&](ByteView context) {
     ByteReader context_reader(context);
     return matches(read_owner_id(context_reader));

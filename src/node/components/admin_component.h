@@ -19,6 +19,7 @@ class AdminComponent final : private ClientTracker::Host {
   /// spawns and migrations that had left this node have arrived.
   static constexpr std::string_view kKillMethod = "kill";
   enum class KillRound : uint8_t {
+    kCount,    ///< Kills nothing.
     kFence,    ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
     kRelease,  ///< The last round.
   };
