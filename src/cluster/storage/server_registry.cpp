@@ -43,13 +43,12 @@ void ServerRegistry::update_record() {
 void ServerRegistry::read_records(const std::function<void()>& on_done) {
   stores_.refresh_stores([=, this](const std::optional<CatalogFailure>& failure) {
     if (failure) return on_done();
-    std::vector<StoreId> absent_stores;
+    std::vector<StoreId> store_ids;
     for (const auto& [id, store] : stores_.get_stores()) {
-      if (!store.is_decommissioned && !context_.placement.get_stores().contains(id))
-        absent_stores.push_back(id);
+      if (!store.is_decommissioned) store_ids.push_back(id);
     }
-    const auto arrive = make_completion_barrier(absent_stores.size(), on_done);
-    for (const StoreId store : absent_stores) read_store_records(store, arrive);
+    const auto arrive = make_completion_barrier(store_ids.size(), on_done);
+    for (const StoreId store : store_ids) read_store_records(store, arrive);
   });
 }
 
@@ -72,7 +71,7 @@ std::vector<Member> ServerRegistry::list_down_servers(seconds unix_time) const {
   std::vector<Member> servers = context_.membership.list_failed_servers();
   const auto& stores = stores_.get_stores();
   for (const auto& [store, times] : record_times_) {
-    if (!stores.contains(store) || context_.placement.get_stores().contains(store)) continue;
+    if (!stores.contains(store)) continue;
     for (const auto& [name, time] : times) {
       if (unix_time - time > kRecordLifetime || context_.membership.find_member(name) != nullptr ||
           std::ranges::count(servers, name, &Member::name) != 0)
