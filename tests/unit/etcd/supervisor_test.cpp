@@ -186,10 +186,16 @@ TEST_F(SupervisorTest, ForcedRecoveryKeepsTheLastTransactionOfEachMember) {
 TEST_F(SupervisorTest, ForcedRecoveryUsesTheDatabaseIfTheLogIsCorrupt) {
   start_machines("a");
   ASSERT_TRUE(bind_key('a', "name"));
-  wait_until([&] {
-    return read_private_file(get_data_path('a') / "etcd/member/snap/db").find("confirmed") !=
-           Bytes::npos;
-  });
+  const auto wait_for_database_text = [&](ByteView text) {
+    wait_until([&] {
+      return read_private_file(get_data_path('a') / "etcd/member/snap/db").find(text) !=
+             Bytes::npos;
+    });
+  };
+  wait_for_database_text("confirmed");
+  // A transaction writes its pages before it commits, but only after the previous one has.
+  ASSERT_TRUE(bind_key('a', "subsequent"));
+  wait_for_database_text("subsequent");
   stop_machines("a");
   const fs::path path =
       get_data_path('a') / "etcd/member/wal/0000000000000000-0000000000000000.wal";
