@@ -1,6 +1,7 @@
 #include "cli/cluster_directory.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -119,10 +120,9 @@ ClusterDirectory::StartRecord ClusterDirectory::read_start_record(const std::str
 
 void ClusterDirectory::write_start_record(const std::string& name,
                                           const StartRecord& record) const {
-  const fs::path temporary_path = path_ / (name + ".start.new");
-  write_private_file(temporary_path,
-                     std::to_string(record.pid) + " " + std::to_string(record.start_count) + "\n");
-  fs::rename(temporary_path, path_ / (name + ".start"));
+  // One write of a fixed size replaces it in place, which a full disk allows.
+  overwrite_private_file(path_ / (name + ".start"),
+                         fmt::format("{:10} {:10}\n", record.pid, record.start_count));
 }
 
 }  // namespace alate

@@ -99,4 +99,8 @@ void write_private_file(const fs::path& path, ByteView content) {
   write_content(create_private_file(path), path, content);
 }
 
+void overwrite_private_file(const fs::path& path, ByteView content) {
+  write_content(open_private_file(path, O_WRONLY | O_CREAT), path, content);
+}
+
 }  // namespace alate

@@ -19,6 +19,8 @@ void create_private_directory(const std::filesystem::path& path);
 
 Bytes read_private_file(const std::filesystem::path& path);
 void write_private_file(const std::filesystem::path& path, ByteView content);
+/// Writes `content` over the start of `path`, which is created if necessary and never truncated.
+void overwrite_private_file(const std::filesystem::path& path, ByteView content);
 
 /// Makes the content of the file or directory `path` survive a power loss.
 void sync_path(const std::filesystem::path& path);

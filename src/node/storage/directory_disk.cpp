@@ -1,6 +1,7 @@
 #include "node/storage/directory_disk.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,17 +21,11 @@ constexpr size_t kVerificationBlockSize = 1 << 20;
 
 /// Left free, so that replicas never keep the catalog from recording a drop.
 constexpr uint64_t kCatalogReserveBytes = 512 << 20;
+constexpr uint64_t kCatalogReserveInodeCount = 4096;
 
 /// Commit markers may use all but this fraction of the reserve, because values that the catalog
 /// stores are unreadable without them once it has stopped.
 constexpr uint64_t kMarkerReserveDivisor = 4;
-
-uint64_t get_usable_bytes(const fs::path& directory) {
-  const fs::space_info space = fs::space(directory);
-  uint64_t reserve_bytes = std::min<uint64_t>(kCatalogReserveBytes, space.capacity / 4);
-  if (directory.filename() == kMarkerDirectory) reserve_bytes /= kMarkerReserveDivisor;
-  return space.available - std::min<uint64_t>(space.available, reserve_bytes);
-}
 
 fs::path get_partial_path(const fs::path& path) { return path.string() + kPartialExtension; }
 
@@ -38,6 +33,20 @@ template <typename Result>
 Result check_result(Result result, const fs::path& path) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), path.string());
   return result;
+}
+
+uint64_t get_usable_bytes(const fs::path& directory) {
+  struct statvfs disk {};
+  check_result(::statvfs(directory.c_str(), &disk), directory);
+  const auto get_reserve = [&](uint64_t max_reserve, uint64_t capacity) {
+    return std::min(max_reserve, capacity / 4) /
+           (directory.filename() == kMarkerDirectory ? kMarkerReserveDivisor : 1);
+  };
+  // A file system that allocates inodes on demand reports a capacity of 0.
+  if (disk.f_favail < get_reserve(kCatalogReserveInodeCount, disk.f_files)) return 0;
+  const uint64_t available_bytes = disk.f_bavail * disk.f_frsize;
+  return available_bytes - std::min(available_bytes, get_reserve(kCatalogReserveBytes,
+                                                                 disk.f_blocks * disk.f_frsize));
 }
 
 FileDescriptor open_file(const fs::path& path, int flags) {

@@ -1,12 +1,10 @@
 # A voter whose disk is full is replaced by the spare machine about 30 s after it has stopped.
 # case: timeout=130 severity=3
-import atexit
 import contextlib
 import json
-import subprocess
-from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, check_condition, wait_until
+from tmpfs_disk import mount_tmpfs
 
 cluster = Cluster("abcd", has_namespaces=True)
 
@@ -32,21 +30,12 @@ while read_store_id("d") < read_store_id(voter):
     cluster.start_machines("d", is_empty=True)
 cluster.stop_machines("abcd")
 
-address, prefix = cluster._hosts[voter]
-directory = cluster._directories[voter]
-mount_holder = subprocess.Popen(
-    [*prefix, "unshare", "--mount", "sh", "-ec",
-     'cd "$0"; mount -t tmpfs -o size=320m,mode=700 tmpfs "$0"; cp -a data "$0"; echo; exec cat',
-     directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-atexit.register(mount_holder.kill)
-assert mount_holder.stdout and mount_holder.stdout.readline()
-cluster._hosts[voter] = (address, ["nsenter", f"--target={mount_holder.pid}", "--user", "--net",
-                                   "--mount", "--preserve-credentials"])
+mounted_directory = mount_tmpfs(cluster, voter, "size=320m", has_data=True)
 cluster.start_machines("abcd")
 
 
 def fill_disk() -> None:
-    path = Path(f"/proc/{mount_holder.pid}/root{directory}/filler")
+    path = mounted_directory / "filler"
     with contextlib.suppress(OSError), path.open("ab", 0) as filler:
         while True:
             filler.write(bytes(1 << 20))

@@ -1,31 +1,19 @@
 # A value that was put while the disk had only the catalog's reserve left stays readable
 # when the disk has filled up completely and the machine restarts.
 # case: timeout=90 severity=2
-import atexit
 import contextlib
 import shutil
-import subprocess
 import time
-from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, check_equal
+from tmpfs_disk import mount_tmpfs
 
 # The reserve of a 320 MiB disk is 80 MiB.
 RESERVE_ONLY_BYTES = 70 << 20
 
 cluster = Cluster("a", has_namespaces=True)
 cluster.stop_machines("a")
-address, prefix = cluster._hosts["a"]
-directory = cluster._directories["a"]
-mount_holder = subprocess.Popen(
-    [*prefix, "unshare", "--mount", "sh", "-ec",
-     'mount -t tmpfs -o size=320m,mode=700 tmpfs "$0"; echo; exec cat', directory],
-    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-atexit.register(mount_holder.kill)
-assert mount_holder.stdout and mount_holder.stdout.readline()
-cluster._hosts["a"] = (address, ["nsenter", f"--target={mount_holder.pid}", "--user", "--net",
-                                 "--mount", "--preserve-credentials"])
-mounted_directory = Path(f"/proc/{mount_holder.pid}/root{directory}")
+mounted_directory = mount_tmpfs(cluster, "a", "size=320m")
 
 
 def fill_disk(free_bytes: int) -> None:
