@@ -68,8 +68,11 @@ void QuotaAccounting::handle_tick() {
     disk_capacity += static_cast<int64_t>(store.total_bytes);
   }
   for (const auto& [user, usage] : usages) {
+    int64_t replica_bytes = 0;
+    for (const auto& [store, byte_count] : usage.replica_bytes)
+      replica_bytes += stores_.is_lasting(store) ? byte_count : 0;
     std::optional<Bytes> excess;
-    if (has_free_space && usage.replica_bytes > disk_capacity / 8 * 5)
+    if (has_free_space && replica_bytes > disk_capacity / 8 * 5)
       excess = "5/8 of the usable disk space; drop datasets or jobs";
     if (usage.catalog_bytes > host_.get_catalog_share())
       excess = "a user's share of the catalog, which also keeps dropped names";

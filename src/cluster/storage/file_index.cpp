@@ -219,7 +219,8 @@ void FileIndex::add_usage(const std::string& key, const FileRecord& record, int6
   byte_count_ += catalog_bytes;
   UserUsage& usage = usages_[record.user];
   usage.catalog_bytes += catalog_bytes;
-  usage.replica_bytes += sign * static_cast<int64_t>(record.size * record.replicas.size());
+  for (const Replica& replica : record.replicas)
+    usage.replica_bytes[replica.store] += sign * static_cast<int64_t>(record.size);
   if (usage.catalog_bytes == 0) usages_.erase(record.user);
 }
 

@@ -51,7 +51,7 @@ class FileIndex {
   using EntryMap = std::map<std::string, Entry>;
   struct UserUsage {
     int64_t catalog_bytes = 0;
-    int64_t replica_bytes = 0;
+    std::map<StoreId, int64_t> replica_bytes;
   };
   /// A null record is absent.
   using Listener = std::function<void(const std::string& key, const FileRecord* old_record,
