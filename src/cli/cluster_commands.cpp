@@ -12,6 +12,7 @@
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 #include "cli/store_commands.h"
+#include "etcd/store_directory.h"
 
 namespace alate {
 namespace {
@@ -93,18 +94,28 @@ pid_t find_single_node(const ClusterDirectory& directory) {
   return directory.find_running_process(ClusterDirectory::kStoreName);
 }
 
+std::optional<std::string> describe_version_conflict(const ClusterDirectory& directory) {
+  if (directory.find_running_process(ClusterDirectory::kStoreName) == 0) return std::nullopt;
+  return StoreDirectory(directory.get_path()).describe_version_conflict();
+}
+
 int run_cluster_status(const ClusterCommandOptions& options) {
   const ClusterDirectory directory(options.directory);
   const bool is_single_node = find_single_node(directory) != 0;
   nlohmann::ordered_json status;
   std::string text = is_single_node ? "" : describe_processes(directory, status);
   text += describe_store(directory, status);
+  if (const auto conflict = describe_version_conflict(directory))
+    fmt::print(stderr, "warning: {}\n", *conflict);
   fmt::print("{}", options.prints_json ? status.dump() + "\n" : text);
   return 0;
 }
 
 int run_cluster_restart(const ClusterCommandOptions& options) {
-  restart_cluster_node(ClusterDirectory(options.directory), options.node_name);
+  const ClusterDirectory directory(options.directory);
+  if (const auto conflict = describe_version_conflict(directory))
+    throw std::runtime_error(*conflict);
+  restart_cluster_node(directory, options.node_name);
   return 0;
 }
 

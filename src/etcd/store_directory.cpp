@@ -11,12 +11,14 @@
 #include "cluster/catalog/local_member.h"
 #include "etcd/store_json.h"
 #include "net/private_files.h"
+#include "net/routed_frame.h"
 
 namespace alate {
 
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = size_t{256} << 10;
+constexpr char kGatewayPrefix[] = "gateway";
 
 namespace {
 
@@ -41,6 +43,26 @@ uint64_t generate_random_id() {
   uint64_t id = 0;
   while (id == 0) ALATE_CHECK(::getentropy(&id, sizeof(id)) == 0);
   return id;
+}
+
+fs::path StoreDirectory::get_gateway_socket_path() const {
+  return get_sockets_path() / (kGatewayPrefix + std::to_string(kWireVersion));
+}
+
+std::optional<std::string> StoreDirectory::describe_version_conflict() const {
+  std::error_code ignored;
+  if (fs::exists(get_gateway_socket_path(), ignored)) return std::nullopt;
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_sockets_path(), ignored)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kGatewayPrefix)) continue;
+    // Up to 0.2.0, the name had no version.
+    const std::string version = name.substr(std::string_view(kGatewayPrefix).size());
+    return "the processes in " + root_.string() + " use " +
+           (version.empty() ? "an earlier wire version" : "wire version " + version) +
+           " and this build uses wire version " + std::to_string(kWireVersion) +
+           "; run `alate cluster stop`, and then `alate cluster start`";
+  }
+  return std::nullopt;
 }
 
 void StoreDirectory::create_store() const {
@@ -141,18 +163,15 @@ void StoreDirectory::save_last_run(const SupervisorState& state) const {
   }
 }
 
-std::optional<std::vector<std::string>> StoreDirectory::list_peer_addresses() const {
+std::vector<std::string> StoreDirectory::list_peer_addresses() const {
   try {
     const auto member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
-    if (member.records.empty()) return std::nullopt;
     std::vector<std::string> addresses;
     addresses.reserve(member.records.size());
-    for (const auto& [store_id, record] : member.records) {
-      if (!record.address.empty()) addresses.push_back(record.address);
-    }
+    for (const auto& [store_id, record] : member.records) addresses.push_back(record.address);
     return addresses;
   } catch (const std::exception&) {
-    return std::nullopt;  // The store is new, or load_state() reports the damage.
+    return {};  // The store is new, or load_state() reports the damage.
   }
 }
 

@@ -27,7 +27,10 @@ class StoreDirectory {
   std::filesystem::path get_files_path() const { return get_data_path() / "files"; }
   std::filesystem::path get_etcd_log_path() const { return root_ / "etcd.log"; }
   std::filesystem::path get_sockets_path() const { return root_ / "sockets"; }
-  std::filesystem::path get_gateway_socket_path() const { return get_sockets_path() / "gateway"; }
+  /// It has the wire version in its name, because the gateway's messages have none.
+  std::filesystem::path get_gateway_socket_path() const;
+  /// If the last supervisor here had another wire version, describes that for the user.
+  std::optional<std::string> describe_version_conflict() const;
 
   /// Creates the directories and a store id, unless they exist.
   void create_store() const;
@@ -42,9 +45,9 @@ class StoreDirectory {
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
   /// stop, and `is_copy` if the member file is not the one that was last saved.
   SupervisorState load_state() const;
-  /// The saved addresses of the cluster's other members, without the decommissioned ones. Nothing
-  /// if the store has no readable record of any peer.
-  std::optional<std::vector<std::string>> list_peer_addresses() const;
+  /// The saved addresses of the cluster's other members, if there is a readable record. That of a
+  /// decommissioned one is empty.
+  std::vector<std::string> list_peer_addresses() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 

@@ -35,7 +35,7 @@ const char* select_remedy(const ClusterLineage& own, const ClusterLineage& peer)
     return "both are recoveries of one cluster, so run `alate cluster recover --follow` on the "
            "machines of one of them";
   }
-  return "pass another --dir, or delete the stored data with `alate cluster reset`";
+  return kUnrelatedClusterRemedy;
 }
 
 }  // namespace

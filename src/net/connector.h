@@ -12,6 +12,10 @@
 
 namespace alate {
 
+/// Ends the error for a peer whose cluster has no history in common with this store's.
+inline constexpr char kUnrelatedClusterRemedy[] =
+    "correct --join, pass another --dir, or delete the stored data with `alate cluster reset`";
+
 /// What a router says about itself when a connection opens.
 struct RouterHello {
   RouterId router = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/connector.h"
+
 namespace alate {
 namespace {
 
@@ -20,12 +22,12 @@ constexpr Duration kRejoinTimeout = 3s;
 
 Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
                const std::vector<std::string>& addresses,
-               const std::optional<std::vector<std::string>>& former_peer_addresses)
+               std::vector<std::string> former_peer_addresses)
     : endpoint_(endpoint),
       membership_(membership),
       transport_(transport),
-      former_peer_addresses_(former_peer_addresses.value_or(std::vector<std::string>())),
-      has_had_peers_(former_peer_addresses.has_value()),
+      former_peer_addresses_(std::move(former_peer_addresses)),
+      has_decommissioned_peer_(std::erase(former_peer_addresses_, "") > 0),
       retry_delay_(kFirstRetryDelay) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
   endpoint.register_service(ServiceId::kAddresses, *this);
@@ -36,7 +38,7 @@ void Joiner::start_join() {
   if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
   resolve_seeds();
   if (seeds_.empty()) return schedule_founding();
-  if (!has_had_peers_) return;
+  if (former_peer_addresses_.empty() && !has_decommissioned_peer_) return;
   endpoint_.start_timer(kRejoinTimeout, [this] {
     if (membership_.get_join_state() == JoinState::kJoining && !find_permanent_error())
       schedule_founding();
@@ -81,6 +83,10 @@ void Joiner::handle_address_resolved(const std::string& address, NodeId node) {
 
 void Joiner::handle_address_error(const std::string& address, const std::string& reason,
                                   bool is_permanent) {
+  // A machine that has left this cluster may have started another at the same address.
+  const bool may_have_left =
+      has_decommissioned_peer_ || std::ranges::count(former_peer_addresses_, address) > 0;
+  if (may_have_left && reason.ends_with(kUnrelatedClusterRemedy)) is_permanent = false;
   const auto seed = seeds_.find(address);
   if (seed != seeds_.end()) seed->second = {kNoNode, reason, is_permanent};
 }

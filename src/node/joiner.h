@@ -20,11 +20,10 @@ inline std::string describe_name_conflict(const std::string& name) {
 /// that restarts alone merges with the cluster again. Needs the NodeLock.
 class Joiner final : public Service {
  public:
-  /// A node that may found the cluster first tries `former_peer_addresses`. They are absent for a
-  /// node whose store has never had a peer.
+  /// A node that may found the cluster first tries `former_peer_addresses`, which are those of
+  /// StoreDirectory::list_peer_addresses().
   Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
-         const std::vector<std::string>& addresses,
-         const std::optional<std::vector<std::string>>& former_peer_addresses);
+         const std::vector<std::string>& addresses, std::vector<std::string> former_peer_addresses);
 
   void start_join();
   /// Why the join cannot succeed, if it cannot.
@@ -54,7 +53,7 @@ class Joiner final : public Service {
   Transport& transport_;
   std::map<std::string, Seed> seeds_;
   std::vector<std::string> former_peer_addresses_;
-  bool has_had_peers_;
+  bool has_decommissioned_peer_;
   Duration retry_delay_;
   bool may_found_ = false;
 };

@@ -77,7 +77,7 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
   joiner_ = std::make_unique<Joiner>(
       get_endpoint(), *membership_, event_loop_->get_transport(), options_.join_addresses,
       options_.state_directory.empty()
-          ? std::nullopt
+          ? std::vector<std::string>()
           : StoreDirectory(options_.state_directory).list_peer_addresses());
   event_loop_->set_joiner(*joiner_);
   scheduler_ = std::make_unique<Scheduler>(

@@ -182,6 +182,17 @@ def test_directory_of_another_cluster_is_refused_until_it_is_reset(machines):
     assert machines.get_roles("b") == {"a": "leader", "b": "learner"}
 
 
+def test_processes_of_another_wire_version_are_reported_and_not_restarted(machines):
+    machines.start_machine("a")
+    pids = machines.groups["a"].get_pids()
+    [socket_path] = machines.groups["a"].directory.glob("sockets/gateway*")
+    socket_path.rename(socket_path.with_name("gateway1"))
+    assert "use wire version 1 and" in machines.run_cluster_command("a", "status").stderr
+    result = machines.run_cluster_command("a", "restart", "a0", check=False)
+    assert result.returncode == 1 and "use wire version 1 and" in result.stderr
+    assert machines.groups["a"].get_pids() == pids
+
+
 def test_reset_leaves_an_unrelated_directory_alone(alate):
     (alate.directory / "data").mkdir()
     result = alate.run_command("cluster", "reset", "--dir", alate.directory)
