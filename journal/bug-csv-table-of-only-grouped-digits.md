@@ -1,10 +1,10 @@
-# Text with grouped digits reads back as numbers
+# Text with grouped digits read back as numbers
 
-- **Found by:** an independent model tester.
-- **Symptom:** a table whose every cell is text such as `101,102` comes back from `write-csv` and `read-csv` as the number 101102.
-- **Cause:** the comma forces quotes, so they do not mark text. With any other column, a quoted name beside a bare one marks it.
-- **Fix:** none.
-- **Failed attempts:** with a bare name, the file has the same bytes as a spreadsheet's export of formatted numbers; with a quoted name, as an
-  export that quotes every field. Both must read as numbers. An apostrophe or an empty extra column would change the data for other readers.
-- **Cost:** none. The column type `string` reads it correctly.
-- **Test:** `tests/cases/tables/csv_table_of_only_grouped_digits.scm`, an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** A table whose every cell is text such as `101,102` came back from `write-csv` and `read-csv` as the number 101102.
+- **Cause:** The comma forces quotes, so they do not mark text. With any other column, a quoted name beside a bare one marks it.
+- **Fix:** The first rows of such a table get the apostrophe that already guards formulas, and `read-csv` removes it.
+- **Failed attempts:** With a bare name, the file has the same bytes as a spreadsheet's export of formatted numbers; with a quoted name, as an export
+  that quotes every field. Both must read as numbers.
+- **Cost:** Other readers see the apostrophe in such a table.
+- **Test:** The case `csv_table_of_only_grouped_digits`.

@@ -1,8 +1,8 @@
-# Dataset loses literal key
+# A dataset lost a literal key
 
-- **Found by:** an independent model tester.
-- **Symptom:** this does not hold: An eq? table is keyed by a literal, and a procedure in the same value returns that literal. The
-  lookup must succeed in a dataset and after `thaw`, as it does after a send (the control).
-- **Cause:** Not confirmed.
-- **Fix:** none yet.
-- **Test:** `tests/cases/values/dataset_loses_literal_key.py`, an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** A procedure in a dataset, or from `thaw`, did not find its own literal in an `eq?` table.
+- **Cause:** Both copied every literal that data reached, while the code kept referring to the original.
+- **Fix:** A dataset keeps the literals of its code in place, as a send does. `thaw` promises a mutable copy, so it keeps only keys of `eq?` tables.
+- **Cost:** A second copy of such a value. Such a key stays read-only after `thaw`.
+- **Tests:** The cases `dataset_loses_literal_key` and `dataset_identity_survives_restart`.

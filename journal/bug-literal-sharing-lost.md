@@ -6,6 +6,5 @@
 - **Fix:** A send that has copied a literal lists the constants of the code that it reaches, and repeats the copy with
   those left in place. A large segment that points to one is sent with its literals.
 - **Cost:** Such a literal arrives read-only. A send with both literals and closures traverses its code.
-- **Limits:** Code that is reached only through two nested frozen values is not searched, and a dataset still copies
-  each literal.
+- **Limits:** Code that is reached only through two nested frozen values is not searched.
 - **Test:** `tests/cases/values/literal_sharing_lost.scm`.

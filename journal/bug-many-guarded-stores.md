@@ -5,4 +5,4 @@
 - **Cause:** Each store listed the reads of all earlier guards, so the code had quadratic size.
 - **Fix:** The reads of over 8 enclosing tests are joined into one variable.
 - **Cost:** The joined set may include reads between the tests, which can only cause an error.
-- **Test:** `tests/scheme/cluster/lost_updates_test.scm`.
+- **Test:** The cases `long_chain_of_guarded_stores` and, under sanitizers, `short_chain_of_guarded_stores`.

@@ -1,13 +1,13 @@
 # An escape through a shared variable undid the process's writes
 
 - **Found by:** An independent model tester.
-- **Symptom:** A sum that was accumulated in a vector was 0 after the escape.
+- **Symptom:** A sum that was accumulated in a vector was 0 after the escape, also if the continuation had been consed onto the variable.
 - **Cause:** The cell kept a read-only copy of the continuation, with a copy of the vector.
-- **Fix:** A process records the original of each value with a continuation that it stores in a shared cell, and a read
-  that returns the copy gives it the original. Making the frames' data read-only instead would break programs that never
-  call the continuation.
-- **Cost:** A process keeps up to two such values per cell alive, and 64 in all. The original that it reads back is
-  writable.
-- **Limits:** A continuation that is stored by an atomic `cons` or by `box-update!` is still read back as a copy.
-  `consed_continuation_undoes_mutation` is an expected failure.
-- **Test:** `tests/cases/values/shared_continuation_undoes_mutation.scm`.
+- **Fix:** A process records the original of each continuation that it stores in a shared cell, and a call of the copy resumes the original.
+  Making the frames' data read-only instead would break programs that never call the continuation.
+- **Failed attempt:** Returning the original from the read missed an atomic `cons`, and exposed a writable content; see
+  bug-write-to-content-with-continuation-is-lost.md.
+- **Cost:** A built-in call per call of a continuation. A process keeps up to 256 stored continuations, or 8 MB of them, alive.
+- **Limits:** A continuation that is stored by a `box-update!` at another node is still resumed as a copy.
+- **Tests:** The cases `shared_continuation_undoes_mutation` and `consed_continuation_undoes_mutation`, and
+  `tests/scheme/cluster/stored_continuations_test.scm`.

@@ -64,7 +64,10 @@
 (define (call-with-current-continuation receiver)
   (%let-continuation return
     (define (continuation . results)
-      (return (match results ((result) result) (_ (apply values results)))))
+      (let ((original (%find-original-continuation continuation)))
+        (if original
+            (apply original results)
+            (return (match results ((result) result) (_ (apply values results)))))))
     (receiver continuation)))
 
 ;; The same as `call-with-current-continuation`.

@@ -76,13 +76,17 @@
     (make-table (append (table->alist (%gather-rows key-table (cdr row-grouping)))
                         (vector->list entries)))))
 
-;; Returns the sum of a list, vector or f64vector. It is exact if every element is, and otherwise
-;; compensated. A missing value or NaN raises.
+;;; A job repeats its puts after an upgrade, so a sum that is accurate must keep its last bits.
+(define (%compensate-sum sum compensation)
+  (if (and (finite? sum) (> (abs compensation) (* 1e-10 (abs sum)))) (+ sum compensation) sum))
+
+;; Returns the sum of a list, vector or f64vector, from the left. It is exact if every element is, and
+;; compensated if its relative error exceeds 1e-10. A missing value or NaN raises.
 (define (column-sum numbers)
   (let ((numbers (%sequence->vector 'column-sum numbers)))
     (let loop ((index 0) (sum 0) (compensation 0))
       (if (= index (vector-length numbers))
-          (if (or (zero? compensation) (not (finite? sum))) sum (+ sum compensation))
+          (%compensate-sum sum compensation)
           (let ((number (vector-ref numbers index)))
             (unless (and (number? number) (= number number))
               (error (format "column-sum: the value at index ~a is missing or not a number:" index)

@@ -64,7 +64,7 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
  public:
   static constexpr std::string_view kTypeName = "code";
   static constexpr uint32_t kVariableArity = UINT32_MAX;
-  enum class AttachmentKind : uint8_t { kCodec, kNative, kLoops };
+  enum class AttachmentKind : uint8_t { kCodec, kNative, kLoops, kLinkage };
 
   /// Throws DecodeError if `definition` fails verification.
   static const Code& create(CodeDefinition definition);
@@ -124,7 +124,7 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
   std::vector<uint64_t> liveness_;
   CodeDefinition definition_;
   bool needs_environment_ = false;
-  mutable std::atomic<CodeAttachment*> attachments_[3] = {};
+  mutable std::atomic<CodeAttachment*> attachments_[4] = {};
 };
 
 /// One line per instruction, followed by the nested lambdas. For tests and debugging.

@@ -76,7 +76,7 @@ inline constexpr int kDynamicRegisterCount = 5;
   X(SetFree, kRead, kRead, kCount, "")         /* Free variable c of closure R[a] = R[b] */        \
   X(MakeVariable, kWrite, kRead, kConstant, "") /* A cell named K[c] that holds R[b] */            \
   X(MakeRecord, kWrite, kRange, kConstant, "") /* Of RecordType K[c]; the fields are R[b]... */    \
-  X(IsRecord, kWrite, kRead, kConstant, "")    /* Whether R[b] has the RecordType K[c] */          \
+  X(IsRecord, kWrite, kRead, kConstant, "")    /* Whether the RecordType K[c] accepts R[b] */      \
   X(RecordRef, kWrite, kRead, kCount, "")      /* Field c of any record R[b] that has one */       \
   X(RecordSet, kRead, kRead, kCount, "")       /* Field c of any record R[a] = R[b] */             \
   X(Jump, kNone, kNone, kOffset, "")           /* A backward jump of any kind must target kLoop */ \

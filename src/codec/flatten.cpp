@@ -16,25 +16,6 @@ bool may_reach_open_segment(const GraphCopy& copy) {
          });
 }
 
-/// Those of the literals of the code in `copy` that its data may reach too, with their parts.
-LiteralSet find_kept_literals(const GraphCopy& copy, Value root) {
-  std::vector<Value> literals = list_code_literals({root, copy.get_words()});
-  if (literals.empty()) return {};
-  const bool has_large_segment = !copy.get_findings().large_segments.empty();
-  boost::unordered_flat_set<const SegmentInstance*> copied_segments;
-  for (const auto& [object, offset] : copy.get_segment_object_copies())
-    copied_segments.insert(SegmentInstance::find_containing(object));
-  LiteralSet parts;
-  for (const Value literal : literals) {
-    if (has_large_segment || copied_segments.contains(SegmentInstance::find_containing(literal)))
-      add_literal_parts(literal, parts);
-  }
-  const auto is_kept = [&](const auto& entry) { return parts.contains(entry.first); };
-  if (!has_large_segment && std::ranges::none_of(copy.get_segment_object_copies(), is_kept))
-    parts.clear();
-  return parts;
-}
-
 /// Repeats the copy of `value` with a SegmentPlan. Returns the root.
 Value copy_with_plan(Heap& heap, GraphCopy& copy, Value value, LiteralSet kept_literals) {
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
@@ -53,6 +34,25 @@ Value copy_with_plan(Heap& heap, GraphCopy& copy, Value value, LiteralSet kept_l
 }
 
 }  // namespace
+
+LiteralSet find_kept_literals(const GraphCopy& copy, Value root) {
+  if (!copy.has_copied_literal() && !copy.has_findings()) return {};
+  std::vector<Value> literals = list_code_literals({root, copy.get_words()});
+  if (literals.empty()) return {};
+  const bool has_large_segment = !copy.get_findings().large_segments.empty();
+  boost::unordered_flat_set<const SegmentInstance*> copied_segments;
+  for (const auto& [object, offset] : copy.get_segment_object_copies())
+    copied_segments.insert(SegmentInstance::find_containing(object));
+  LiteralSet parts;
+  for (const Value literal : literals) {
+    if (has_large_segment || copied_segments.contains(SegmentInstance::find_containing(literal)))
+      add_literal_parts(literal, parts);
+  }
+  const auto is_kept = [&](const auto& entry) { return parts.contains(entry.first); };
+  if (!has_large_segment && std::ranges::none_of(copy.get_segment_object_copies(), is_kept))
+    parts.clear();
+  return parts;
+}
 
 Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
                         bool moves_large_graphs) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "codec/graph_copy.h"
+#include "codec/segments/code_literals.h"
 #include "codec/send_options.h"
 #include "heap/heap.h"
 
@@ -19,6 +20,9 @@ constexpr CopyPolicy make_send_policy(SendOptions options) {
                                                       : SegmentKindSet{kFrozen, kSnapshot},
           .uses_snapshots = true};
 }
+
+/// Those of the literals of the code in `copy` that its data may reach too, with their parts.
+LiteralSet find_kept_literals(const GraphCopy& copy, Value root);
 
 /// The continuation of flatten_value for a first attempt that needs attention.
 Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,

@@ -3,6 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "compiler/datum.h"
+#include "data/equality.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -80,7 +81,7 @@ void Assembler::record_origins() {
   }
 }
 
-void Assembler::finish_code() {
+void Assembler::finish_code(std::deque<Value>& reused_literals) {
   std::vector<Instruction> resolved = code_.instructions;
   for (size_t index = 0; index < resolved.size(); ++index) {
     const Instruction jump = resolved[index];
@@ -92,7 +93,12 @@ void Assembler::finish_code() {
   if (literals_.empty()) return;
   const VectorRef values = freeze_literals(literals_);
   for (size_t index = 0; index < literals_.size(); ++index) {
-    code_.constants[literal_indexes_[index]] = values.load_slot(index);
+    Value& constant = code_.constants[literal_indexes_[index]] = values.load_slot(index);
+    const auto reused = std::ranges::find_if(
+        reused_literals, [&](Value literal) { return is_equal(literal, constant); });
+    if (reused == reused_literals.end()) continue;
+    mark_if_collecting(constant = *reused);
+    reused_literals.erase(reused);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 #include <vector>
 
@@ -38,8 +39,9 @@ class Assembler {
 
   /// Fills in the lines and library calls, which the code of lib/ omits.
   void record_origins();
-  /// Resolves the labels and freezes the literals.
-  void finish_code();
+  /// Resolves the labels and freezes the literals. Each takes the first of `reused_literals` that
+  /// is `equal?` to it, if there is one.
+  void finish_code(std::deque<Value>& reused_literals);
 
  private:
   struct LabelState {

@@ -23,6 +23,7 @@ class BindingRef : public VectorRef {
   /// A symbol that describes a shared cell in which the current content was stored, or else a
   /// boolean.
   Value get_storing_cell() const { return load_slot(kIsSent); }
+  void set_storing_cell(Heap& heap, Value cell) const { heap.store_slot(*this, kIsSent, cell); }
   void clear_storing_cell(Heap& heap) const { heap.store_slot(*this, kIsSent, kTrue); }
 
   /// The symbol that names the variable in the main scope, or #f.
@@ -51,6 +52,17 @@ class BindingRef : public VectorRef {
   };
 
   void prune_dependents(Heap& heap) const;
+};
+
+/// The bindings that the environments of a Code mirror, also in copies that do not list them. Only
+/// the node that compiled the code has it.
+struct CodeLinkage final : CodeAttachment {
+  static const CodeLinkage* find_attached(const Code& code) {
+    return static_cast<const CodeLinkage*>(code.get_attachment(Code::AttachmentKind::kLinkage));
+  }
+
+  Value namespace_id;
+  std::vector<size_t> binding_indexes;  ///< One per global name.
 };
 
 /// Returns the cell of an assigned variable that has not been sent.

@@ -65,7 +65,8 @@ size_t find_or_append(std::vector<T>& elements, T element) {
 class LambdaGenerator {
  public:
   /// `self` is the variable that the lambda is recursively bound to, or null.
-  LambdaGenerator(CodeOrigin origin, const Variable* self) : origin_(origin) {
+  LambdaGenerator(CodeOrigin origin, const Variable* self, std::deque<Value>& reused_literals)
+      : origin_(origin), reused_literals_(reused_literals) {
     registers_[self] = allocate_register();
   }
 
@@ -86,7 +87,7 @@ class LambdaGenerator {
     }
     code_.free_count = result_.free_variables.size();
     if (origin_ == CodeOrigin::kProgram) assembler_.record_origins();
-    assembler_.finish_code();
+    assembler_.finish_code(reused_literals_);
     result_.code = &Code::create(std::move(code_));
     return std::move(result_);
   }
@@ -263,7 +264,7 @@ class LambdaGenerator {
   }
 
   size_t add_lambda(const Expression& lambda, const Variable* self) {
-    return add_child(LambdaGenerator(origin_, self).generate_lambda(lambda));
+    return add_child(LambdaGenerator(origin_, self, reused_literals_).generate_lambda(lambda));
   }
 
   /// The slots for `uninitialized` variables get #f.
@@ -433,6 +434,7 @@ class LambdaGenerator {
   }
 
   CodeOrigin origin_;
+  std::deque<Value>& reused_literals_;
   CompiledLambda result_;
   CodeDefinition code_;
   Assembler assembler_{code_};
@@ -442,10 +444,22 @@ class LambdaGenerator {
   std::unordered_set<const Variable*> label_parameters_;
 };
 
+/// In the order in which they were frozen.
+void append_literals(const Code& code, std::deque<Value>& literals) {
+  for (const Code* child : code.get_definition().children) append_literals(*child, literals);
+  std::ranges::copy_if(
+      code.get_definition().constants, std::back_inserter(literals), [](Value constant) {
+        return constant.is_pointer() && !constant.is_closure() && !is_node_object(constant);
+      });
+}
+
 }  // namespace
 
-CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin) {
-  return LambdaGenerator(origin, nullptr).generate_lambda(lambda);
+CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin,
+                             const Code* previous_code) {
+  std::deque<Value> reused_literals;
+  if (previous_code != nullptr) append_literals(*previous_code, reused_literals);
+  return LambdaGenerator(origin, nullptr, reused_literals).generate_lambda(lambda);
 }
 
 const Code& make_dispatcher_code(std::string_view name, size_t clause_count) {

@@ -15,8 +15,10 @@ struct CompiledLambda {
   std::vector<CompiledLambda> children;
 };
 
-/// Compiles an optimized kLambda that has no kGlobalDefinition. The Code is not pinned.
-CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin);
+/// Compiles an optimized kLambda that has no kGlobalDefinition. The Code is not pinned. If it
+/// replaces `previous_code`, it has the same literal objects.
+CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin,
+                             const Code* previous_code = nullptr);
 
 /// Returns the code of a case-lambda, whose free variables are its clauses.
 const Code& make_dispatcher_code(std::string_view name, size_t clause_count);

@@ -111,7 +111,7 @@ class Namespace::Linker {
           source->record_expansion(*form);
         }
         analyze_expression(*form, true);
-        thunk = link_form(form);
+        thunk = link_form(form, &Code::from_value(old_code));
         // The new summaries guard none of its stores, so its closures keep their identity.
         if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
           continue;
@@ -203,7 +203,7 @@ class Namespace::Linker {
     }
   }
 
-  Value link_form(Expression* form) {
+  Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
     lower_expression(*form);
     if (form->position.file) {
@@ -212,7 +212,7 @@ class Namespace::Linker {
       form = builder.make_let({result}, {form}, builder.make_reference(result));
     }
     const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
-    const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram);
+    const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
@@ -229,12 +229,16 @@ class Namespace::Linker {
     const VectorRef bindings = heap_.make_vector(lambda.globals.size(), kFalse);
     initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
     initialize_slot(environment, EnvironmentRef::kBindingsSlot, bindings);
+    auto linkage = std::make_unique<CodeLinkage>();
+    linkage->namespace_id = names_.id_;
     for (size_t index = 0; index < lambda.globals.size(); ++index) {
       const BindingRef binding = get_binding(*lambda.globals[index]);
+      linkage->binding_indexes.push_back(get_binding_index(*lambda.globals[index]));
       initialize_slot(bindings, index, binding);
       initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
       binding.add_dependent(heap_, environment, EnvironmentRef::kFirstGlobalSlot + index);
     }
+    code.attach(Code::AttachmentKind::kLinkage, std::move(linkage));
     for (size_t index = 0; index < lambda.children.size(); ++index) {
       initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
                       make_environment(lambda.children[index]));

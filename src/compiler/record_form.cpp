@@ -104,12 +104,13 @@ class RecordDefinition {
   }
 
   Expression* make_test(Variable* record) const {
-    const auto test_type = [&](Expression* type) {
-      return builder_.make_builtin_call("%record?", {builder_.make_reference(record), type});
+    const auto test_type = [&](Expression* type, std::string_view predicate = "%record?") {
+      return builder_.make_builtin_call(predicate, {builder_.make_reference(record), type});
     };
     if (!unqualified_type_) return test_type(make_type());
-    return builder_.make_if(test_type(make_type()), builder_.make_constant(kTrue),
-                            test_type(builder_.make_constant(unqualified_type_->get_value())));
+    return builder_.make_if(
+        test_type(make_type()), builder_.make_constant(kTrue),
+        test_type(builder_.make_constant(unqualified_type_->get_value()), "%unqualified-record?"));
   }
 
   void define_procedure(const Syntax& name, size_t parameter_count,

@@ -365,6 +365,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"values", Intrinsic::kAnyCount, compile_values},
     {"%make-record", Intrinsic::kAnyCount, compile_record_constructor},
     {"%record?", 2, compile_record_predicate},
+    {"%unqualified-record?", 2, compile_record_predicate},
     {"%values-ref", 3, compile_values_load},
     {"%values->list", 1, compile_values_list},
     {"box", 1, compile_constructor<ObjectType::kBox>},

@@ -2,6 +2,8 @@
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "jit/operations.h"
+#include "value/record_type.h"
+#include "vm/machine_layout.h"
 
 namespace alate::jit {
 
@@ -246,9 +248,11 @@ CodeInfo* specialize_code(Compiler& compiler, int slot) {
 
 void compile_record_test(Compiler& compiler, int result, int slot, Value record_type) {
   const Slot known = compiler.state[slot];
-  if (known.type == Type::kRecord && known.detail != 0) {
-    return compiler.define_constant(result,
-                                    Value::from_boolean(known.detail == record_type.get_bits()));
+  // A known type may stand for its qualified forms.
+  if (known.type == Type::kRecord && known.detail != 0 &&
+      RecordType::from_value(record_type).get_unqualified_type().get_bits() != known.detail) {
+    return compiler.define_constant(result, Value::from_boolean(is_record_type_accepted(
+                                                Value::from_bits(known.detail), record_type)));
   }
   emit_record_test(compiler, result, slot, compiler.cache.intern_constant(record_type.get_bits()),
                    record_type, record_type.get_bits());
@@ -268,6 +272,12 @@ void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Op
   }
   code.emit(x86::Inst::kIdMov, rax, type);
   code.cmp(rax, address_word(value, Value::kObjectTag, 1));
+  if (detail != 0) {
+    code.short_().je(done);
+    code.mov(rax, address_word(value, Value::kObjectTag, 1));
+    code.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
+    code.emit(x86::Inst::kIdCmp, rax, type);
+  }
   code.bind(done);
   define_type_test(compiler, result, slot, Type::kRecord, detail != 0 ? detail : known.detail,
                    get_sample_word(compiler.samples[slot], Value::kObjectTag, 1) == type_sample);

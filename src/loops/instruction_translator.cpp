@@ -150,6 +150,8 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
           std::back_inserter(operands));
       return model_.make_object(state, ObjectType::kRecord, operands);
     case Opcode::kIsRecord:
+      if (RecordType::from_value(code.constants[c]).has_qualified_form())
+        throw Unsupported{"tests for a record type that a macro also names"};
       return Term::make_boolean(
           model_.test_first_slot(state, operands[0], ObjectType::kRecord, operands[1].get_node()));
     case Opcode::kRecordRef:

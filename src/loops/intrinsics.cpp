@@ -184,6 +184,7 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
     {"%make-record", make_record},
     {"%record?", test_record_type},
+    {"%unqualified-record?", test_record_type},
     {"%unshared-variable?", test_type<kVariable>},
     {"%shared-cell?", test_shared_cell},
     {"cons", make_object<kPairType>},

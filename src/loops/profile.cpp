@@ -328,7 +328,8 @@ class Profiler {
       case Opcode::kLess: return try_compare(*b, registers[c], std::less());
       // clang-format on
       case Opcode::kIsRecord:
-        return Value::from_boolean(RecordRef::matches(*b) && load_slot(*b, 0) == code.constants[c]);
+        return Value::from_boolean(RecordRef::matches(*b) &&
+                                   is_record_type_accepted(load_slot(*b, 0), code.constants[c]));
       case Opcode::kSetFree:
         require(a->is_closure() && heap_.is_young(*a) &&
                 a->get_address() >= initial_registers_.top &&

@@ -12,6 +12,13 @@ InternTable<ByteView, RecordType>& get_table() {
   return *table;
 }
 
+/// The inverse of RecordType::qualify_scope. A library's name is empty or in parentheses.
+std::optional<ByteView> remove_qualifier(ByteView scope) {
+  const ByteView library = scope.substr(0, scope.starts_with('(') ? scope.find(") for") + 1 : 0);
+  if (!scope.starts_with(RecordType::qualify_scope(library, ""))) return std::nullopt;
+  return library;
+}
+
 }  // namespace
 
 RecordType& RecordType::intern(std::string_view scope, std::string_view name,
@@ -25,25 +32,26 @@ RecordType& RecordType::intern(std::string_view scope, std::string_view name,
 }
 
 RecordType& RecordType::intern_key(ByteView key) {
+  ByteReader reader(key);
+  Value unqualified_type = kFalse;
+  if (const std::optional<ByteView> library = remove_qualifier(reader.read_bytes())) {
+    Bytes unqualified_key;
+    ByteWriter(unqualified_key).write_bytes(*library);
+    RecordType& type = intern_key(unqualified_key.append(reader.get_remaining()));
+    type.has_qualified_form_ = true;
+    unqualified_type = type.get_value();
+  }
   return get_table().intern(key, [&] {
-    ByteReader reader(key);
-    reader.read_bytes();  // The scope matters only as part of the key.
     const ByteView name = reader.read_bytes();
     std::vector<std::string> field_names;
     while (!reader.is_at_end()) field_names.emplace_back(reader.read_bytes());
     count_external_allocation(2 * key.size());
-    return new RecordType(key, name, std::move(field_names));
+    return new RecordType(key, name, std::move(field_names), unqualified_type);
   });
 }
 
 std::string RecordType::qualify_scope(std::string_view library, std::string_view qualifier) {
   return fmt::format("{} for{}", library, qualifier);
-}
-
-bool RecordType::is_qualified_form_of(const RecordType& other) const {
-  return name_ == other.name_ && field_names_ == other.field_names_ &&
-         ByteReader(key_).read_bytes().starts_with(
-             qualify_scope(ByteReader(other.key_).read_bytes(), ""));
 }
 
 RecordType::~RecordType() { get_table().remove(*this); }

@@ -142,7 +142,8 @@ HandleVariableSet:
 HandleMakeRecord:
   COMPLETE(make_record(heap_, K_C, &R_B));
 HandleIsRecord:
-  COMPLETE_TEST(Value::from_boolean(RecordRef::matches(R_B) && load_slot(R_B, 0) == K_C));
+  COMPLETE_TEST(Value::from_boolean(RecordRef::matches(R_B) &&
+                                    is_record_type_accepted(load_slot(R_B, 0), K_C)));
 HandleRecordRef:
   REQUIRE(has_field(R_B, instruction.get_c()));
   COMPLETE(load_slot(R_B, 1 + instruction.get_c()));

@@ -41,6 +41,8 @@ struct CodeLayout {
 /// Likewise for a RecordType.
 struct RecordTypeLayout {
   static constexpr int kFieldCount = offsetof(RecordType, field_count_) - CodeLayout::kValueOffset;
+  static constexpr int kUnqualifiedType =
+      offsetof(RecordType, unqualified_type_) - CodeLayout::kValueOffset;
 };
 
 #pragma GCC diagnostic pop

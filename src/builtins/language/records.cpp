@@ -57,6 +57,8 @@ constexpr Builtin kRecordBuiltins[] = {
     {"(%make-record-type name fields)", "", invoke_builtin<make_record_type>},
     {"(%make-record type field ...)", "", invoke_builtin<make_record>},
     {"(%record? value type)", "", invoke_builtin<is_record_of_type>},
+    {"(%unqualified-record? value type)", "As `%record?`, but never compiled to IsRecord.",
+     invoke_builtin<is_record_of_type>},
     {"(%raise-record-type-error procedure type value)", "",
      invoke_builtin<raise_record_type_error>},
 };

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "builtins/sharing/outdated_procedures.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
 #include "compiler/builtin_library.h"
@@ -118,11 +119,12 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   if (const Value cell = binding.get_storing_cell(); is_symbol(cell)) {
     const Value name = binding.get_name();
     const std::string warning = fmt::format(
-        "warning: a procedure that was stored in {} keeps the previous definition of {}, because "
-        "that cell is shared with other processes; store the procedure again\n",
+        "warning: {} is shared and has a procedure that uses {}; running processes, and earlier "
+        "references to its content, keep the previous definition\n",
         get_symbol_name(cell), is_symbol(name) ? get_symbol_name(name) : "a library's variable");
     if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
       return kSignal;
+    record_stored_redefinition(call, index);
     binding.clear_storing_cell(call.get_heap());
   }
   top_level.get_namespace().define_variable(call.get_heap(), top_level.get_bindings(), index, value,

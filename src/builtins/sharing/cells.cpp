@@ -1,6 +1,7 @@
 #include "builtins/data/random.h"
 #include "builtins/sharing/data_snapshot.h"
 #include "builtins/sharing/effect_analysis.h"
+#include "builtins/sharing/outdated_procedures.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "heap/unlimited_allocation.h"
@@ -39,7 +40,7 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   if (state.content != kSignal) log.record_read(state.version);
-  return resolve_stored_continuation(call, state.content);
+  return update_outdated_procedures(call, cell, state.content);
 }
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
@@ -241,14 +242,17 @@ Value begin_update(CallContext& call, CellRef box) {
   return kTrue;
 }
 
-Value get_updated_content(CellRef box) { return get_home_cell(box).get_content(); }
+Value get_updated_content(CallContext& call, CellRef box) {
+  return update_outdated_procedures(call, get_shared_cell(box), get_home_cell(box).get_content());
+}
 
 Value commit_update(CallContext& call, CellRef box, Value content) {
   SharedCell& cell = get_home_cell(box);
   if (!is_in_critical_section())
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
   CellAccessLog log(call, get_shared_cell(box));  // A cell that has moved has another id.
-  content = freeze_content(call.get_heap(), content, cell);
+  const Value original = std::exchange(content, freeze_content(call.get_heap(), content, cell));
+  record_stored_continuations(call, original, content);
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});
   count_cell_operations(cell, 1);
@@ -321,6 +325,10 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%may-have-effects? value)",
      "Returns whether code that `value` reaches could do more than compute with heap objects.",
      invoke_builtin<may_have_effects>},
+    {"(%find-original-continuation continuation)",
+     "Returns the one that this process stored in a shared cell, if `continuation` is its copy, or "
+     "#f.",
+     invoke_builtin<find_original_continuation>},
     {"(%freeze-operand cell value)", "Returns the copy of `value` that `cell` would keep.",
      invoke_builtin<freeze_operand>},
     {"(%describe-cell cell)", "Names a shared cell for a message.", invoke_builtin<describe_cell>},

@@ -95,7 +95,8 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
   if (!has_started_request()) {
     if (!acquire_exclusive_run(Exclusivity::kDatasetPut)) return call.suspend();
     if (node_names) request.holders = resolve_holders(*node_names);
-    const Value frozen = freeze_value(heap, value, SegmentKind::kDataset);
+    const Value frozen =
+        freeze_value(heap, value, SegmentKind::kDataset, "the dataset " + request.name);
     request.payload = encode_frozen(frozen);
     request.digest = compute_equality_digest(frozen);
   }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "builtins/sharing/outdated_procedures.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
@@ -68,6 +69,7 @@ NodeId resolve_node_name(NodeNameRef name) {
 
 Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters) {
   Heap& heap = call.get_heap();
+  for (const Value value : {procedure, parameters}) prepare_cells_for_send(call, value);
   const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
   return encode_value(heap, heap.make_list({frozen, parameters}), {.keeps_read_only = true});
 }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "builtins/data/random.h"
+#include "builtins/sharing/outdated_procedures.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
 #include "codec/segments/large_graph.h"
@@ -146,6 +147,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
     if (done.charge) {
+      --unfinished_async_count;
       done.extract_reads();
       done.unpin_result();
     }
@@ -168,6 +170,7 @@ void add_task(CallContext& call, TaskHandle& handle, Value arguments,
   if (const Value seed = peek_child_seed(call); !seed.is_false())
     arguments = heap.make_object(ObjectType::kVector, {seed, arguments});
   try {
+    prepare_cells_for_send(call, arguments);
     handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
                            dataset_name ? format_datum_name(*dataset_name) : "");
   } catch (const SchemeError&) {
@@ -197,6 +200,7 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   handle.group->charge.emplace(get_process(call).get_account(),
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
   handle.is_async = true;
+  ++unfinished_async_count;
   call.get_heap().charge_fuel(kFuelPerTask);
   submit_group(handle);
   return kUnspecified;

@@ -93,10 +93,11 @@ void DatasetLoader::load_from_latest_file(const DatasetRecordPtr& record,
 
 void DatasetLoader::load_from_file(const DatasetRecord& record, const ValueCallback& on_done) {
   files_.read_content(kDatasetFilePrefix + record.name, record.file,
-                      [=, this](const FileStore::ReadResult& result) {
+                      [this, name = record.name, on_done](const FileStore::ReadResult& result) {
                         if (const auto* failure = std::get_if<Failure>(&result))
                           return on_done(*failure);
-                        context_.host.decode_dataset(std::get<FileContent>(result).bytes, on_done);
+                        context_.host.decode_dataset(name, std::get<FileContent>(result).bytes,
+                                                     on_done);
                       });
 }
 

@@ -25,7 +25,8 @@ class StorageHost {
 
   /// These convert to and from the stored format. Their callbacks run like timer callbacks.
   virtual void encode_dataset(Payload value, EncodeCallback on_done) = 0;
-  virtual void decode_dataset(SharedBytes content, ValueCallback on_done) = 0;
+  virtual void decode_dataset(const std::string& name, SharedBytes content,
+                              ValueCallback on_done) = 0;
   /// False in a cluster that ends with its client. Its datasets are only in their holders' memory.
   virtual bool is_durable() = 0;
   /// False while the start of this server can still fail. Its store is not registered until then.

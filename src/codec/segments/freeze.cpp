@@ -5,9 +5,12 @@
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
 #include "codec/segments/cell_sharing.h"
+#include "codec/segments/closed_segment.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
+#include "codec/variable_names.h"
 #include "data/arithmetic.h"
+#include "data/hash_table.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
 
@@ -23,13 +26,44 @@ CopyPolicy make_freeze_policy(SegmentKind kind) {
   // A reference to a small part of a task's capture would keep all of it alive with the cell.
   if (kind == kCellContent)
     policy.referenced_kinds = SegmentKindSet::all_except({kCopyOnWrite, kTaskCapture});
+  // A snapshot in a shared cell follows its owner's definitions, which a frozen procedure must not.
+  if (kind == kFrozen) policy.uses_snapshots = false;
   return policy;
+}
+
+/// Repeats the copy of `value` with `literals` left in place. Returns the root.
+Value copy_keeping_literals(GraphCopy& copy, Value value, LiteralSet literals) {
+  const SegmentPlan plan({}, std::move(literals));
+  copy.clear();
+  copy.set_segment_plan(&plan);
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  copy.set_segment_plan(nullptr);
+  return root;
+}
+
+/// Returns those of `literals` that are keys of an `eq?` or `eqv?` table that `value` reaches,
+/// with their parts.
+LiteralSet select_identity_keys(Value value, const LiteralSet& literals) {
+  LiteralSet keys;
+  visit_with_variable_names(value, [&](Value object, Value) {
+    if (HashTableRef::matches(object) &&
+        HashTableRef(object).get_equivalence() == KeyEquivalence::kEqv) {
+      HashTableRef(object).visit_entries([&](Value key, Value) {
+        if (literals.contains(key)) add_literal_parts(key, keys);
+      });
+    }
+    return !is_node_object(object);
+  });
+  return keys;
 }
 
 Value freeze_dataset(Value value, std::string_view subject) {
   GraphCopy copy(kSelfContainedPolicy);
-  const Value root = copy.add_root(value);
+  Value root = copy.add_root(value);
   copy.restore_source();
+  if (LiteralSet literals = find_kept_literals(copy, root); !literals.empty())
+    root = copy_keeping_literals(copy, value, std::move(literals));
   const auto throw_error = [](Value bound_value) {
     throw SchemeError(
         ErrorKind::kDataset,
@@ -66,6 +100,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
 
   SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
   segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent;
+  if (kind == SegmentKind::kDataset && !subject.empty()) segment.assign_dataset_identity(subject);
   segment.reached_cell_segment_count = cell_segment_count;
   const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
                                             segment.get_incomplete_words());
@@ -102,8 +137,12 @@ bool is_frozen(Value value) {
 Value thaw_value(Heap& heap, Value value) {
   GraphCopy copy(
       {.referenced_kinds = {}, .references_large_parts = false, .keeps_private_state = true});
-  const Value root = copy.add_root(value);
+  Value root = copy.add_root(value);
   copy.restore_source();
+  if (const LiteralSet literals = find_kept_literals(copy, root); !literals.empty()) {
+    if (LiteralSet keys = select_identity_keys(value, literals); !keys.empty())
+      root = copy_keeping_literals(copy, value, std::move(keys));
+  }
   const std::span<Value> words(heap.allocate_words(copy.get_words().size()),
                                copy.get_words().size());
   place_words(copy.get_words(), words.data());

@@ -18,7 +18,8 @@ class SegmentInstance;
 /// kTaskCapture. Notes on `kind`:
 ///   kLiteral, kCellContent  Parts that are already read-only are referenced, not copied.
 ///   kTaskCapture            If `value` is a closure, the error names the captured variable.
-///   kDataset                The copy is self-contained and canonical. Throws a dataset error if
+///   kDataset                The copy is self-contained, but for the literals of its code. Throws a
+///   dataset error if
 ///                           `value` reaches a node-bound value.
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
 
@@ -31,7 +32,8 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
 /// Whether a write to `value` would raise a read-only error, or `value` has no mutable state.
 bool is_frozen(Value value);
 
-/// Returns a deep mutable copy of `value`. Cells and other node-bound values keep their identity.
+/// Returns a deep mutable copy of `value`. Cells and other node-bound values keep their identity,
+/// and so does a literal of its code that is a key in an `eq?` table.
 Value thaw_value(Heap& heap, Value value);
 
 }  // namespace alate

@@ -1,5 +1,7 @@
 #include "codec/segments/segment_instance.h"
 
+#include <xxhash.h>
+
 #include <array>
 #include <mutex>
 #include <set>
@@ -9,6 +11,7 @@
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
+#include "objects/shared_cell.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
@@ -48,6 +51,11 @@ SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, Segm
   place_words(flat_words, segment.get_incomplete_words().data());
   if (!subject.empty()) segment.set_subject(subject);
   return segment;
+}
+
+void SegmentInstance::assign_dataset_identity(std::string_view name) {
+  has_identity = true;
+  id = XXH3_64bits(name.data(), name.size());
 }
 
 void SegmentInstance::truncate(size_t word_count) {
@@ -115,6 +123,34 @@ bool SegmentInstance::has_closure() const {
   const bool is_found = contains_closure({get_first_object(), primary_->get_words()});
   primary_->has_closure_ = is_found;
   return is_found;
+}
+
+bool SegmentInstance::may_reach_closure_or_cell() const {
+  if (is_writable_) return true;
+  if (const std::optional<bool> known = primary_->reaches_closure_or_cell_) return *known;
+  // Segments form an acyclic graph. One stays pending until those that it points to are known.
+  for (std::vector<const SegmentInstance*> pending = {primary_}; !pending.empty();) {
+    const SegmentInstance& segment = *pending.back();
+    const size_t pending_count = pending.size();
+    std::optional<bool> result = segment.reaches_closure_or_cell_;
+    if (!result) {
+      result = segment.has_closure();
+      scan_slots(segment.get_words(), [&](Value slot) {
+        if (*result || segment.get_offset(slot) < segment.get_size()) return;
+        if (const SegmentInstance* other = find_containing(slot); other == nullptr) {
+          result = is_shared_cell(slot);
+        } else if (const auto known = other->primary_->reaches_closure_or_cell_.load()) {
+          result = known;
+        } else if (other->primary_ != pending.back()) {
+          pending.push_back(other->primary_);
+        }
+      });
+    }
+    if (!*result && pending.size() > pending_count) continue;
+    segment.reaches_closure_or_cell_ = result;
+    pending.resize(pending_count - 1);
+  }
+  return primary_->reaches_closure_or_cell_.load() == true;
 }
 
 std::string_view SegmentInstance::get_subject() const {

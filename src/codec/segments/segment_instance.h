@@ -72,6 +72,9 @@ class alignas(16) SegmentInstance final : public Segment {
 
   /// Whether the segment holds a closure or points to one. The first call scans it.
   bool has_closure() const;
+  /// Whether it is writable, or reaches a closure or a shared cell, also through other segments.
+  /// The first call scans them.
+  bool may_reach_closure_or_cell() const;
 
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
   /// For the primary: whether any instance of this content has had the kind kCellContent.
@@ -99,6 +102,9 @@ class alignas(16) SegmentInstance final : public Segment {
   const SegmentBlob* get_attached_blob() const { return blob_.load(std::memory_order_acquire); }
   /// Stores and publishes `blob` unless another thread has stored one; returns the stored one.
   const SegmentBlob& attach_blob(std::unique_ptr<SegmentBlob> blob) const;
+
+  /// Makes this a part of the dataset `name`, distinct from the equal parts of any other.
+  void assign_dataset_identity(std::string_view name);
 
   /// Differs from that of every other instance in the cluster, unless its creator has replaced it.
   uint64_t id = generate_id();
@@ -128,6 +134,7 @@ class alignas(16) SegmentInstance final : public Segment {
   bool is_writable_ = false;
   mutable std::atomic<bool> has_cell_instance_ = false;
   mutable std::atomic<std::optional<bool>> has_closure_;
+  mutable std::atomic<std::optional<bool>> reaches_closure_or_cell_;
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;

@@ -104,6 +104,7 @@ struct NanCanonicalizer {
   bool is_enabled = true;
   bool has_found_nan = false;
   bool has_changed_bits = false;
+  bool has_found_qualified_type = false;
   Bytes buffer;
 };
 
@@ -121,6 +122,8 @@ std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Va
   } else if (is_symbol(value)) {
     write_text(writer, Tag::kSymbol, export_symbol_key(Symbol::from_value(value)));
   } else if (RecordType::matches(value)) {
+    nans.has_found_qualified_type |=
+        !RecordType::from_value(value).get_unqualified_type().is_false();
     write_text(writer, Tag::kRecordType, RecordType::from_value(value).get_key());
   } else if (is_named_procedure(value)) {
     write_text(writer, Tag::kNamedProcedure,
@@ -355,7 +358,9 @@ EqualityDigest compute_equality_digest(Value value) {
     is_cyclic = !hash;
     return hash ? *hash : GraphHasher(nans).compute_digest(value);
   };
-  EqualityDigest digest{.hash = compute_hash(), .is_ambiguous = is_cyclic || nans.has_found_nan};
+  EqualityDigest digest{
+      .hash = compute_hash(),
+      .is_ambiguous = is_cyclic || nans.has_found_nan || nans.has_found_qualified_type};
   nans.is_enabled = false;
   if (nans.has_changed_bits) digest.former_hash = compute_hash();
   return digest;

@@ -15,8 +15,8 @@ struct EqualityDigest {
   /// bits of the NaNs in float vectors.
   std::optional<ContentHash> former_hash;
   /// Whether a store may have yet another hash for an `equal?` value. That holds for one with such
-  /// NaNs, and for a cyclic one, whose hash is not canonical if it takes thousands of steps to tell
-  /// its objects apart, or if a hash table has cyclic keys.
+  /// NaNs or a record of a qualified type, and for a cyclic one, whose hash is not canonical if it
+  /// takes thousands of steps to tell its objects apart, or if a hash table has cyclic keys.
   bool is_ambiguous = false;
 };
 

@@ -13,7 +13,8 @@ namespace alate {
 Bytes encode_stored_value(const Payload& payload);
 
 /// With SegmentKind::kCopyOnWrite the result is as from encode_value. With a read-only `kind` it is
-/// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version.
-Payload decode_stored_value(ByteView bytes, SegmentKind kind);
+/// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version. The
+/// values of two datasets are distinct objects if their `dataset_name` differs.
+Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name = {});
 
 }  // namespace alate

@@ -61,8 +61,11 @@ struct ObjectShape {
 
 class StoredReader {
  public:
-  StoredReader(ByteView bytes, SegmentKind default_kind)
-      : size_(bytes.size()), reader_(bytes), default_kind_(default_kind) {}
+  StoredReader(ByteView bytes, SegmentKind default_kind, std::string_view dataset_name = {})
+      : size_(bytes.size()),
+        reader_(bytes),
+        default_kind_(default_kind),
+        dataset_name_(dataset_name) {}
 
   Value read_file() {
     if (reader_.read_raw(kStoredMagic.size()) != kStoredMagic) {
@@ -207,6 +210,8 @@ class StoredReader {
     segment.is_in_traversal_order = false;
     segment.has_identity = kind == SegmentKind::kFrozen;
     if (segment.has_identity) segment.id = definitions_.size();  // The same at each read.
+    if (kind == SegmentKind::kDataset && !dataset_name_.empty())
+      segment.assign_dataset_identity(dataset_name_);
     Value* const base = segment.get_incomplete_words().data();
     const size_t first_index = definitions_.size();
     next_index_ = first_index + 1;
@@ -292,16 +297,17 @@ class StoredReader {
   const size_t size_;
   ByteReader reader_;
   const SegmentKind default_kind_;
+  const std::string_view dataset_name_;
   std::vector<Value> definitions_;
   size_t next_index_ = 0;  ///< What StoredReference::kNextObject names.
 };
 
 }  // namespace
 
-Payload decode_stored_value(ByteView bytes, SegmentKind kind) {
+Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name) {
   const MutatorScope scope;
   if (kind != SegmentKind::kCopyOnWrite)
-    return encode_frozen(StoredReader(bytes, kind).read_file());
+    return encode_frozen(StoredReader(bytes, kind, dataset_name).read_file());
   static thread_local Heap scratch_heap;
   Payload payload =
       encode_value(scratch_heap, StoredReader(bytes, SegmentKind::kDataset).read_file(),

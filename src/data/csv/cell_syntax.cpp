@@ -296,8 +296,15 @@ std::optional<bool> parse_boolean_cell(std::string_view text) {
   return std::nullopt;
 }
 
+bool is_number_with_comma(std::string_view text) {
+  const uint32_t traits = classify_cell(text);
+  return (traits & kCellNumber) != 0 && (traits & kCellHasComma) != 0;
+}
+
 bool needs_formula_guard(std::string_view text) {
+  const bool has_apostrophe = text.starts_with('\'');
   while (text.starts_with('\'') || text.starts_with(' ')) text.remove_prefix(1);
+  if (has_apostrophe && is_number_with_comma(text)) return true;
   return !text.empty() && std::ranges::count(std::string_view("=+-@\t\r"), text[0]) > 0;
 }
 

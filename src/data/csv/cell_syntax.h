@@ -57,8 +57,10 @@ SummaryLabel classify_summary_label(std::string_view text);
 /// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.
 std::optional<bool> parse_boolean_cell(std::string_view text);
 
-/// True if a spreadsheet would evaluate `text`, less any leading apostrophes, as a formula. Such
-/// text is written with one more apostrophe.
+bool is_number_with_comma(std::string_view text);
+
+/// True if a spreadsheet would evaluate `text`, less any leading apostrophes, as a formula, or if
+/// it is a number with a comma after an apostrophe. Such text is written with one more apostrophe.
 bool needs_formula_guard(std::string_view text);
 
 inline std::string_view remove_formula_guard(std::string_view text) {

@@ -24,10 +24,11 @@ bool needs_quotes(std::string_view text) {
          text.starts_with('#') || (!text.empty() && !is_evidently_text(text));
 }
 
-void append_text(std::string& output, std::string_view text, bool forces_quotes) {
+void append_text(std::string& output, std::string_view text, bool forces_quotes,
+                 bool guards_number = false) {
   const bool is_quoted = forces_quotes || needs_quotes(text);
   if (is_quoted) output += '"';
-  if (needs_formula_guard(text)) output += '\'';
+  if (needs_formula_guard(text) || (guards_number && is_number_with_comma(text))) output += '\'';
   for (const char byte : text) {
     if (byte == '"') output += byte;
     output += byte;
@@ -35,14 +36,14 @@ void append_text(std::string& output, std::string_view text, bool forces_quotes)
   if (is_quoted) output += '"';
 }
 
-void append_cell(std::string& output, Value cell, bool is_first_row) {
+void append_cell(std::string& output, Value cell, bool is_first_row, bool guards_number) {
   if (cell.is_boolean()) {
     if (!cell.is_false()) output += "true";
   } else if (is_exact_integer(cell)) {
     append_number(output, cell);
   } else if (!is_number(cell)) {
     const std::string text = get_cell_text(cell);
-    append_text(output, text, is_first_row && is_unit_label(text));
+    append_text(output, text, is_first_row && is_unit_label(text), guards_number);
   } else if (const double number = convert_to_double(cell); std::isfinite(number)) {
     append_float(output, number);  // A spreadsheet would take the ratio 1/2 for a date.
   } else {
@@ -66,6 +67,13 @@ bool has_required_quotes(VectorRef column) {
   return std::ranges::all_of(column.get_slots(), [](Value cell) {
     const uint32_t traits = cell.is_false() ? 0 : classify_cell(get_cell_text(cell));
     return (traits & kCellNumber) == 0 || (traits & kCellHasComma) != 0;
+  });
+}
+
+/// Whether the file would have the bytes of a spreadsheet's export of formatted numbers.
+bool has_only_grouped_digits(std::span<const VectorRef> columns) {
+  return std::ranges::all_of(columns, [](VectorRef column) {
+    return is_numeric_text(column) && has_required_quotes(column);
   });
 }
 
@@ -96,12 +104,14 @@ std::string format_csv_header(std::span<const Value> names, std::span<const Vect
 }
 
 std::string format_csv_rows(std::span<const VectorRef> columns, size_t start, size_t end) {
+  // One apostrophe makes a column text, so later blocks need not examine the table again.
+  const bool guards_numbers = start == 0 && has_only_grouped_digits(columns);
   std::string output;
   for (size_t row = start; row < end; ++row) {
     const size_t row_offset = output.size();
     for (size_t index = 0; index < columns.size(); ++index) {
       if (index > 0) output += ',';
-      append_cell(output, columns[index].load_slot(row), row == 0);
+      append_cell(output, columns[index].load_slot(row), row == 0, guards_numbers);
       check_printed_size(output.size());
     }
     const bool looks_blank = output.size() - row_offset < columns.size();

@@ -212,8 +212,7 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
     for (Value* operand : {&operation.first, &operation.second}) {
       move_repeated_graph(heap, *operand);
       const Value original = std::exchange(*operand, freeze_content(heap, *operand, object));
-      if (is_shared_cell(object.get_value()))
-        record_stored_continuation(call, object, original, *operand);
+      if (is_shared_cell(object.get_value())) record_stored_continuations(call, original, *operand);
     }
   }
   BoundObject& target = object.resolve_moves();

@@ -1,21 +1,20 @@
 #include "node/proxy/stored_continuations.h"
 
-#include "bytecode/closure.h"
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "codec/flat_graph.h"
-#include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
-#include "codec/variable_names.h"
 #include "data/lists.h"
 #include "value/symbol.h"
 
 namespace alate {
 namespace {
 
-constexpr size_t kMaxRecordCount = 64;
+// Older records are dropped beyond either limit, except those of the latest two stores.
+constexpr size_t kMaxRecordCount = 256;
+constexpr size_t kMaxRecordedSize = size_t{8} << 20;
 
-/// The slots of a record, which is a vector in a process-local list, newest first.
-enum Slot : uint8_t { kCellSerial, kOriginal, kFrozen, kObjectCopies };
-
+/// The records are a process-local list of (copy . original), newest first.
 Value get_records_key() {
   static const Value key = intern_permanent_symbol("%stored-continuations");
   return key;
@@ -39,68 +38,60 @@ bool contains_frames(Value frozen) {
 
 bool is_continuation(Value object) {
   const auto is_frames = [](Value slot) { return has_type(slot, ObjectType::kFrames); };
-  return is_frames(object) ||
-         (object.is_closure() && std::ranges::any_of(get_sent_slots(object), is_frames));
+  return object.is_closure() && std::ranges::any_of(get_sent_slots(object), is_frames);
 }
 
-bool has_slots(Value object) { return object.is_pair() || get_header(object).has_slots(); }
-
-/// Returns a list of (object . shallow copy) for the mutable data of `value` outside continuations.
-Value copy_mutable_objects(Heap& heap, Value value) {
-  ListBuilder copies(heap);
-  visit_with_variable_names(value, [&](Value object, Value) {
-    if (is_frozen(object) || is_node_object(object) || EnvironmentRef::matches(object) ||
-        is_continuation(object)) {
-      return false;
+/// Traverses both graphs in step, and returns a record for each continuation outside the others.
+std::vector<Value> match_continuations(Heap& heap, Value original_root, Value frozen_root) {
+  std::vector<Value> records;
+  boost::unordered_flat_set<Value> visited;
+  for (std::vector pending = {std::pair(original_root, frozen_root)}; !pending.empty();) {
+    const auto [original, copy] = pending.back();
+    pending.pop_back();
+    if (original == copy || !copy.is_pointer() || original.get_tag() != copy.get_tag() ||
+        is_node_object(copy) || is_node_object(original) || !visited.insert(copy).second) {
+      continue;
     }
-    if (object.is_closure()) return true;
-    const Value copy = has_slots(object)
-                           ? heap.make_object(ObjectType::kVector, get_sent_slots(object))
-                           : heap.make_bytevector(get_raw_bytes(object)).get_value();
-    copies.append_element(heap.make_pair(object, copy));
-    return true;
-  });
-  return copies.finish_list();
-}
-
-bool is_unmodified(Value object_copies) {
-  for (const Value entry : ListElements(object_copies)) {
-    const Value object = get_car(entry);
-    const Value copy = get_cdr(entry);
-    if (has_slots(object) ? !std::ranges::equal(get_sent_slots(object), get_sent_slots(copy))
-                          : get_raw_bytes(object) != get_raw_bytes(copy)) {
-      return false;
+    if (is_continuation(copy)) {
+      records.push_back(heap.make_pair(copy, original));
+      continue;
     }
+    const std::span<const Value> originals = get_sent_slots(original);
+    const std::span<const Value> copies = get_sent_slots(copy);
+    for (size_t index = 0; index < std::min(originals.size(), copies.size()); ++index)
+      pending.emplace_back(originals[index], copies[index]);
   }
-  return true;
+  return records;
 }
 
 }  // namespace
 
-void record_stored_continuation(CallContext& call, const BoundObject& cell, Value original,
-                                Value frozen) {
+void record_stored_continuations(CallContext& call, Value original, Value frozen) {
   if (original == frozen || !contains_frames(frozen)) return;
   Heap& heap = call.get_heap();
-  const Value serial = Value::from_fixnum(static_cast<int64_t>(cell.get_id().serial));
-  std::vector<Value> records = {heap.make_object(
-      ObjectType::kVector, {serial, original, frozen, copy_mutable_objects(heap, original)})};
-  // The previous record of `cell` stays, because this store may fail.
-  bool has_previous_record = false;
+  std::vector<Value> records = match_continuations(heap, original, frozen);
+  // The previous store stays, because this one may fail.
+  const SegmentInstance* last_segment = nullptr;
+  size_t recorded_size = 0;
   for (const Value record : ListElements(get_records(call))) {
-    if (load_slot(record, kCellSerial) == serial && std::exchange(has_previous_record, true))
-      continue;
-    if (records.size() < kMaxRecordCount) records.push_back(record);
+    const SegmentInstance* segment = SegmentInstance::find_containing(get_car(record));
+    if (segment == nullptr) continue;
+    if (segment != last_segment) {
+      recorded_size += segment->get_size();
+      const bool is_full = records.size() >= kMaxRecordCount || recorded_size > kMaxRecordedSize;
+      if (std::exchange(last_segment, segment) != nullptr && is_full) break;
+    }
+    records.push_back(record);
   }
   call.set_process_local(get_records_key(), heap.make_list(records));
 }
 
-Value resolve_stored_continuation(CallContext& call, Value content) {
-  if (!content.is_pointer()) return content;
+Value find_original_continuation(CallContext& call, Value continuation) {
+  if (!is_shared_pointer(continuation)) return kFalse;
   for (const Value record : ListElements(get_records(call))) {
-    if (load_slot(record, kFrozen) == content && is_unmodified(load_slot(record, kObjectCopies)))
-      return load_slot(record, kOriginal);
+    if (get_car(record) == continuation) return get_cdr(record);
   }
-  return content;
+  return kFalse;
 }
 
 }  // namespace alate

@@ -150,8 +150,13 @@ void StorageComponent::encode_dataset(Payload value, EncodeCallback on_done) {
   encode_in_background(std::move(value), std::move(on_done));
 }
 
-void StorageComponent::decode_dataset(SharedBytes content, ValueCallback on_done) {
-  decode_in_background(std::move(content), SegmentKind::kDataset, std::move(on_done));
+void StorageComponent::decode_dataset(const std::string& name, SharedBytes content,
+                                      ValueCallback on_done) {
+  convert_in_background(
+      [content = std::move(content), name] {
+        return decode_stored_value(*content, SegmentKind::kDataset, name);
+      },
+      std::move(on_done));
 }
 
 std::span<const CatalogStatus::Member> StorageComponent::get_catalog_members() {

@@ -21,7 +21,8 @@ class FakeStorageHost final : public StorageHost {
     endpoint_.start_timer(kDelay, std::bind_front(on_done, share_bytes(std::move(content))));
   }
 
-  void decode_dataset(SharedBytes content, ValueCallback on_done) override {
+  void decode_dataset(const std::string& /*name*/, SharedBytes content,
+                      ValueCallback on_done) override {
     ByteReader reader(*content);
     Payload value{Bytes(reader.read_bytes())};
     while (!reader.is_at_end()) {
