@@ -198,6 +198,12 @@ std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) 
   return codes;
 }
 
+bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
+  return codes.contains(&code) ||
+         std::ranges::any_of(code.get_definition().children,
+                             [&](const Code* child) { return contains_any_code(*child, codes); });
+}
+
 Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
                        Value weak_entries) {
   ClosureReplacer replacer(heap);

@@ -11,6 +11,8 @@
 namespace alate {
 
 std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs);
+/// Whether `code`, or a lambda inside it, is one of `codes`.
+bool contains_any_code(const Code& code, const std::set<const Code*>& codes);
 
 /// `replacements` is a list of (old code . new thunk) for top-level forms. Replaces each closure of
 /// a lambda inside an old code with one of the same lambda inside the thunk, over the same captured

@@ -62,10 +62,16 @@ class Namespace::Linker {
   Linker(Namespace& names, Heap& heap, BindingTable bindings, Arena& arena)
       : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
 
-  VectorRef link_forms(TopLevelContext& context, const ExecutionState& state) {
+  CompiledForms link_forms(TopLevelContext& context, const ExecutionState& state) {
     names_.redefinitions_.check_running_calls(context, state);
     const std::vector<Expression*> forms = context.expand_deferred_forms();
     const Summaries old_summaries = list_summaries(forms);
+    // A replay finds these indexes by their order, which must not depend on existing closures.
+    for (Expression* form : forms) {
+      visit_expressions(*form, [this](const Expression& part) {
+        if (part.global && !is_named(*part.global)) get_binding_index(*part.global);
+      });
+    }
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
     for (const Expression* form : forms) {
       analyze_expression(*form, forms.size() > 1);
@@ -86,15 +92,29 @@ class Namespace::Linker {
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
+    std::vector<Value> tracked_codes;
     for (Expression* form : forms) {
       auto source = RedefinitionTracker::describe_form(context, *form);
-      source.code = Pinned(ClosureRef(thunks.emplace_back(link_form(form))).get_code());
+      const Code& code = ClosureRef(thunks.emplace_back(link_form(form))).get_code();
+      const Value migrated_code = get_migrated_code(tracked_codes.size());
+      source.code = Pinned(migrated_code.is_false() ? code.get_value() : migrated_code);
+      const bool has_procedure = source.expand_form && !code.get_definition().children.empty();
+      tracked_codes.push_back(has_procedure ? code.get_value() : kFalse);
       names_.redefinitions_.add_source(std::move(source));
     }
-    return VectorRef(heap_.make_object(ObjectType::kVector, thunks));
+    return {.thunks = VectorRef(heap_.make_object(ObjectType::kVector, thunks)),
+            .tracked_codes = std::move(tracked_codes),
+            .replaced_codes = std::move(replaced_codes_)};
   }
 
  private:
+  /// In a replay, returns the code that the existing closures of a form have. Otherwise #f.
+  Value get_migrated_code(size_t form_index) const {
+    const std::optional<Replay>& replay = names_.replay_;
+    return replay && form_index < replay->tracked_codes.size() ? replay->tracked_codes[form_index]
+                                                               : kFalse;
+  }
+
   void recompile_dependents(const std::vector<Denotation>& replaced,
                             const std::vector<Denotation>& resummarized, Value programs) {
     Value replacements = kNull;
@@ -110,12 +130,14 @@ class Namespace::Linker {
           RedefinitionTracker::add_references(*form, source->references);
           source->record_expansion(*form);
         }
+        if (names_.replay_) continue;  // Its closures were replaced before the migration.
         analyze_expression(*form, true);
         thunk = link_form(form, &Code::from_value(old_code));
         // The new summaries guard none of its stores, so its closures keep their identity.
         if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
           continue;
         source->code = Pinned(ClosureRef(thunk).get_code());
+        replaced_codes_.emplace_back(old_code, source->code.get_value());
       }
       replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
     }
@@ -126,12 +148,15 @@ class Namespace::Linker {
     initial_forms_.push_back(builder.make_builtin_call("%warn-of-stale-closures", {stale_names}));
   }
 
+  bool is_named(const GlobalVariable& variable) {
+    return &names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable;
+  }
+
   size_t get_binding_index(GlobalVariable& variable) {
     if (!variable.binding_index) {
-      const bool is_named =
-          &names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable;
-      variable.binding_index = names_.allocate_binding_index(variable, is_named);
-      get_binding(variable).set_name(heap_, is_named ? intern_symbol(variable.name) : kFalse);
+      const bool has_name = is_named(variable);
+      variable.binding_index = names_.allocate_binding_index(variable, has_name);
+      get_binding(variable).set_name(heap_, has_name ? intern_symbol(variable.name) : kFalse);
     }
     return *variable.binding_index;
   }
@@ -252,12 +277,13 @@ class Namespace::Linker {
   Arena& arena_;
   std::unordered_set<const GlobalVariable*> assigned_variables_;
   std::vector<Expression*> initial_forms_;
+  std::vector<std::pair<Value, Value>> replaced_codes_;
   /// Literals from `eval` that become free variables of the thunk, to keep their identity.
   std::unordered_map<const Variable*, Value> embedded_objects_;
 };
 
-VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
-                                const ExecutionState& state) {
+CompiledForms Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                                    const ExecutionState& state) {
   return Linker(*this, heap, bindings, context.get_expander().get_arena())
       .link_forms(context, state);
 }

@@ -35,15 +35,21 @@ void Namespace::bind_variable_names(size_t count) {
 
 void Namespace::finish_replay() {
   bind_variable_names(variables_.size());
+  // A definition that was not replayed may have replaced a procedure that was.
+  for (const GlobalVariable* variable : variables_) {
+    if (variable != nullptr)
+      main_scope_.get_variable(make_identifier(variable->name)).call_reads.has_unknown_callee =
+          true;
+  }
   needs_replay_ = false;
 }
 
 size_t Namespace::allocate_binding_index(const GlobalVariable& variable, bool is_named) {
   size_t index = variables_.size();
-  if (!is_named && replay_index_) {
-    index = std::min(*replay_index_, index);
+  if (!is_named && replay_) {
+    index = std::min(replay_->index, index);
     while (index < variables_.size() && variables_[index] != nullptr) ++index;
-    replay_index_ = index;
+    replay_->index = index;
   }
   unnamed_variable_count_ += !is_named;
   variables_.resize(std::max(variables_.size(), index + 1));
@@ -53,12 +59,11 @@ size_t Namespace::allocate_binding_index(const GlobalVariable& variable, bool is
 
 CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
                                        SyntaxSpan forms, const ExecutionState& state,
-                                       const Syntax* import_sets,
-                                       std::optional<size_t> replay_index) {
-  replay_index_ = replay_index;
+                                       const Syntax* import_sets, std::optional<Replay> replay) {
+  replay_ = replay;
   has_dynamic_definitions_ |= !variables_.empty();
   pending_definitions_.clear();
-  if (replay_index) bind_variable_names(*replay_index);
+  if (replay) bind_variable_names(replay->index);
   const size_t old_scope_count = libraries_.scopes.size();
   const size_t first_index = variables_.size();
   auto count_hidden_state = [&] { return unnamed_variable_count_ + libraries_.scopes.size(); };
@@ -90,14 +95,17 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
 
-  const VectorRef thunks = link_forms(heap, bindings, context, state);
+  CompiledForms compiled = link_forms(heap, bindings, context, state);
   libraries_.commit_changes();
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
   const bool must_replay = context.has_changed_syntax() || count_hidden_state() != old_hidden_count;
-  return {thunks, must_replay ? std::optional(first_index) : std::nullopt,
-          libraries_.scopes.size() != old_scope_count};
+  compiled.has_only_procedures =
+      !must_replay && !std::ranges::all_of(compiled.tracked_codes, &Value::is_false);
+  if (must_replay || compiled.has_only_procedures) compiled.replay_index = first_index;
+  compiled.has_library = libraries_.scopes.size() != old_scope_count;
+  return compiled;
 }
 
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,

@@ -11,6 +11,18 @@ struct CompiledForms {
   /// Set if the forms changed macros, imports or libraries, which the BindingTable does not hold.
   std::optional<size_t> replay_index;
   bool has_library = false;  ///< Whether they defined or loaded one.
+  /// Whether `replay_index` is set only so that a redefinition can compile their procedures again.
+  bool has_only_procedures = false;
+  /// For each form, its code if a redefinition may compile it again, or else #f.
+  std::vector<Value> tracked_codes;
+  /// The old and the new code of each earlier form that has been compiled again.
+  std::vector<std::pair<Value, Value>> replaced_codes;
+};
+
+/// What the original of a repeated compilation returned.
+struct Replay {
+  size_t index;
+  std::span<const Value> tracked_codes;  ///< With the replacements of later compilations.
 };
 
 /// The compile-time state of one process's top level: its names, macros and libraries. The values
@@ -31,7 +43,7 @@ class Namespace {
   /// list of an `environment`, or null for the main scope. With no `forms`, it is imported again.
   CompiledForms compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
                               const ExecutionState& state = {}, const Syntax* import_sets = nullptr,
-                              std::optional<size_t> replay_index = std::nullopt);
+                              std::optional<Replay> replay = std::nullopt);
 
   /// An upper bound of the syntax and scopes that it keeps outside the heap.
   size_t get_retained_bytes() const { return retained_bytes_; }
@@ -62,8 +74,8 @@ class Namespace {
 
   /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace
   /// the closures that the forms make out of date.
-  VectorRef link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
-                       const ExecutionState& state);
+  CompiledForms link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                           const ExecutionState& state);
 
   Value id_;
   LibraryRegistry libraries_;
@@ -74,7 +86,7 @@ class Namespace {
   /// compilation that made it is replayed.
   std::vector<const GlobalVariable*> variables_;
   size_t unnamed_variable_count_ = 0;
-  std::optional<size_t> replay_index_;  ///< Where the search for the next null variable starts.
+  std::optional<Replay> replay_;  ///< The search for the next null variable starts at its index.
   bool needs_replay_ = true;
   bool is_program_complete_ = false;
   /// Its code can compile more code, or repeat a definition by calling a continuation.

@@ -13,12 +13,6 @@ namespace {
 
 constexpr size_t kMaxRecentBytes = size_t{16} << 20;
 
-bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
-  return codes.contains(&code) ||
-         std::ranges::any_of(code.get_definition().children,
-                             [&](const Code* child) { return contains_any_code(*child, codes); });
-}
-
 }  // namespace
 
 void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <unordered_map>
 
@@ -25,6 +26,8 @@
 
 namespace alate {
 namespace {
+
+constexpr size_t kLogPruneInterval = 32;
 
 /// A heap holds only the id of its namespace, so the process can migrate.
 class NamespaceTable {
@@ -187,14 +190,15 @@ Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
   replay_compilations();
   const CompiledForms compiled = run_compiler(source, std::nullopt);
+  replace_logged_codes(compiled);
   if (compiled.replay_index) log_compilation(source, compiled);
   return make_program(compiled.thunks);
 }
 
 CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
-                                            std::optional<size_t> replay_index) const {
+                                            std::optional<Replay> replay) const {
   SourceBundle bundle;
-  bundle.is_complete = replay_index || source.files.is_pair();
+  bundle.is_complete = replay || source.files.is_pair();
   for (const Value file : ListElements(source.files)) {
     const auto entry = convert_argument<PairRef>(file);
     bundle.texts[convert_argument<std::string>(entry.get_car())] =
@@ -211,8 +215,8 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
                                   ? nullptr
                                   : &convert_datum_to_syntax(*arena, source.import_sets);
   CompiledForms compiled = namespace_->compile_forms(
-      heap_, get_bindings(), *arena, forms, replay_index ? ExecutionState() : get_execution_state(),
-      import_sets, replay_index);
+      heap_, get_bindings(), *arena, forms, replay ? ExecutionState() : get_execution_state(),
+      import_sets, replay);
   if (!Worker::get_current().get_process().can_migrate()) compiled.replay_index.reset();
   if (compiled.replay_index) source.files = list_bundled_files(heap_, bundle);
   return compiled;
@@ -228,11 +232,43 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
   Value log = load_slot(state_, kReplayLog);
   // Loading one file repeatedly does not lengthen the log, but a later load cannot stand for
   // one that made a library.
-  if (!compiled.has_library && log.is_pair() &&
-      is_equal(convert_argument<PairRef>(get_car(log)).get_cdr(), fields))
+  if (!compiled.has_library && log.is_pair() && is_equal(load_slot(get_car(log), kSource), fields))
     log = get_cdr(log);
-  const Value entry = heap_.make_pair(convert_result(heap_, *compiled.replay_index), fields);
+  if (compiled.has_only_procedures && log.is_pair() &&
+      get_list_length(log) % kLogPruneInterval == 0)
+    log = prune_log(log);
+  const Value entry = heap_.make_object(
+      ObjectType::kVector, {convert_result(heap_, *compiled.replay_index), fields,
+                            heap_.make_object(ObjectType::kVector, compiled.tracked_codes),
+                            Value::from_boolean(compiled.has_only_procedures)});
   heap_.store_slot(state_, kReplayLog, heap_.make_pair(entry, log));
+}
+
+Value ProcessTopLevel::prune_log(Value log) const {
+  const std::set<const Code*> used_codes =
+      list_closure_codes(get_bindings(), get_execution_state().programs);
+  const auto is_used = [&](Value code) {
+    return !code.is_false() && contains_any_code(Code::from_value(code), used_codes);
+  };
+  std::vector<Value> entries = get_list_elements(log);
+  std::erase_if(entries, [&](Value entry) {
+    return !load_slot(entry, kHasOnlyProcedures).is_false() &&
+           std::ranges::none_of(VectorRef(load_slot(entry, kTrackedCodes)).get_slots(), is_used);
+  });
+  return heap_.make_list(entries);
+}
+
+void ProcessTopLevel::replace_logged_codes(const CompiledForms& compiled) const {
+  if (compiled.replaced_codes.empty()) return;
+  const boost::unordered_flat_map<Value, Value> new_codes(compiled.replaced_codes.begin(),
+                                                          compiled.replaced_codes.end());
+  for (const Value entry : ListElements(load_slot(state_, kReplayLog))) {
+    const VectorRef codes(load_slot(entry, kTrackedCodes));
+    for (size_t index = 0; index < codes.get_length(); ++index) {
+      if (const auto found = new_codes.find(codes.load_slot(index)); found != new_codes.end())
+        heap_.store_slot(codes, index, found->second);
+    }
+  }
 }
 
 void ProcessTopLevel::replay_compilations() const {
@@ -240,10 +276,12 @@ void ProcessTopLevel::replay_compilations() const {
   std::vector<Value> log = get_list_elements(load_slot(state_, kReplayLog));
   try {
     for (; !log.empty(); log.pop_back()) {
-      const auto entry = convert_argument<PairRef>(log.back());
-      const auto fields = convert_argument<VectorRef>(entry.get_cdr()).get_slots();
+      const auto entry = convert_argument<VectorRef>(log.back());
+      const auto fields = convert_argument<VectorRef>(entry.load_slot(kSource)).get_slots();
       ProgramSource source{fields[0], fields[1], fields[2], fields[3]};
-      run_compiler(source, convert_argument<size_t>(entry.get_car()));
+      run_compiler(source,
+                   Replay{convert_argument<size_t>(entry.load_slot(kReplayIndex)),
+                          convert_argument<VectorRef>(entry.load_slot(kTrackedCodes)).get_slots()});
     }
   } catch (...) {
     NamespaceTable::get_instance().erase_namespace(get_id());  // The next call starts again.

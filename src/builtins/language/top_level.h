@@ -48,14 +48,23 @@ class ProcessTopLevel {
     kPrograms,  ///< A list of ephemerons from a program's handle to the vector of its forms.
     kLatestEvaluation,
     kLatestLoadedFile,
-    /// What rebuilds the namespace after a migration, newest first: a list of pairs of a replay
-    /// index and the vector of a ProgramSource.
-    kReplayLog,
+    kReplayLog,  ///< The compilations that rebuild the namespace after a migration, newest first.
+  };
+
+  /// The slots of an entry of the replay log.
+  enum LogSlot : uint8_t {
+    kReplayIndex,
+    kSource,  ///< A vector of the fields of a ProgramSource, and CompiledForms::has_library.
+    kTrackedCodes,
+    kHasOnlyProcedures,
   };
 
   /// Adds the files that it reads to `source`.
-  CompiledForms run_compiler(ProgramSource& source, std::optional<size_t> replay_index) const;
+  CompiledForms run_compiler(ProgramSource& source, std::optional<Replay> replay) const;
   void log_compilation(const ProgramSource& source, const CompiledForms& compiled) const;
+  /// Returns `log` without the entries that only defined procedures, of which none is left.
+  Value prune_log(Value log) const;
+  void replace_logged_codes(const CompiledForms& compiled) const;
   void replay_compilations() const;
   Value make_program(VectorRef thunks) const;
 
