@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -31,6 +32,8 @@ class AttemptSender {
   void request_urgency(NodeId node) { endpoint_.request_urgency(node, interactive_urgency_); }
   /// Returns the nodes to which it sent attempts.
   std::vector<NodeId> flush_frames();
+  /// The nodes whose attempts wait for a segment after flush_frames.
+  auto get_awaited_nodes() const { return std::views::keys(unsent_requests_); }
   void handle_epoch_end(NodeId peer);
 
  private:

@@ -138,6 +138,7 @@ void TaskRelay::handle_flush() {
     send_time_ = services_.endpoint.get_now();
     schedule_tick();
   }
+  check_awaited_nodes();
   confirm_adoptions();
 }
 

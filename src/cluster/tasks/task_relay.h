@@ -140,6 +140,8 @@ class TaskRelay final : public Service {
 
   // Timeouts, in task_relay_timeouts.cpp.
   void schedule_tick();
+  /// Starts the ticks if a node that must fetch a segment for its attempts answers nothing.
+  void check_awaited_nodes();
   void handle_tick();
   void report_silent_hops();
   static void set_silent(Route& route, bool is_silent);
@@ -170,6 +172,7 @@ class TaskRelay final : public Service {
   std::deque<std::pair<Instant, AttemptId>> local_starts_;
   bool is_detachment_scheduled_ = false;
   TimerId tick_timer_;
+  std::set<NodeId> awaited_nodes_;         // At the last check_awaited_nodes.
   Instant send_time_;                      // Of the latest attempt.
   std::optional<AttemptId> unchecked_id_;  // Where report_silent_hops continues its pass.
   bool has_reported_silence_ = false;

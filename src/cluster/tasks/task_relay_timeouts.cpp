@@ -35,6 +35,24 @@ void TaskRelay::schedule_tick() {
   tick_timer_ = endpoint.start_timer(delay, [this] { handle_tick(); });
 }
 
+// Each wait is checked once, at its start. A later probe would be delayed by the chunks on a slow
+// link, and its hedges would upload them again.
+void TaskRelay::check_awaited_nodes() {
+  Endpoint& endpoint = services_.endpoint;
+  const auto nodes = sender_.get_awaited_nodes();
+  const std::set<NodeId> checked_nodes =
+      std::exchange(awaited_nodes_, {nodes.begin(), nodes.end()});
+  for (const NodeId node : awaited_nodes_) {
+    if (checked_nodes.contains(node)) continue;
+    endpoint.probe_peer(node);
+    endpoint.start_timer(kMinBatchSilence, [this, &endpoint, node, time = endpoint.get_now()] {
+      if (endpoint.has_answered_since(node, time - 1ms)) return;
+      send_time_ = endpoint.get_now();
+      schedule_tick();
+    });
+  }
+}
+
 void TaskRelay::handle_tick() {
   pacer_.retry_flows();
   // After a stall of this node, the answers may be among the packets that it has not read yet.

@@ -89,7 +89,11 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
   boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
                                                                     segments.end());
   for (const SegmentInstance* segment : segments) {
-    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen) continue;
+    // A ClosedSegment has the kind of its first use, which may have been `freeze`.
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen &&
+        !stays_read_only_when_sent(segment->get_kind())) {
+      continue;
+    }
     const SegmentInstance& instance = segment->obtain_instance(
         kind,
         [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });

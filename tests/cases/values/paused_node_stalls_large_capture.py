@@ -1,6 +1,6 @@
 # A paused machine delays a map without effects only by milliseconds, also if the map
 # captures a value of 4 MB that the servers do not have yet.
-# case: severity=3
+# case: exclusive severity=3
 import time
 
 from harness import IS_CONTROL, Cluster, check_condition, pause_processes
