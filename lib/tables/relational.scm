@@ -40,10 +40,15 @@
     (make-table (append (table->alist (%gather-rows key-table (cdr grouping)))
                         (map compute-column aggregates)))))
 
-;; As `table-aggregate`, but the values of the first key that name the column `missing` are one.
+;; Returns `labels` with one label for "" and #f. If `missing` is taken, it prints as `(missing)`.
+(define (%merge-missing-labels labels)
+  (let ((missing-label (and (vector-any (lambda (label) (member label '("missing" missing))) labels)
+                            '(missing))))
+    (vector-map (lambda (label) (if (member label '(#f "")) missing-label label)) labels)))
+
+;; As `table-aggregate`, but the missing values of the first key are one.
 (define (%aggregate-pivot-cells table keys aggregate)
-  (let ((labels (vector-map (lambda (label) (and (not (member label '("" "missing" missing))) label))
-                            (table-column table (car keys))))
+  (let ((labels (%merge-missing-labels (table-column table (car keys))))
         (value-column (table-column table (caddr aggregate))))
     (table-aggregate (make-table `((,(car keys) . ,labels)
                                    (%input . ,value-column)

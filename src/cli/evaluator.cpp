@@ -1,7 +1,8 @@
 #include "cli/evaluator.h"
 
-#include <iostream>
+#include <unistd.h>
 
+#include "base/standard_streams.h"
 #include "cli/error_display.h"
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
@@ -55,31 +56,42 @@ void Evaluator::start_evaluation(EvaluationRequest request, uint64_t scope) {
   {
     const std::lock_guard lock(mutex_);
     request_ = std::make_shared<EvaluationRequest>(std::move(request));
-    is_request_started_ = false;
+    is_request_started_ = was_interrupted_ = false;
+    is_interruptible_ = true;
   }
   node_.get_scheduler().wake_process(main_pid_);
 }
 
 EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
   const InterruptHandler interrupt_handler;
-  was_interrupted_ = false;
   start_evaluation(std::move(request), ++last_scope_);
   for (ProgressBar progress_bar;;) {
     if (std::optional<EvaluationResult> result = take_pending_result()) {
       if (result->is_unsolicited && result->status != EvaluationResult::Status::kExited) {
         if (result->status == EvaluationResult::Status::kFailed)
-          std::cerr << format_failure(*result, {});
+          enqueue_output(STDERR_FILENO, format_failure(*result, {}));
         continue;
       }
       if (was_interrupted_) result->message = "interrupted";
       return std::move(*result);
     }
-    if (interrupt_handler.take_interrupt()) {
-      was_interrupted_ = true;
+    if (interrupt_handler.take_interrupt() && accept_interrupt())
       node_.get_component<AdminComponent>().kill_scope(last_scope_);
-    }
     if (!wait_for_result(kPollInterval)) progress_bar.update_bar();
   }
+}
+
+bool Evaluator::accept_interrupt() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(is_interruptible_, false)) return false;
+  was_interrupted_ = true;
+  return true;
+}
+
+bool Evaluator::disable_interrupts() {
+  const std::lock_guard lock(mutex_);
+  if (is_request_started_) is_interruptible_ = false;
+  return !was_interrupted_;
 }
 
 std::optional<EvaluationResult> Evaluator::take_pending_result() {

@@ -37,23 +37,27 @@ class Evaluator final : private EvaluationChannel {
  private:
   void spawn_main_process();
   bool wait_for_result(Duration timeout);
+  /// Returns false if the evaluation is ending, or has been interrupted already.
+  bool accept_interrupt();
   bool is_main_process(Value pid) override;
   std::shared_ptr<const EvaluationRequest> get_request() override;
+  bool disable_interrupts() override;
   void deliver_result(EvaluationResult result) override;
   void set_defined_names(std::vector<std::string> names) override;
   const std::vector<std::string>& get_command_line() const override { return command_line_; }
 
   const std::vector<std::string> command_line_;
   uint64_t last_scope_ = 0;
-  bool was_interrupted_ = false;
   Value main_pid_ = kFalse;
   /// A server's main process exits after its one evaluation, because a drain cannot move it.
   std::atomic<bool> is_finished_ = false;
 
-  std::mutex mutex_;  // Guards the following five members.
+  std::mutex mutex_;  // Guards the following seven members.
   std::condition_variable has_result_;
   std::shared_ptr<const EvaluationRequest> request_;
   bool is_request_started_ = false;
+  bool is_interruptible_ = false;
+  bool was_interrupted_ = false;  // The thread of the public methods reads it without the lock.
   std::deque<EvaluationResult> results_;
   std::vector<std::string> defined_names_;
 

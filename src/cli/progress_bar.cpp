@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <iostream>
+#include <atomic>
 
+#include "base/standard_streams.h"
 #include "node/components/task_component.h"
 
 namespace alate {
@@ -12,6 +13,9 @@ namespace {
 
 constexpr Duration kMinMapDuration = std::chrono::seconds(1);
 constexpr size_t kBarWidth = 30;
+
+/// Bars do not accumulate in the output queue while the reader of stdout is behind.
+std::atomic<bool> is_bar_queued = false;
 
 TaskCounts count_slow_map_tasks() {
   const NodeLock lock;
@@ -26,18 +30,19 @@ bool is_capable_terminal(int descriptor) {
 }
 
 void ProgressBar::update_bar() {
-  if (!is_capable_terminal(STDERR_FILENO)) return;
+  if (is_bar_queued || !is_capable_terminal(STDERR_FILENO)) return;
   const auto [total, completed] = count_slow_map_tasks();
   if (total == 0) return erase_bar();
   // The cursor returns to the first column, so that the program's output overwrites the bar.
-  std::cerr << fmt::format("\r[{:.<{}}] {}/{} tasks\x1B[K\r",
-                           std::string(completed * kBarWidth / total, '#'), kBarWidth, completed,
-                           total);
-  is_visible_ = true;
+  enqueue_output(STDERR_FILENO, fmt::format("\r[{:.<{}}] {}/{} tasks\x1B[K\r",
+                                            std::string(completed * kBarWidth / total, '#'),
+                                            kBarWidth, completed, total));
+  is_visible_ = is_bar_queued = true;
+  call_when_output_written([] { is_bar_queued = false; });
 }
 
 void ProgressBar::erase_bar() {
-  if (std::exchange(is_visible_, false)) std::cerr << "\x1B[K";
+  if (std::exchange(is_visible_, false)) enqueue_output(STDERR_FILENO, "\x1B[K");
 }
 
 }  // namespace alate

@@ -6,7 +6,7 @@ namespace alate {
 bool is_capable_terminal(int descriptor);
 
 /// Shows the progress of this client's slow `parallel-map` and `dataset-map` calls on stderr, if
-/// that is a capable terminal. The destructor erases it.
+/// that is a capable terminal. The destructor erases it. No method waits for a reader.
 class ProgressBar {
  public:
   ProgressBar() = default;

@@ -69,10 +69,18 @@ class Repl {
       form = reader.read_datum();
     } catch (const SchemeError& error) {
       if (reader.get_unterminated_start() && !is_at_end) return std::nullopt;
-      if (!reader.skip_malformed_datum() && !is_at_end) return std::nullopt;
+      const size_t error_line = reader.get_position().line;
+      if (!reader.skip_malformed_datum(form_column_) && !is_at_end) return std::nullopt;
       read_failure = make_failure(error);
-      if (is_interactive_) reader.skip_remaining_text();
+      const size_t last_line = reader.get_position().line - (reader.get_position().column == 1);
+      if (is_interactive_) {
+        reader.skip_remaining_text();
+      } else if (last_line > error_line) {
+        read_failure->notes.push_back(fmt::format("skipped the input through line {}", last_line));
+      }
     }
+    if (form && (position_.column == 1 || form->position.line > position_.line))
+      form_column_ = form->position.column;
     if (form && is_interactive_ && has_truncated_line(offset_ + reader.get_offset())) {
       form = nullptr;
       read_failure = make_failure(SchemeError(fmt::format(
@@ -154,6 +162,7 @@ class Repl {
   size_t offset_ = 0;
   SourcePosition position_{intern_file_name(kInputName), 1, 1};
   bool folds_case_ = false;
+  size_t form_column_ = SIZE_MAX;  // Of the latest form that was the first on its line.
 };
 
 /// Reads from a pipe, or from a terminal that edits lines itself, as Emacs does. The result is that

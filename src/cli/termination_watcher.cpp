@@ -26,9 +26,10 @@ TerminationWatcher::TerminationWatcher(std::function<void()> clean_up) {
     while (sem_wait(&wakeup) != 0) continue;
     if (received_signal == 0) return;
     clean_up();
+    std::signal(received_signal, SIG_DFL);  // An InterruptHandler may have been installed since.
     kill(getpid(), received_signal);
   });
-  for (const int signal_number : {SIGTERM, SIGHUP}) {
+  for (const int signal_number : {SIGTERM, SIGHUP, SIGINT}) {
     struct sigaction previous {};
     if (sigaction(signal_number, nullptr, &previous) != 0 || previous.sa_handler != SIG_DFL)
       continue;

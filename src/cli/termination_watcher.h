@@ -6,8 +6,8 @@
 
 namespace alate {
 
-/// While one exists, SIGTERM and SIGHUP run `clean_up` on a thread of its own before they end the
-/// OS process. A signal that is ignored or handled already is left alone.
+/// While one exists, SIGTERM, SIGHUP and SIGINT run `clean_up` on a thread of its own before they
+/// end the OS process. A signal that is ignored or handled already is left alone.
 class TerminationWatcher {
  public:
   explicit TerminationWatcher(std::function<void()> clean_up);

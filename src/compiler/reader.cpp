@@ -85,7 +85,7 @@ void Reader::skip_line() {
   while (!is_at_end() && !skip_line_ending()) skip_bytes(1);
 }
 
-bool Reader::skip_malformed_datum() {
+bool Reader::skip_malformed_datum(size_t previous_form_column) {
   const size_t error_offset = std::exchange(offset_, datum_offset_);
   position_ = datum_position_;
   std::vector<SourcePosition> open_lists;
@@ -119,7 +119,9 @@ bool Reader::skip_malformed_datum() {
   if (has_list) return true;
   skip_line();
   // An extra parenthesis has ended the previous form early, and the rest of its body is indented.
-  while (peek_byte() == ' ' || peek_byte() == '\t') skip_line();
+  const size_t min_indentation = std::min<size_t>(previous_form_column, datum_position_.column);
+  while (!is_at_end() && get_remaining_text().find_first_not_of(" \t") >= min_indentation)
+    skip_line();
   return true;
 }
 

@@ -25,8 +25,9 @@ class Reader {
   std::vector<const Syntax*> read_all_data();
 
   /// After an error, skips to the parenthesis that closes the top-level datum. Returns false if the
-  /// text ends first.
-  bool skip_malformed_datum();
+  /// text ends first. A datum that is no list ends before the first line that is not indented
+  /// beyond it or beyond `previous_form_column`.
+  bool skip_malformed_datum(size_t previous_form_column = 1);
   void skip_remaining_text() { skip_bytes(text_.size() - offset_); }
 
   SourcePosition get_position() const { return position_; }

@@ -277,3 +277,31 @@ def test_importing_an_edited_library_again_takes_effect(cluster, tmp_path):
     assert repl.evaluate("(report)") == "(1 30)"
     import_libraries("(prices)")
     assert repl.evaluate("(report)") == "(0 30)"
+
+
+@pytest.mark.parametrize("indentation", ["", "    "])
+def test_extra_parenthesis_skips_only_the_rest_of_its_form(alate, indentation):
+    lines = ["(define (f)", "  1))", "  (display 'body))", "'first", "  ", "'second)", "'third"]
+    result = alate.run_client("repl", input="".join(f"{indentation}{line}\n" for line in lines))
+    assert result.stdout.split() == ["first", "second", "third"]
+    assert result.stderr.count("skipped the input") == result.stderr.count("through line 3") == 1
+
+
+def test_interrupt_at_the_end_of_a_form_spares_the_next_form(alate):
+    form_count = 100
+    repl = alate.start_repl()
+    repl.evaluate("""(define (spin seconds)
+                       (define end (+ (current-jiffy) (* seconds (jiffies-per-second))))
+                       (do () ((> (current-jiffy) end))))""")
+    # The evaluator polls for an interrupt after 50 ms, which is about when each form ends. A form
+    # writes one error, either its own or that of the interrupt.
+    for index in range(form_count):
+        repl.send_input(f"(begin (spawn-link (lambda () (recv))) (spin {0.0495 + index * 1e-5})"
+                        " (raise 'finished))")
+
+    def interrupt_and_check():
+        repl.process.send_signal(signal.SIGINT)
+        return repl.get_errors().count("error:") >= form_count
+
+    wait_until(interrupt_and_check, timeout=120, interval=0.02)
+    assert "killed" not in repl.get_errors()

@@ -44,11 +44,15 @@ void enter_owner_scope(uint64_t scope) {
     set_current_owner(get_scheduler().intern_owner(owner));
 }
 
-void finish_evaluation(EvaluationResult result) {
+Value finish_evaluation(CallContext& call, EvaluationResult result) {
   if (EvaluationChannel* channel = get_main_channel()) {
+    // The interrupt's kill must find this process in the scope, or it would end a later evaluation.
+    if (!channel->disable_interrupts() && get_current_owner().get_id().scope != 0)
+      return call.suspend();
     enter_owner_scope(0);
     channel->deliver_result(std::move(result));
   }
+  return kUnspecified;
 }
 
 /// Returns the name of the request's PresentationStyle.
@@ -99,7 +103,7 @@ void add_table(EvaluationResult& result, PairRef table) {
 }
 
 /// `rendering` is the text of an SVG image, or the argument of add_table.
-void report_results(Value results, std::optional<Value> rendering = std::nullopt) {
+Value report_results(CallContext& call, Value results, std::optional<Value> rendering) {
   const auto request = get_main_request();
   EvaluationResult result{Status::kReturned};
   if (rendering && rendering->is_pair()) {
@@ -113,7 +117,7 @@ void report_results(Value results, std::optional<Value> rendering = std::nullopt
       result.written_values.push_back(format_value(value, *request->print_options));
     }
   }
-  finish_evaluation(std::move(result));
+  return finish_evaluation(call, std::move(result));
 }
 
 std::vector<std::string> make_error_notes(CallContext& call, ConditionRef error) {
@@ -136,9 +140,9 @@ std::vector<std::string> make_error_notes(CallContext& call, ConditionRef error)
 }
 
 /// `backtrace` is #f if `raised` is the reason that the main process was to exit with.
-void report_error(CallContext& call, Value raised, Value backtrace) {
+Value report_error(CallContext& call, Value raised, Value backtrace) {
   if (backtrace.is_false() && raised == intern_symbol("normal"))
-    return report_results(kUnspecified);
+    return report_results(call, kUnspecified, std::nullopt);
   EvaluationResult result{.status = Status::kFailed, .message = format_raised_object(raised)};
   if (ConditionRef::matches(raised)) {
     result.notes = make_error_notes(call, ConditionRef(raised));
@@ -153,7 +157,7 @@ void report_error(CallContext& call, Value raised, Value backtrace) {
   if (!frames.empty() && std::ranges::count(result.backtrace, frames[0]) == 0) {
     result.backtrace.insert(result.backtrace.end(), frames.begin(), frames.end());
   }
-  finish_evaluation(std::move(result));
+  return finish_evaluation(call, std::move(result));
 }
 
 Value exit_program(CallContext& call, std::optional<Value> status) {

@@ -54,6 +54,9 @@ class EvaluationChannel {
   virtual bool is_main_process(Value pid) = 0;
   /// Returns the request that has no result yet, if there is one.
   virtual std::shared_ptr<const EvaluationRequest> get_request() = 0;
+  /// Makes later interrupts leave the current evaluation alone. Returns false if one has come
+  /// first.
+  virtual bool disable_interrupts() = 0;
   /// Also called with no request, if a process calls `exit` or kills the main process.
   virtual void deliver_result(EvaluationResult result) = 0;
   /// Receives the names that the user has bound, if an evaluation may have changed them.

@@ -5,6 +5,9 @@ namespace {
 
 constexpr std::chrono::seconds kCheckInterval{1};
 constexpr std::chrono::seconds kIdleCheckInterval{5};
+/// The frames, which differ in size.
+constexpr ByteView kExitNotice;
+constexpr ByteView kAbandonmentNotice = "a";
 
 }  // namespace
 
@@ -18,19 +21,21 @@ void ClientTracker::end_own_processes() {
   host_.kill_client(endpoint_.get_node_id());
   // A process may have spawned children on servers that this node has never contacted.
   for (const Member* server : membership_.get_servers()) {
-    send_until_acknowledged(server->id, endpoint_.get_now() + kAbandonmentTimeout);
+    send_until_acknowledged(server->id, kExitNotice, endpoint_.get_now() + kAbandonmentTimeout);
   }
 }
 
-void ClientTracker::send_until_acknowledged(NodeId server, Instant deadline) {
-  if (endpoint_.has_exited(server) || endpoint_.get_now() > deadline) return;
-  endpoint_.send_frame(server, ServiceId::kClients, {});
-  endpoint_.call_when_acknowledged(server, [=, this](bool is_acknowledged) {
-    if (!is_acknowledged) send_until_acknowledged(server, deadline);
+void ClientTracker::send_until_acknowledged(NodeId peer, ByteView frame, Instant deadline) {
+  if (endpoint_.has_exited(peer) || endpoint_.get_now() > deadline) return;
+  endpoint_.send_frame(peer, ServiceId::kClients, frame);
+  endpoint_.call_when_acknowledged(peer, [=, this](bool is_acknowledged) {
+    if (!is_acknowledged) send_until_acknowledged(peer, frame, deadline);
   });
 }
 
-void ClientTracker::handle_frame(NodeId source, ByteView /*payload*/) { host_.kill_client(source); }
+void ClientTracker::handle_frame(NodeId source, ByteView payload) {
+  payload == kExitNotice ? host_.kill_client(source) : host_.handle_abandonment(source);
+}
 
 void ClientTracker::handle_peer_exit(NodeId peer) {
   if (last_reachable_.contains(peer)) host_.kill_client(peer);
@@ -38,6 +43,8 @@ void ClientTracker::handle_peer_exit(NodeId peer) {
 
 void ClientTracker::handle_peer_reachable(NodeId peer) {
   if (last_reachable_.contains(peer)) last_reachable_[peer] = endpoint_.get_now();
+  if (abandoned_clients_.erase(peer) > 0)
+    send_until_acknowledged(peer, kAbandonmentNotice, endpoint_.get_now() + kAbandonmentTimeout);
 }
 
 void ClientTracker::check_clients() {
@@ -50,6 +57,9 @@ void ClientTracker::check_clients() {
     if (is_enabled(Safeguard::kClientHeartbeats)) endpoint_.unwatch_peer(entry.first);
     return true;
   });
+  std::erase_if(abandoned_clients_, [this](NodeId client) {
+    return endpoint_.has_exited(client) || !endpoint_.is_unreachable(client);
+  });
   const Instant now = endpoint_.get_now();
   for (const NodeId client : clients) {
     const auto [entry, is_new] = last_reachable_.emplace(client, now);
@@ -60,6 +70,7 @@ void ClientTracker::check_clients() {
       entry->second = now;
     } else if (now - entry->second >= kAbandonmentTimeout) {
       host_.kill_abandoned_processes(client);
+      abandoned_clients_.insert(client);
     }
   }
 }

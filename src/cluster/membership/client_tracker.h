@@ -20,6 +20,8 @@ class ClientTracker final : public Service {
     virtual void kill_client(NodeId client) = 0;
     /// Kills the present processes of a client that may return.
     virtual void kill_abandoned_processes(NodeId client) = 0;
+    /// `server` has killed processes of this client while it was unreachable.
+    virtual void handle_abandonment(NodeId server) = 0;
 
    protected:
     ~Host() = default;
@@ -36,13 +38,14 @@ class ClientTracker final : public Service {
   void handle_peer_reachable(NodeId peer) override;
 
  private:
-  void send_until_acknowledged(NodeId server, Instant deadline);
+  void send_until_acknowledged(NodeId peer, ByteView frame, Instant deadline);
   void check_clients();
 
   Endpoint& endpoint_;
   Membership& membership_;
   Host& host_;
   std::map<NodeId, Instant> last_reachable_;  // Of each watched client.
+  std::set<NodeId> abandoned_clients_;        // Each is told if it returns.
 };
 
 }  // namespace alate

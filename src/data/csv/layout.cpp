@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 #include <boost/algorithm/string/find.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <map>
 #include <set>
@@ -39,6 +40,7 @@ struct SampleRow {
   ColumnMask text_mask;
   ColumnMask number_mask;
   ColumnMask date_mask;
+  ColumnMask common_name_mask;
   bool follows_blank_row = false;
   bool is_comment = false;
   bool has_duplicates = false;
@@ -46,6 +48,11 @@ struct SampleRow {
   bool has_colon = false;          // After the first label only, as in "Source: vendor".
   bool starts_with_key = false;    // Its first cell ends with a colon, as in "Account:,ABC".
 
+  bool starts_with_empty_cell = false;
+
+  bool has_only_common_names() const {
+    return common_name_mask.count() == width && !has_duplicates;
+  }
   bool has_dates() const { return date_mask.any(); }
   bool has_values() const { return number_count > 0 || has_dates(); }
   bool has_only_names() const { return text_count == filled_count && !has_dates(); }
@@ -63,8 +70,24 @@ bool is_key_and_value(std::string_view text) {
   return text.find(": ") != std::string_view::npos && !text.starts_with("Unnamed: ");
 }
 
+/// Whether `text` is a usual name of a text column, such as "Sector" or "account_id".
+bool is_common_column_name(std::string_view text) {
+  constexpr std::string_view kNouns[] = {
+      "account", "address",  "book",    "broker",  "category", "city",         "class",
+      "client",  "code",     "comment", "company", "country",  "counterparty", "currency",
+      "cusip",   "customer", "desk",    "email",   "exchange", "department",   "description",
+      "id",      "industry", "isin",    "issuer",  "key",      "instrument",   "kind",
+      "label",   "location", "manager", "name",    "owner",    "portfolio",    "product",
+      "rating",  "region",   "role",    "sector",  "sedol",    "security",     "side",
+      "state",   "status",   "symbol",  "team",    "ticker",   "strategy",     "title",
+      "trader",  "type",     "user",    "value",   "venue"};
+  const std::string_view last_word = text.substr(text.find_last_of(" _-") + 1);
+  return std::ranges::any_of(
+      kNouns, [&](std::string_view noun) { return boost::algorithm::iequals(last_word, noun); });
+}
+
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
-  SampleRow row{.field_count = fields.size()};
+  SampleRow row{.field_count = fields.size(), .starts_with_empty_cell = fields[0].text.empty()};
   row.is_comment = !fields[0].is_quoted && fields[0].text.starts_with("# ");
   std::set<std::string_view> texts;
   for (size_t index = 0; index < fields.size(); ++index) {
@@ -83,6 +106,8 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     row.has_colon = row.filled_count > 1 ? row.has_colon && !ends_with_colon
                                          : ends_with_colon || is_key_and_value(fields[index].text);
     row.year_count += is_year(fields[index].text);
+    if (is_common_column_name(fields[index].text))
+      row.common_name_mask.set(index % row.common_name_mask.size());
     if ((traits & kCellText) != 0) row.text_mask.set(index % row.text_mask.size());
     if ((traits & kCellNumber) != 0) row.number_mask.set(index % row.number_mask.size());
   }
@@ -145,6 +170,14 @@ std::span<const SampleRow> skip_single_cell_rows(std::span<const SampleRow> rows
   return rows;
 }
 
+/// Whether `rows` start with an empty corner cell, beside names of one kind and above a row's name.
+bool starts_cross_table(std::span<const SampleRow> rows) {
+  if (rows.size() < 2 || rows[1].starts_with_empty_cell) return false;
+  const SampleRow& row = rows[0];
+  return row.starts_with_empty_cell && row.filled_count + 1 == row.width &&
+         (row.text_count == 0 || row.number_count == 0);
+}
+
 /// Returns the number of rows that `delimiter` splits alike, or 0 if the file is one column.
 size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) {
   const Sample sample = sample_rows(text, delimiter, cursor);
@@ -161,7 +194,9 @@ size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) 
   // values of a single column, as a decimal comma is.
   std::string_view line = text.substr(rows[0].start.offset);
   line = line.substr(0, line.find_first_of("\r\n"));
-  const bool is_header = rows[0].text_count > 0 && (classify_cell(line) & kCellNumber) == 0;
+  const bool is_header =
+      (rows[0].text_count > 0 && (classify_cell(line) & kCellNumber) == 0) ||
+      (starts_cross_table(rows) && (rows[0].width > 2 || rows[1].starts_with_label));
   return is_header && mode.frequency > 1 ? mode.frequency : 0;
 }
 
@@ -191,6 +226,7 @@ bool leads_to_numbers(std::span<const SampleRow> rows, size_t index) {
 
 /// Whether `rows` start with a header and several rows of numbers of its width, unlike any title.
 bool starts_with_table(std::span<const SampleRow> rows) {
+  if (rows[0].is_marked_title() && starts_cross_table(rows.subspan(1))) return false;
   const size_t row_count = rows[0].width > 2 ? 2 : 3;
   return rows[0].text_count > 1 && !rows[0].is_comment && rows.size() > row_count &&
          std::ranges::all_of(rows.subspan(1, row_count), [&](const SampleRow& row) {
@@ -236,6 +272,45 @@ bool supersedes_upper_rows(std::span<const SampleRow> rows, size_t index, size_t
   return true;
 }
 
+/// Throws if only its words show that a lower row of a table of text is the header. They are no
+/// proof, since a table can list column names.
+void reject_lower_column_names(std::span<const SampleRow> rows) {
+  constexpr ptrdiff_t kMaxFullTitleCount = 4;
+  const auto names = std::ranges::find_if(rows, &SampleRow::has_only_common_names);
+  const ptrdiff_t index = names - rows.begin();
+  if (index == 0 || index > kMaxFullTitleCount || index + 1 >= std::ssize(rows) ||
+      names->width < std::max<size_t>(rows[0].width, 2)) {
+    return;
+  }
+  if (std::none_of(names + 1, rows.end(), [](const SampleRow& row) {
+        return row.has_values() || row.common_name_mask[0];
+      })) {
+    throw_unclear_header(rows[0], *names);
+  }
+}
+
+/// Returns `index` if that row, which does not start with a label, is the header below the titles,
+/// and otherwise 0. Throws if both readings fit.
+size_t find_unlabelled_header(std::span<const SampleRow> rows, size_t index) {
+  const SampleRow& row = rows[index];
+  const auto is_marked = [](const SampleRow& title) {
+    return title.starts_with_label && title.is_marked_title();
+  };
+  const bool is_narrower = rows[0].width < row.width;
+  const bool is_separate = row.follows_blank_row && !rows[index + 1].follows_blank_row;
+  const bool has_corner = starts_cross_table(rows.subspan(index));
+  if (has_corner && std::ranges::all_of(rows.first(index), is_marked) &&
+      (is_narrower || is_separate)) {
+    return index;
+  }
+  const bool continues_header = row.has_only_names() && leads_to_numbers(rows, index + 1);
+  if ((is_narrower || has_corner) &&
+      (is_marked(rows[0]) || is_separate || (has_corner && !continues_header))) {
+    throw_unclear_header(rows[0], row);
+  }
+  return 0;
+}
+
 /// Returns the index of the header where no numbers show it, as in a table of text or one with
 /// numeric names. `rows` start with the first that has several cells.
 size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
@@ -256,9 +331,11 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
       if (rows[other].has_only_names() && (is_separate(other) || rows[other + 1].date_mask[1]))
         throw_unclear_header(rows[0], rows[other]);
     }
+    reject_lower_column_names(rows);
     return 0;
   }
-  if (index + 1 >= rows.size() || !rows[index].starts_with_label) return 0;
+  if (index + 1 >= rows.size()) return 0;
+  if (!rows[index].starts_with_label) return find_unlabelled_header(rows, index);
   const SampleRow& row = rows[index];
   const bool is_narrower = rows[0].width < data_width;
   const bool is_marked = rows[0].has_colon || rows[0].has_dates();

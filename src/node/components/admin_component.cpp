@@ -3,6 +3,7 @@
 #include "base/completion_barrier.h"
 #include "cluster/wire_format.h"
 #include "node/components/fence_component.h"
+#include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
@@ -87,6 +88,15 @@ void AdminComponent::kill_client(NodeId client) { get_scheduler().kill_client(cl
 
 void AdminComponent::kill_abandoned_processes(NodeId client) {
   get_scheduler().kill_owners([&](const OwnerId& owner) { return owner.client == client; });
+}
+
+/// Any process may expect a message from one that was killed. An idle main process is in scope 0.
+void AdminComponent::handle_abandonment(NodeId server) {
+  for (const OwnerPtr& owner : get_runtime().owners.list_owners()) {
+    if (owner->get_id().client != node_.get_id() || owner->get_id().scope == 0) continue;
+    owner->visit_pids(
+        [&](Value pid) { get_scheduler().report_loss(pid, pid, intern_node_name(server)); });
+  }
 }
 
 }  // namespace alate

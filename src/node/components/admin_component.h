@@ -42,6 +42,7 @@ class AdminComponent final : private ClientTracker::Host {
   std::set<NodeId> list_hosted_clients() override;
   void kill_client(NodeId client) override;
   void kill_abandoned_processes(NodeId client) override;
+  void handle_abandonment(NodeId server) override;
   void handle_kill_request(ReplyAddress address, ByteView request);
   void end_kill_command(NodeId issuer);
 

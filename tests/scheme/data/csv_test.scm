@@ -256,13 +256,35 @@
             "Desk,FX\nkey,listed\nIBM,2001-01-02\nBP,2001-01-03\n"
             "key,kind,strike\nIBM,stock,\n\nAAPL,call,ATM\nMSFT,put,410\nNVDA,put,120\n"))
 
+;; Titles above a cross table, whose corner cell is empty
+(for-each (lambda (table)
+            (for-each (lambda (title)
+                        (check-equal (parse-csv (string-append title table)) (parse-csv table)))
+                      '("As of,2027-01-08,,\n" "Account:,ABC\n\n" "PnL by desk\n")))
+          '(",2025,2026,2027\nFX,20,18,17\nRates,21,19,18\n"
+            ",90,100,110\n2027-01-04,20,18,17\n2027-01-05,21,19,18\n"
+            ",2027-01-04,2027-01-05,2027-01-06\nFX,20,18,17\nRates,21,19,18\n"
+            ",a,b,c\nFX,u,v,w\nRates,x,y,z\n"))
+(check-error-message (parse-csv "Desk,FX,,\n,,,\n,2025,2026,2027\nFX,1,2,3\nRates,4,5,6\n") "(skip-rows . 2)")
+(check-error-message (parse-csv ",PnL,,\n,2025,2026,2027\nFX,1,2,3\nRates,4,5,6\n") "(skip-rows . 1)")
+(check-equal (length (parse-csv "id,name,\n,x,5\n2,y,6\n3,z,7\n")) 4)
+
+;; Usual column names below a title as wide as a table of text, and as data
+(check-error-message (parse-csv "Fund,Alpha,Q1\nUser ID,Email,Role\nu1,a@x,Manager\n") "(skip-rows . 1)")
+(check-equal (car (parse-csv "old,new\nticker,symbol\ncurrency,ccy\n")) '(old new))
+(check-equal (car (parse-csv "name,role\nCity,Client\nAnn,Trader\n")) '(name role))
+
 ;; Padded footnotes, and labels among dates
 (let ((positions "key,size,price\nIBM,1,2.5\nXOM,5,4.25\n"))
   (for-each (lambda (note)
               (let ((text (string-append positions note)))
                 (check-error-message (parse-csv text) "(footer-rows . 1)")
                 (check-equal (parse-csv text '() '((footer-rows . 1))) (parse-csv positions))))
-            '("Source: vendor,,\n" ",,\nUnaudited,,\n" "* estimated,,\n" "All figures in dollars,,\n"))
+            '("Source: vendor,,\n" ",,\nUnaudited,,\n" "* estimated,,\n" "All figures in dollars,,\n"
+              "End of report,,\n" "(2 rows),,\n" "END OF FILE,,\n" "Fin du rapport,,\n"))
+  (check-error-message (parse-csv "key,size\nApple Inc,1\nExxon Mobil,5\n2 rows selected,\n") "footnote")
+  (check-equal (last (parse-csv "key,size\nApple,1\nBank of America,\n")) '("Bank of America" #f))
+  (check-equal (last (parse-csv (string-append positions "BRK B,,\n"))) '("BRK B" #f #f))
   (check-equal (last (parse-csv (string-append positions "BP,,\n"))) '("BP" #f #f)))
 (let* ((rows "2027-01-04,1.5\n2027-01-05,2.0\n") (expected (parse-csv (string-append "date,fund\n" rows))))
   (check-equal (parse-csv (string-append "date,fund\ndd/mm/yyyy,\n" rows "-,-\n")) expected)

@@ -25,5 +25,5 @@
 (check-equal (map column-sum '((1e16 1.0 -1e16) (1/2 1) (+inf.0 1.0) ())) '(1.0 3/2 +inf.0 0))
 (check-equal (table->alist (table-pivot (make-table '((desk a a a) (sector "" #f "missing") (pnl 1 2 4)))
                                         'desk 'sector 'pnl column-sum))
-             '((desk . #(a)) (missing . #(7))))
+             '((desk . #(a)) (|(missing)| . #(3)) (missing . #(4))))
 (check-error-message (write-json '((a . 1) (a . 2)) (open-output-string)) "duplicate key")

@@ -21,9 +21,11 @@ struct FakeHost final : ClientTracker::Host {
     if (killed_client == client) scopes.clear();
   }
   void kill_abandoned_processes(NodeId killed_client) override { kill_client(killed_client); }
+  void handle_abandonment(NodeId server) override { abandoning_servers.push_back(server); }
 
   NodeId client;
   std::set<uint64_t> scopes = {1, 2};
+  std::vector<NodeId> abandoning_servers;
   ClientTracker tracker;
 };
 
@@ -56,6 +58,17 @@ TEST_F(ClientTrackerTest, KillsOnlyAfterFiveMinutesWithoutContact) {
   }
   network_.run_for(20s);
   EXPECT_TRUE(server_host_.scopes.empty());
+}
+
+TEST_F(ClientTrackerTest, TellsAReturningClientOnlyIfItsProcessesWereKilled) {
+  for (const auto absence_duration : {200s, 320s}) {
+    EXPECT_TRUE(client_host_.abandoning_servers.empty());
+    network_.isolate_node(client_.get_id());
+    network_.run_for(absence_duration);
+    network_.heal_partitions();
+    network_.run_for(60s);
+  }
+  EXPECT_EQ(client_host_.abandoning_servers, std::vector{servers_[3]->get_id()});
 }
 
 TEST_F(ClientTrackerTest, KillsTheProcessesOfAnExitingClientOnceAPartitionHeals) {
