@@ -1,10 +1,12 @@
-# A cell keeps replaced contents alive
+# A cell kept replaced contents alive
 
 - **Found by:** An independent model tester.
 - **Symptom:** A box with a growing list and a replaced vector of 800 KB exceeded the memory share.
-- **Cause:** Each store makes one segment, which is freed only as a whole. The next content points to a pair in it.
-- **Fix:** Open, with an expected failure. Copying the surviving part at each store, as for a task's capture, would make
-  a growing list quadratic and change the identity of its elements, so it was not built. Keeping the list and the vector
-  in two boxes avoids it.
-- **Cost:** None.
-- **Test:** `tests/cases/cells/cell_retains_replaced_contents.py`.
+- **Cause:** Each store made one segment, which is freed only as a whole. The next content pointed to a pair in it.
+- **Fix:** If a content is large, or points to a large segment, the small structures near its root get a segment of
+  their own.
+- **Cost:** Such a store copies its content once more.
+- **Limits:** A reused part still keeps its content alive if the part exceeds 4 KB or has a procedure, is not among the 64 objects nearest
+  to the root, or if the store copies over 64 MB. Copying the reused part at each store was rejected: a growing list
+  would be quadratic, and its elements would lose their identity.
+- **Test:** `tests/cases/cells/cell_retains_replaced_contents.py`, and `cell_retains_replaced_messages.py`.

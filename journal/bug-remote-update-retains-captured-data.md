@@ -3,6 +3,6 @@
 - **Found by:** An independent model tester.
 - **Symptom:** Storing 600 labels exceeded the memory share, because each procedure also captured 800 KB.
 - **Cause:** A content pointed into the read-only segment of a task's capture, which is freed only as a whole.
-- **Fix:** A store copies a small part of a capture, as a send does.
+- **Fix:** The result of the update copies a small part of its capture, as a send does.
 - **Cost:** That copy.
 - **Test:** `tests/cases/cells/remote_update_retains_captured_data.py`.

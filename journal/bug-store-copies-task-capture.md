@@ -1,8 +1,8 @@
-# Store copies task capture
+# Each store transferred a task's capture again
 
-- **Found by:** an independent model tester.
-- **Symptom:** this does not hold: 2,000 tasks each add a record that refers to one captured 56 KB curve to a shared list. The
-  curve must not be transferred and kept once per store. The control freezes the curve.
-- **Cause:** Not confirmed.
-- **Fix:** none yet.
-- **Test:** `tests/cases/cells/store_copies_task_capture.scm`, an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** 2,000 tasks that each stored a reference to one captured curve of 56 KB transferred 112 MB.
+- **Cause:** The same copy as in [the loss of identity](bug-store-of-task-capture-loses-identity.md).
+- **Fix:** See there.
+- **Cost:** See there.
+- **Test:** `tests/cases/cells/store_copies_task_capture.scm`.

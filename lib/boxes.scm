@@ -23,7 +23,10 @@
   (%set-rng-state! (%default-rng) generator-state)
   (with-exception-handler
    (lambda (raised) (%finish-remote-update #f raised))
-   (lambda () (%finish-remote-update box (update! box procedure)))))
+   (lambda ()
+     (%finish-remote-update
+      box
+      (update! box (lambda (content) (%freeze-update-result box procedure (procedure content))))))))
 
 ;;; A continuation of the caller is a copy at the home, where it would run the caller's code again.
 (define (%serve-box-update box procedure)

@@ -38,11 +38,9 @@
 
 (define (%memo-entry-current? entry arguments)
   (match-let ((#(_ entry-arguments fingerprint) entry))
-    (let ((new-fingerprint (%compute-fingerprint entry-arguments)))
-      (and (or (equal? new-fingerprint fingerprint)
-               (and (%matches-moved-value? entry-arguments fingerprint)
-                    (begin (vector-set! entry 2 new-fingerprint) #t)))
-           (equal? entry-arguments arguments)))))
+    (let ((new-fingerprint (%refresh-fingerprint entry-arguments fingerprint)))
+      (when new-fingerprint (vector-set! entry 2 new-fingerprint))
+      (and new-fingerprint (equal? entry-arguments arguments)))))
 
 ;;; Only the first clause is taken. Stored continuations resume in the last, by instruction index.
 (define (%call-memoized owner procedure arguments)

@@ -268,7 +268,7 @@ Value GraphCopy::copy_environment(Value object) {
   // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
   const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
   if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number ||
-      is_migrated_overlay) {
+      is_migrated_overlay || (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
     has_used_tables_ = true;
     has_copied_literal_ |= segment->get_kind() == SegmentKind::kLiteral && !is_number(pointer);
     auto& copies = buffers_.segment_object_copies;

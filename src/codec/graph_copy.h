@@ -12,6 +12,8 @@ namespace alate {
 
 class SegmentPlan;
 
+using SegmentFilter = std::function<bool(const SegmentInstance&)>;
+
 class SegmentKindSet {
  public:
   constexpr SegmentKindSet(std::initializer_list<SegmentKind> kinds = {}) {
@@ -86,6 +88,9 @@ class GraphCopy {
   void set_size_limit(size_t size);
   /// While `plan` is not null, it alone decides which large parts are referenced.
   void set_segment_plan(const SegmentPlan* plan) { plan_ = plan; }
+  /// Objects in a segment that satisfies `filter` are copied even if the policy references its
+  /// kind. `filter` must outlive the copy.
+  void set_copy_filter(const SegmentFilter* filter) { copy_filter_ = filter; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
@@ -158,6 +163,7 @@ class GraphCopy {
   const Value epoch_;
   const CellMap* shared_cells_ = nullptr;
   const SegmentPlan* plan_ = nullptr;
+  const SegmentFilter* copy_filter_ = nullptr;
   Buffers& buffers_;
   Value* const begin_;
   Value* top_;

@@ -3,25 +3,36 @@
 #include <xxhash.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/mix_bits.h"
+#include "bytecode/closure.h"
 #include "codec/flatten.h"
-#include "codec/segments/closed_segment.h"
 #include "codec/segments/large_graph.h"
 #include "codec/wire/node_blob.h"
-#include "data/equality.h"
 #include "data/hash_table.h"
 #include "value/symbol.h"
 
 namespace alate {
 namespace {
 
-/// Changes when a write moves the object at `pointer` out of its copy-on-write segment.
-uint64_t get_write_generation(Value pointer) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
-  if (segment == nullptr || segment->get_kind() != SegmentKind::kCopyOnWrite) return 0;
-  const SegmentInstance& primary = segment->get_primary();
+/// Up to this size, a value in a copy-on-write segment is hashed by its content, so that a write to
+/// another part of that segment does not count.
+constexpr size_t kMaxSmallValueSize = 4096;
+
+constexpr CopyPolicy kFingerprintPolicy{.references_large_parts = false,
+                                        .keeps_private_state = true};
+
+/// Changes when a write moves objects out of `segment`.
+uint64_t get_write_generation(const SegmentInstance& segment) {
+  if (segment.get_kind() != SegmentKind::kCopyOnWrite) return 0;
+  const SegmentInstance& primary = segment.get_primary();
   return primary.has_identity ? primary.id : obtain_blob(primary).read_origin_id();
+}
+
+/// An environment counts by itself, because it may have been private when it was listed.
+const SegmentInstance* find_data_segment(Value object) {
+  return EnvironmentRef::matches(object) ? nullptr : SegmentInstance::find_containing(object);
 }
 
 /// A lookup may rehash a table, which is no modification.
@@ -36,7 +47,8 @@ void clear_table_indexes(std::span<Value> words) {
 }
 
 /// Returns the objects that count by identity, as a list that ends in a hash of the rest. So the
-/// hash covers no node-local bits. Overwrites the words of `copy`.
+/// hash covers no node-local bits. One object stands for its whole segment. Overwrites the words of
+/// `copy`.
 Value hash_copy(Heap& heap, const GraphCopy& copy) {
   const std::span words(const_cast<Value*>(copy.get_words().data()), copy.get_words().size());
   clear_table_indexes(words);
@@ -53,9 +65,14 @@ Value hash_copy(Heap& heap, const GraphCopy& copy) {
       hash = mix_bits(hash + Symbol::from_value(object).get_hash());
       return;
     }
-    const auto [entry, is_new] = indexes.try_emplace(object, objects.size());
+    const SegmentInstance* segment = find_data_segment(object);
+    const Value key = segment != nullptr ? segment->get_value() : object;
+    const auto [entry, is_new] = indexes.try_emplace(key, objects.size());
     if (is_new) objects.push_back(object);
-    hash = mix_bits(hash + entry->second + get_write_generation(object));
+    hash = mix_bits(hash + entry->second);
+    if (segment == nullptr) return;
+    hash = mix_bits(hash + object.get_bits() - objects[entry->second].get_bits());
+    if (is_new) hash += get_write_generation(*segment);
   });
   hash = mix_bits(hash + XXH3_64bits(words.data(), words.size_bytes()));
   heap.charge_fuel(words.size());
@@ -63,10 +80,32 @@ Value hash_copy(Heap& heap, const GraphCopy& copy) {
                         Value::from_fixnum(static_cast<int64_t>(hash & Value::kMaxFixnum)));
 }
 
+/// Returns #f if the copy of `value`, with the segments that satisfy `filter`, exceeds `max_size`.
+Value hash_through_segments(Heap& heap, Value value, const SegmentFilter& filter, size_t max_size) {
+  GraphCopy copy(kFingerprintPolicy);
+  copy.set_copy_filter(&filter);
+  copy.set_size_limit(max_size);
+  copy.add_root(value);
+  copy.restore_source();
+  return copy.has_exceeded_limit() ? kFalse : hash_copy(heap, copy);
+}
+
+bool have_same_elements(Value first, Value second) {
+  for (; first.is_pair() && second.is_pair(); first = get_cdr(first), second = get_cdr(second)) {
+    if (get_car(first) != get_car(second)) return false;
+  }
+  return first == second;
+}
+
 }  // namespace
 
 Value compute_mutation_fingerprint(Heap& heap, Value value) {
-  GraphCopy copy({.references_large_parts = false, .keeps_private_state = true});
+  static const SegmentFilter is_mutable = [](const SegmentInstance& segment) {
+    return segment.get_kind() == SegmentKind::kCopyOnWrite;
+  };
+  const Value fingerprint = hash_through_segments(heap, value, is_mutable, kMaxSmallValueSize);
+  if (!fingerprint.is_false()) return fingerprint;
+  GraphCopy copy(kFingerprintPolicy);
   copy.add_root(value);
   copy.restore_source();
   // Further writes to an overlay change no pointer.
@@ -84,19 +123,20 @@ Value compute_mutation_fingerprint(Heap& heap, Value value) {
   return hash_copy(heap, copy);
 }
 
-bool matches_moved_value(Heap& heap, Value value, Value fingerprint) {
-  using enum SegmentKind;
-  LiteralSet referenced_objects;
+Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint) {
+  const Value current = compute_mutation_fingerprint(heap, value);
+  if (have_same_elements(current, fingerprint)) return current;
+  // Parts that were private may have moved into segments, in a send or when a cell was shared.
+  boost::unordered_flat_set<const SegmentInstance*> listed_segments;
   for (Value rest = fingerprint; rest.is_pair(); rest = get_cdr(rest))
-    referenced_objects.insert(get_car(rest));
-  const SegmentPlan plan({}, std::move(referenced_objects));
-  GraphCopy copy({.referenced_kinds = SegmentKindSet::all_except({kCellContent, kCopyOnWrite}),
-                  .references_large_parts = false,
-                  .keeps_private_state = true});
-  copy.set_segment_plan(&plan);
-  copy.add_root(value);
-  copy.restore_source();
-  return is_equal(heap, hash_copy(heap, copy), fingerprint);
+    listed_segments.insert(find_data_segment(get_car(rest)));
+  const SegmentFilter is_new = [&](const SegmentInstance& segment) {
+    return SegmentKindSet{SegmentKind::kCellContent, SegmentKind::kCopyOnWrite}.contains(
+               segment.get_kind()) &&
+           !listed_segments.contains(&segment);
+  };
+  const Value unmoved = hash_through_segments(heap, value, is_new, SIZE_MAX);
+  return have_same_elements(unmoved, fingerprint) ? current : kFalse;
 }
 
 }  // namespace alate

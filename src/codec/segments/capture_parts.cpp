@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "codec/graph_copy.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMinPartSize = 2048;
 /// A larger graph that is sent repeatedly is moved instead; see large_graph.h.
 constexpr size_t kMaxGraphSize = size_t{4} << 20;
+/// Bounds the temporary memory for splitting the content of a cell.
+constexpr size_t kMaxContentSize = size_t{64} << 20;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
@@ -36,6 +39,12 @@ const SegmentInstance& obtain_segment(const std::vector<Value>& words) {
   return segment;
 }
 
+bool points_to_large_segment(Value value) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(value);
+  return segment != nullptr && (segment->get_size() >= kMinReferencedSize ||
+                                segment->get_kind() >= SegmentKind::kCopyOnWrite);
+}
+
 class CaptureSplitter {
  public:
   CaptureSplitter(const FlatGraph& graph, std::vector<Value>& storage)
@@ -45,10 +54,27 @@ class CaptureSplitter {
     for (const CapturedValue& part : list_captured_data()) {
       if (attempt_count_ < kMaxAttemptCount) try_freeze_part(part);
     }
-    if (segments_.empty()) return graph_;
-    words_.clear();
-    const Value root = copy_objects(graph_.root);
-    return {root, words_};
+    return segments_.empty() ? graph_ : copy_remainder();
+  }
+
+  FlatGraph split_content(std::string_view subject, uint32_t cell_segment_count) {
+    constexpr size_t kMaxCandidateCount = 64;
+    std::vector<Value> candidates{graph_.root};
+    for (size_t index = 0; index < std::min(candidates.size(), kMaxCandidateCount); ++index) {
+      if (index > 0 && try_append_small_part(candidates[index])) continue;
+      const std::span<const Value> words = get_object_words(candidates[index]);
+      if (words.size() > kMaxCandidateCount || candidates[index].is_closure()) continue;
+      scan_slots(words, [&](Value slot) {
+        if (is_offset(slot)) candidates.push_back(slot);
+      });
+    }
+    if (words_.empty()) return graph_;
+    SegmentInstance& segment = SegmentInstance::create(words_, SegmentKind::kCellContent, subject);
+    segment.has_identity = true;
+    segment.reached_cell_segment_count = cell_segment_count;
+    for (const size_t index : copied_indexes_)
+      replacements_[index] = resolve_offset(replacements_[index], segment.get_base());
+    return copy_remainder();
   }
 
  private:
@@ -84,6 +110,37 @@ class CaptureSplitter {
       }
     }
     return data;
+  }
+
+  FlatGraph copy_remainder() {
+    words_.clear();
+    const Value root = copy_objects(graph_.root);
+    return {root, words_};
+  }
+
+  /// Appends to `words_` what `root` reaches, unless that is large or points to a large segment.
+  bool try_append_small_part(Value root) {
+    constexpr size_t kMaxWordCount = 512;
+    const size_t start = words_.size();
+    const size_t copied_count = copied_indexes_.size();
+    bool is_small = true;
+    const auto translate_slot = [&](Value& slot) {
+      is_small = is_small && (is_offset(slot) ? words_.size() + get_object_words(slot).size() <=
+                                                    start + kMaxWordCount
+                                              : !points_to_large_segment(slot));
+      // A search for stored procedures and continuations examines only the segment of the root.
+      is_small = is_small && !slot.is_closure();
+      if (is_small) slot = translate_value(slot);
+    };
+    words_.reserve(start + kMaxWordCount);
+    translate_slot(root);
+    for (size_t index = start; is_small && index < words_.size();)
+      scan_slots(std::span(words_).subspan(std::exchange(index, words_.size())), translate_slot);
+    if (is_small) return true;
+    for (; copied_indexes_.size() > copied_count; copied_indexes_.pop_back())
+      replacements_[copied_indexes_.back()] = kAbsent;
+    words_.resize(start);
+    return false;
   }
 
   /// Appends to `words_` what `root` reaches outside the frozen parts.
@@ -150,6 +207,15 @@ FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage) {
   const size_t size = graph.words.size_bytes();
   if (size < kMinPartSize || size > kMaxGraphSize) return graph;
   return CaptureSplitter(graph, storage).split_graph();
+}
+
+FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
+                        uint32_t cell_segment_count, std::vector<Value>& storage) {
+  bool is_large = graph.words.size_bytes() >= kMinReferencedSize;
+  if (!is_large)
+    scan_slots(graph.words, [&](Value slot) { is_large |= points_to_large_segment(slot); });
+  if (!is_large || graph.words.size_bytes() > kMaxContentSize) return graph;
+  return CaptureSplitter(graph, storage).split_content(subject, cell_segment_count);
 }
 
 }  // namespace alate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "codec/flat_graph.h"
@@ -10,5 +11,11 @@ namespace alate {
 /// its hash does not depend on the other captured variables. Returns the rest, with its words in
 /// `storage`.
 FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage);
+
+/// If the cell content `graph` is large or points to a large segment, freezes the small structures
+/// near its root by themselves, so that a later content that reuses one does not keep the rest
+/// alive. Returns the rest, with its words in `storage`.
+FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
+                        uint32_t cell_segment_count, std::vector<Value>& storage);
 
 }  // namespace alate

@@ -22,10 +22,8 @@ constexpr CopyPolicy kSelfContainedPolicy = {.referenced_kinds = {},
 
 CopyPolicy make_freeze_policy(SegmentKind kind) {
   using enum SegmentKind;
-  CopyPolicy policy = make_send_policy({.keeps_read_only = kind == kLiteral});
-  // A reference to a small part of a task's capture would keep all of it alive with the cell.
-  if (kind == kCellContent)
-    policy.referenced_kinds = SegmentKindSet::all_except({kCopyOnWrite, kTaskCapture});
+  CopyPolicy policy =
+      make_send_policy({.keeps_read_only = kind == kLiteral || kind == kCellContent});
   // A snapshot in a shared cell follows its owner's definitions, which a frozen procedure must not.
   if (kind == kFrozen) policy.uses_snapshots = false;
   return policy;
@@ -81,6 +79,28 @@ Value freeze_dataset(Value value, std::string_view subject) {
   return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
 }
 
+Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
+                       std::string_view subject) {
+  const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
+  heap.charge_fuel(copy.get_words().size());
+  FlatGraph graph{root, copy.get_words()};
+  const bool stores_closure = kind == SegmentKind::kCellContent && contains_closure(graph);
+  uint32_t cell_segment_count = copy.get_cell_segment_count();
+  std::vector<Value> storage;
+  if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, storage);
+  if (kind == SegmentKind::kCellContent) {
+    graph = split_content(graph, subject, cell_segment_count, storage);
+    cell_segment_count += !storage.empty();
+  }
+  const Value frozen = freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
+                                         cell_segment_count);
+  if (stores_closure) {
+    copy.clear();
+    mark_stored_bindings(heap, value, subject);
+  }
+  return frozen;
+}
+
 }  // namespace
 
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
@@ -116,18 +136,24 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
   GraphCopy copy(make_freeze_policy(kind));
-  const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
-  heap.charge_fuel(copy.get_words().size());
-  FlatGraph graph{root, copy.get_words()};
-  std::vector<Value> storage;
-  if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, storage);
-  const Value frozen = freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
-                                         copy.get_cell_segment_count());
-  if (kind == SegmentKind::kCellContent && contains_closure(graph)) {
-    copy.clear();
-    mark_stored_bindings(heap, value, subject);
-  }
-  return frozen;
+  return freeze_with_copy(heap, copy, value, kind, subject);
+}
+
+Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {
+  const SegmentInstance* capture = SegmentInstance::find_containing(procedure);
+  if (!value.is_pointer() || capture == nullptr || capture->get_kind() != SegmentKind::kTaskCapture)
+    return value;
+  boost::container::flat_set<const SegmentInstance*> segments{capture};
+  scan_slots(capture->get_words(), [&](Value slot) {
+    const SegmentInstance* part = SegmentInstance::find_containing(slot);
+    if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) segments.insert(part);
+  });
+  const SegmentFilter filter = [&](const SegmentInstance& segment) {
+    return segments.contains(&segment);
+  };
+  GraphCopy copy(make_freeze_policy(SegmentKind::kCellContent));
+  copy.set_copy_filter(&filter);
+  return freeze_with_copy(heap, copy, value, SegmentKind::kCellContent, subject);
 }
 
 bool is_frozen(Value value) {

@@ -23,6 +23,10 @@ class SegmentInstance;
 ///                           `value` reaches a node-bound value.
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
 
+/// For the result `value` of the `procedure` of a remote `box-update!`. Returns a value whose
+/// freezing as kCellContent keeps no large capture of `procedure` alive for a small part of it.
+Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject);
+
 /// Puts `graph` in a new read-only segment and returns its root. References to the mutable ones
 /// among `segments` are replaced by references to read-only instances.
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,

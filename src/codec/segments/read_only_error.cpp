@@ -58,6 +58,17 @@ void throw_read_only_error(const SegmentInstance& segment, Value object) {
   throw SchemeError(ErrorKind::kReadOnly, format_message(segment, object));
 }
 
+void name_content_parts(const SegmentInstance& content) {
+  scan_slots(content.get_words(), [&](Value slot) {
+    if (content.get_offset(slot) < content.get_size()) return;
+    const SegmentInstance* part = SegmentInstance::find_containing(slot);
+    if (part != nullptr && part->get_kind() == SegmentKind::kCellContent &&
+        part->get_subject().empty()) {
+      part->set_subject(content.get_subject());
+    }
+  });
+}
+
 void name_captured_segments(const SegmentInstance& capture) {
   if (!capture.get_first_object().is_closure()) return;
   const std::span<const Value> words = capture.get_words();

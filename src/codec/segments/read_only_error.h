@@ -12,4 +12,7 @@ namespace alate {
 /// reaches it, which the segment cannot find by itself.
 void name_captured_segments(const SegmentInstance& capture);
 
+/// Gives the subject of `content` to the unnamed cell contents that it points to.
+void name_content_parts(const SegmentInstance& content);
+
 }  // namespace alate

@@ -2,6 +2,7 @@
 
 #include "base/trailer.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/wire.h"
 #include "value/error.h"
@@ -76,6 +77,7 @@ Value freeze_content(Heap& heap, Value value, const BoundObject& container) {
   if (segment != nullptr && segment->get_kind() == SegmentKind::kCellContent &&
       segment->get_subject().empty()) {
     segment->set_subject(subject);
+    name_content_parts(*segment);
   }
   return frozen;
 }

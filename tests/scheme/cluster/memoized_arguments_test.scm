@@ -41,3 +41,21 @@
     (check-equal (sum-prices prices) (+ 300000 count))
     (vector-set! prices (+ 2000 count) 2)
     (run-on (get-server 0) (lambda () (vector-length prices)))))
+
+;; A small argument is part of a received list, another part of which is modified.
+(let ((draw-number (memoize (lambda (trade) (random-real))))
+      (trades (relay-value (map list (iota 100000)) (list (get-server 0)))))
+  (let ((first-result (draw-number (first trades))) (second-result (draw-number (second trades))))
+    (set-car! (second trades) 'modified)
+    (check-equal (draw-number (first trades)) first-result)
+    (check-equal (= (draw-number (second trades)) second-result) #f)))
+
+;; Parts of one frozen value are replaced by those of another with the same layout.
+(let* ((join-names (memoize (lambda (names) (list (vector-ref names 0) (vector-ref names 2000)))))
+       (names (make-vector 2001 #f)))
+  (for-each (lambda (last-name)
+              (match-let (((first-name last-name) (freeze (list (string #\a) (string last-name)))))
+                (vector-set! names 0 first-name)
+                (vector-set! names 2000 last-name)
+                (check-equal (join-names names) (list first-name last-name))))
+            '(#\b #\c)))
