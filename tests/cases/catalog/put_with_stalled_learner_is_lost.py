@@ -13,6 +13,7 @@ with pause_processes([] if IS_CONTROL else etcd_pids):
     client.run_setup("(for-each (lambda (index) (dataset-put! index index)) (iota 20))")
     cluster.kill_machines("ab")
 
+cluster.wait_for_exit("b")
 check_equal("exit status of cluster recover", 0,
             run_alate("cluster", "recover", "--dir", cluster._directories["b"]).returncode)
 cluster.start_machines("b")
