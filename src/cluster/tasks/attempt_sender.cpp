@@ -65,6 +65,12 @@ std::vector<NodeId> AttemptSender::flush_frames() {
   return destinations;
 }
 
+std::set<NodeId> AttemptSender::list_awaited_nodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, requests] : unsent_requests_) nodes.insert(node);
+  return nodes;
+}
+
 // Consecutive attempts of one group and path share a frame. Those that wait for a segment stay in
 // `requests`.
 bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requests) {

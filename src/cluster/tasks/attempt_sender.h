@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <ranges>
 #include <set>
 #include <vector>
 
@@ -33,7 +32,7 @@ class AttemptSender {
   /// Returns the nodes to which it sent attempts.
   std::vector<NodeId> flush_frames();
   /// The nodes whose attempts wait for a segment after flush_frames.
-  auto get_awaited_nodes() const { return std::views::keys(unsent_requests_); }
+  std::set<NodeId> list_awaited_nodes() const;
   void handle_epoch_end(NodeId peer);
 
  private:

@@ -39,9 +39,8 @@ void TaskRelay::schedule_tick() {
 // link, and its hedges would upload them again.
 void TaskRelay::check_awaited_nodes() {
   Endpoint& endpoint = services_.endpoint;
-  const auto nodes = sender_.get_awaited_nodes();
   const std::set<NodeId> checked_nodes =
-      std::exchange(awaited_nodes_, {nodes.begin(), nodes.end()});
+      std::exchange(awaited_nodes_, sender_.list_awaited_nodes());
   for (const NodeId node : awaited_nodes_) {
     if (checked_nodes.contains(node)) continue;
     endpoint.probe_peer(node);
