@@ -44,7 +44,15 @@ std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
   fields = {{"stored_bytes", usage.stored_bytes},
             {"free_bytes", usage.free_bytes},
             {"files", usage.file_count},
-            {"under_replicated_files", usage.under_replicated_count}};
+            {"under_replicated_files", usage.under_replicated_count},
+            {"decommissioned", usage.is_decommissioned}};
+  if (usage.is_decommissioned) {
+    return fmt::format(
+        "Storage: this machine is decommissioned, with {} left to move. It gets no files and no "
+        "vote, and a copy of its data is not a backup. To use it again, stop it, run `alate "
+        "cluster reset`, and start it with --join.\n",
+        format_size(usage.stored_bytes));
+  }
   return fmt::format(
       "Storage: {} used and {} free here; {} of the cluster's {} files under-replicated\n",
       format_size(usage.stored_bytes), format_size(usage.free_bytes), usage.under_replicated_count,
@@ -116,10 +124,15 @@ void recover_store(const ClusterDirectory& directory, bool follows_recovery) {
     fmt::print("Start this machine with --join and the address of the recovered one.\n");
     return;
   }
-  if (!recover_catalog(store)) {
+  const RecoveryReport report = recover_catalog(store);
+  if (!report.is_log_replayed) {
     fmt::print(
         "etcd's log is corrupt or missing, so the catalog may lack its last 100 ms of changes.\n");
   }
+  for (const std::string& key : report.corrupt_keys)
+    fmt::print("Removed the corrupt record {:?}.\n", key);
+  if (!report.corrupt_keys.empty())
+    fmt::print("Those of datasets and ended jobs are restored from the commit markers.\n");
   fmt::print(
       "This machine is now the only voter of the new cluster {}. Start it without --join.\n"
       "On each other machine, run `alate cluster recover --follow` and then start it with "

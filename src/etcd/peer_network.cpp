@@ -39,6 +39,7 @@ void PeerNetwork::dial_stream(const StreamConnectionPtr& connection, const std::
       [this, connection, address](const CloseReason& reason) {
         if (reason.is_permanent && incompatible_addresses_.insert(address).second)
           log_warning("connection_rejected", {{"address", address}, {"reason", reason.message}});
+        if (reason.is_permanent) member_.forget_former_address(address);
         if (reason.message.ends_with(std::generic_category().message(ECONNREFUSED))) {
           refusing_addresses_.insert(address);
         } else {

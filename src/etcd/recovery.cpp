@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "etcd/corrupt_records.h"
 #include "etcd/etcd_process.h"
 #include "etcd/log_segment.h"
 #include "net/private_files.h"
@@ -93,9 +94,19 @@ void restore_database(const StoreDirectory& directory, const CatalogMember& self
   if (restoration.poll_exit_status() != 0) throw_etcd_error(directory);
 }
 
+/// The saved address of each store that is or was a member, including this one.
+std::map<StoreId, std::string> read_member_addresses(const StoreDirectory& directory) {
+  const LocalMemberState member = directory.read_optional_member();
+  std::map<StoreId, std::string> addresses = member.former_addresses;
+  for (const auto& [store_id, record] : member.records) addresses[store_id] = record.address;
+  addresses.try_emplace(directory.read_identity().store_id, member.address);
+  std::erase_if(addresses, [](const auto& entry) { return entry.second.empty(); });
+  return addresses;
+}
+
 }  // namespace
 
-bool recover_catalog(const StoreDirectory& directory) {
+RecoveryReport recover_catalog(const StoreDirectory& directory) {
   if (!fs::exists(directory.get_etcd_path() / "member")) {
     throw std::runtime_error(directory.get_data_path().string() +
                              " has no replica of the catalog; recover on a voter or a learner");
@@ -104,15 +115,17 @@ bool recover_catalog(const StoreDirectory& directory) {
                            .key = generate_random_id()};
   const fs::path restored_path = directory.get_etcd_path() += ".restored";
   const fs::path replayed_path = directory.get_etcd_path() += ".replayed";
-  bool is_log_replayed = false;
+  RecoveryReport report;
   try {
-    is_log_replayed = replay_log(directory, replayed_path);
+    report.is_log_replayed = replay_log(directory, replayed_path);
     restore_database(directory, self, get_database_path(replayed_path), restored_path);
+    fs::remove_all(replayed_path);
+    report.corrupt_keys = remove_corrupt_records(directory, self, restored_path);
   } catch (const std::exception&) {
     for (const fs::path& path : {replayed_path, restored_path}) fs::remove_all(path);
     throw;
   }
-  fs::remove_all(replayed_path);
+  const std::map<StoreId, std::string> former_addresses = read_member_addresses(directory);
 
   // From here on, an interrupted recovery leaves a store that does not run etcd.
   prepare_to_follow_recovery(directory);
@@ -126,11 +139,12 @@ bool recover_catalog(const StoreDirectory& directory) {
                                    .has_log = true,
                                    .stop_digest = directory.seal_etcd_files(),
                                    .runs = {{1, generate_random_id()}},
-                                   .member_list = {.members = {self}}}};
+                                   .member_list = {.members = {self}},
+                                   .former_addresses = former_addresses}};
   state.identity.cluster_id = generate_random_id();
   directory.save_state(state, old_state);
   fs::remove_all(restored_path);
-  return is_log_replayed;
+  return report;
 }
 
 void prepare_to_follow_recovery(const StoreDirectory& directory) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "etcd/store_directory.h"
 
 namespace alate {
@@ -7,9 +10,15 @@ namespace alate {
 // Forced recovery after the permanent loss of a quorum. The store's supervisor must be stopped.
 // Failures throw a std::exception with a message for the user. After one, the call may be repeated.
 
-/// Makes the store's replica of the catalog the only member of a cluster with a new id. Returns
-/// false if etcd's log was corrupt or missing, so that the result has only its database.
-bool recover_catalog(const StoreDirectory& directory);
+struct RecoveryReport {
+  /// False if etcd's log was corrupt or missing, so that the result has only its database.
+  bool is_log_replayed = false;
+  /// Of the records that were removed because their checksum does not match.
+  std::vector<std::string> corrupt_keys;
+};
+
+/// Makes the store's replica of the catalog the only member of a cluster with a new id.
+RecoveryReport recover_catalog(const StoreDirectory& directory);
 
 /// Ends the store's membership and keeps its files. It then joins only a recovery of its cluster.
 void prepare_to_follow_recovery(const StoreDirectory& directory);

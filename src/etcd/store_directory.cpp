@@ -1,6 +1,7 @@
 #include "etcd/store_directory.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -163,16 +164,20 @@ void StoreDirectory::save_last_run(const SupervisorState& state) const {
   }
 }
 
-std::vector<std::string> StoreDirectory::list_peer_addresses() const {
+LocalMemberState StoreDirectory::read_optional_member() const {
   try {
-    const auto member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
-    std::vector<std::string> addresses;
-    addresses.reserve(member.records.size());
-    for (const auto& [store_id, record] : member.records) addresses.push_back(record.address);
-    return addresses;
+    return decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
   } catch (const std::exception&) {
     return {};  // The store is new, or load_state() reports the damage.
   }
+}
+
+std::vector<std::string> StoreDirectory::list_peer_addresses() const {
+  const PeerRecords records = read_optional_member().records;
+  std::vector<std::string> addresses;
+  addresses.reserve(records.size());
+  for (const auto& [store_id, record] : records) addresses.push_back(record.address);
+  return addresses;
 }
 
 bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const {
@@ -230,8 +235,12 @@ std::vector<fs::path> StoreDirectory::list_etcd_files() const {
 
 bool StoreDirectory::is_disk_full() const {
   constexpr uint64_t kLogSegmentBytes = 64'000'000;
-  std::error_code ignored;  // The result is then the maximum.
-  return fs::space(get_data_path(), ignored).available < kLogSegmentBytes;
+  constexpr uint64_t kMinInodeCount = 8;  // For its sockets and its temporary files.
+  struct statvfs disk {};
+  if (::statvfs(get_data_path().c_str(), &disk) != 0) return false;
+  // A file system that allocates inodes on demand reports a capacity of 0.
+  return disk.f_bavail * disk.f_frsize < kLogSegmentBytes ||
+         (disk.f_files != 0 && disk.f_favail < kMinInodeCount);
 }
 
 uint64_t StoreDirectory::seal_etcd_files() const {

@@ -48,12 +48,14 @@ class StoreDirectory {
   /// The saved addresses of the cluster's other members, if there is a readable record. That of a
   /// decommissioned one is empty.
   std::vector<std::string> list_peer_addresses() const;
+  /// The member file without the checks of load_state(). Empty if it is missing or corrupt.
+  LocalMemberState read_optional_member() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
   /// Sorted, and without temporary files.
   std::vector<std::filesystem::path> list_etcd_files() const;
-  /// Whether etcd could not allocate another segment of its log.
+  /// Whether etcd could not allocate another segment of its log, or create a snapshot.
   bool is_disk_full() const;
   /// Makes the names of etcd's files durable. etcd does not do so for its first log segment, its
   /// snapshots, or a database that it has received.

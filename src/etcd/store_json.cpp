@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, la
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
                                                 previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
-                                                stop_digest, runs, member_list, records, is_copy)
+                                                stop_digest, runs, member_list, records, is_copy,
+                                                address, former_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LastRunRecord, identity, run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
@@ -35,9 +36,12 @@ uint64_t compute_checksum(const json& content) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-/// Most stores need neither field, and their files then have the original format.
+/// A file that needs none of these fields has the original format.
 void remove_unused_fields(json& content) {
-  if (content.value("earlier_cluster_ids", json()).empty()) content.erase("earlier_cluster_ids");
+  for (const char* name : {"earlier_cluster_ids", "former_addresses"}) {
+    if (content.value(name, json()).empty()) content.erase(name);
+  }
+  if (content.value("address", "").empty()) content.erase("address");
   if (!content.value("is_copy", false)) content.erase("is_copy");
 }
 

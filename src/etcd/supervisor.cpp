@@ -259,6 +259,10 @@ class Supervisor final : public CatalogSupervisor {
       if (dials_former_members || status_.member_list.has_store(store_id))
         addresses.insert(record.address);
     }
+    // Machines that were reset for a restore would bootstrap a cluster if they list only each
+    // other.
+    for (const auto& [store_id, address] : member_.get_state().member.former_addresses)
+      addresses.insert(address);
     addresses.erase("");
     peers_.maintain_links(addresses);
   }

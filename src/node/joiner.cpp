@@ -35,7 +35,11 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
 
 void Joiner::start_join() {
   membership_.set_min_join_order(std::chrono::system_clock::now().time_since_epoch() / 1ms);
-  if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
+  if (seeds_.empty() && former_peer_addresses_.empty()) {
+    membership_.found_cluster();
+    if (!merge_addresses_.empty()) resolve_seeds();
+    return;
+  }
   resolve_seeds();
   if (seeds_.empty()) return schedule_founding();
   if (former_peer_addresses_.empty() && !has_decommissioned_peer_) return;
@@ -57,6 +61,10 @@ void Joiner::schedule_founding() {
 
 void Joiner::resolve_seeds() {
   const bool is_joining = membership_.get_join_state() == JoinState::kJoining;
+  if (!is_joining) {
+    for (const std::string& address : std::exchange(merge_addresses_, {}))
+      seeds_.try_emplace(address);
+  }
   const bool needs_any_seed = is_joining || membership_.is_seeking_server();
   if (needs_any_seed || !membership_.get_self().is_client) {
     for (const auto& [address, seed] : seeds_) {

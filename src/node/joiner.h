@@ -25,6 +25,9 @@ class Joiner final : public Service {
   Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
          const std::vector<std::string>& addresses, std::vector<std::string> former_peer_addresses);
 
+  /// Once this node has joined, it treats `address` as a seed, to merge with any node there.
+  void add_merge_address(std::string address) { merge_addresses_.push_back(std::move(address)); }
+
   void start_join();
   /// Why the join cannot succeed, if it cannot.
   std::optional<std::string> find_permanent_error() const;
@@ -53,6 +56,7 @@ class Joiner final : public Service {
   Transport& transport_;
   std::map<std::string, Seed> seeds_;
   std::vector<std::string> former_peer_addresses_;
+  std::vector<std::string> merge_addresses_;
   bool has_decommissioned_peer_;
   Duration retry_delay_;
   bool may_found_ = false;

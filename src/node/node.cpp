@@ -79,6 +79,11 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
       options_.state_directory.empty()
           ? std::vector<std::string>()
           : StoreDirectory(options_.state_directory).list_peer_addresses());
+  if (!options_.state_directory.empty()) {
+    const LocalMemberState member = StoreDirectory(options_.state_directory).read_optional_member();
+    for (const auto& [store_id, address] : member.former_addresses)
+      joiner_->add_merge_address(address);
+  }
   event_loop_->set_joiner(*joiner_);
   scheduler_ = std::make_unique<Scheduler>(
       SchedulerOptions{.node_name = options_.name,

@@ -102,11 +102,16 @@ WatchUpdate read_watch_update(ByteReader& reader) {
 
 void write_store_usage(ByteWriter writer, const std::optional<StoreUsage>& usage) {
   writer.write_byte(usage.has_value());
-  if (usage) writer.write_fixed(*usage);
+  if (!usage) return;
+  writer.write_raw(encode_fields(usage->stored_bytes, usage->free_bytes, usage->file_count,
+                                 usage->under_replicated_count, usage->is_decommissioned));
 }
 
 std::optional<StoreUsage> read_store_usage(ByteReader& reader) {
-  return read_flag(reader) ? std::optional(reader.read_fixed<StoreUsage>()) : std::nullopt;
+  if (!read_flag(reader)) return std::nullopt;
+  return StoreUsage{reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>(),
+                    reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>(),
+                    read_flag(reader)};
 }
 
 void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {

@@ -18,6 +18,7 @@ struct StoreUsage {
   uint64_t free_bytes = 0;              ///< On this store's disk.
   uint64_t file_count = 0;              ///< In the cluster.
   uint64_t under_replicated_count = 0;  ///< In the cluster. Take the maximum over the stores.
+  bool is_decommissioned = false;
 
   bool operator==(const StoreUsage&) const = default;
 };

@@ -47,6 +47,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   StoreIdentity& identity = state_.identity;
   const StoreId peer_id = status.identity.store_id;
   if (!dialed_address.empty()) identities_by_address_[dialed_address] = status.identity;
+  if (status.identity.cluster_id != 0) forget_former_address(dialed_address);
   if (peer_id == identity.store_id || status.identity.cluster_id == 0) return;
   if (!identity.get_lineage().accepts_cluster(status.identity.get_lineage())) return;
   if (identity.cluster_id == 0) {
@@ -94,7 +95,13 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
   });
 }
 
+void LocalMember::forget_former_address(const std::string& address) {
+  std::erase_if(state_.member.former_addresses,
+                [&](const auto& entry) { return entry.second == address; });
+}
+
 void LocalMember::forget_address(StoreId store_id) {
+  state_.member.former_addresses.erase(store_id);
   if (store_id == state_.identity.store_id || peers_.contains(store_id) ||
       state_.member.member_list.has_store(store_id)) {
     return;
@@ -238,6 +245,7 @@ void LocalMember::start_run() {
   if (runs.size() > kMaxRunCount) runs.erase(runs.begin());
   state_.member.stop_digest = 0;
   state_.member.is_copy = false;
+  state_.member.address = options_.address;
   phase_ = MemberPhase::kRunning;
 }
 

@@ -54,6 +54,8 @@ class LocalMember {
   /// For a decommissioned store, whose machine may now start another cluster. Does nothing while
   /// the store is live or a member.
   void forget_address(StoreId store_id);
+  /// The store at `address` has a cluster id, so it cannot bootstrap a cluster.
+  void forget_former_address(const std::string& address);
   void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   void set_joining(bool is_joining) { is_joining_ = is_joining; }

@@ -91,6 +91,9 @@ struct LocalMemberState {
   MemberList member_list;
   PeerRecords records;   ///< Of the other stores.
   bool is_copy = false;  ///< The files were copied since the last run, and so may be old.
+  std::string address;   ///< Of this store's latest run.
+  /// Those of the members before a forced recovery of this store, until a cluster answers there.
+  std::map<StoreId, std::string> former_addresses;
 
   bool operator==(const LocalMemberState&) const = default;
 };

@@ -1,8 +1,10 @@
 #include "cluster/storage/file_index.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/log.h"
+#include "cluster/jobs/job_adoption.h"
 #include "cluster/storage/job_keys.h"
 #include "cluster/wire_format.h"
 
@@ -32,6 +34,18 @@ FileGroup get_file_group(const std::string& key) {
     return group;
   }
   return {{key}, {kTombstoneKeyPrefix + key}};
+}
+
+bool is_job_outcome(const std::string& key) {
+  return key.starts_with(get_job_file_key(JobFile::kOutcome, ""));
+}
+
+/// Whether the job's `outcome` may be adopted although `entry` of its FileGroup exists. A result or
+/// a log has no outcome in the catalog if the recovery has removed a corrupt one.
+bool allows_outcome(const FileRecord& outcome, const CatalogEntry& entry) {
+  return !entry.exists() || is_superseded_job_entry(outcome, entry) ||
+         (entry.key.starts_with(kFileKeyPrefix) &&
+          refers_to_job_file(outcome, entry.key.substr(std::strlen(kFileKeyPrefix))));
 }
 
 }  // namespace
@@ -186,6 +200,11 @@ void FileIndex::apply_change(const CatalogChange& change) {
   if (change.key == kBarrierKey) return;
   if (const auto found = entries_.find(change.key); found != entries_.end()) {
     Entry& entry = found->second;
+    if (entry.needs_adoption && change.value && is_job_outcome(change.key) &&
+        is_superseded_job_entry(find_record(change.key).value(),
+                                {kFileKeyPrefix + change.key, *change.value, change.revision})) {
+      return;  // adopt_file() replaces it.
+    }
     entry.listing_number = listing_number_;
     // The revisions of two clusters are not comparable, and the catalog's record is confirmed.
     if (!entry.needs_adoption && change.revision <= entry.revision) return;
@@ -237,11 +256,17 @@ bool FileIndex::needs_adoption(const std::string& key) const {
   return entry != entries_.end() && entry->second.needs_adoption;
 }
 
-void FileIndex::adopt_file(const std::string& key) {
+void FileIndex::adopt_file(const std::string& key,
+                           const std::vector<CatalogEntry>& expected_entries) {
   if (!needs_adoption(key)) return;
-  const FileGroup group = get_file_group(key);
-  if (std::ranges::count(group.file_keys, key) == 0 || !needs_adoption(group.file_keys.front()))
-    return apply_change({key, std::nullopt, entries_.at(key).revision + 1});
+  FileGroup group = get_file_group(key);
+  if (std::ranges::count(group.file_keys, key) == 0 || !needs_adoption(group.file_keys.front())) {
+    // The recovery may have removed the corrupt record of a result or a log.
+    const std::optional<FileRecord> outcome = find_record(group.file_keys.front());
+    if (!outcome || !refers_to_job_file(*outcome, key))
+      return apply_change({key, std::nullopt, entries_.at(key).revision + 1});
+    group.file_keys = {key};
+  }
 
   CatalogTransaction transaction;
   for (const std::string& file_key : group.file_keys) {
@@ -252,6 +277,10 @@ void FileIndex::adopt_file(const std::string& key) {
   }
   for (const std::string& conflicting_key : group.conflicting_keys)
     transaction.conditions.push_back({conflicting_key});
+  for (size_t index = 0; index < expected_entries.size(); ++index) {
+    transaction.conditions.at(index).revision = expected_entries[index].revision;
+    add_running_job_removal(transaction, expected_entries[index]);
+  }
   ++adoption_count_;
   const auto handle_result = [=, this](const CatalogResult& result) {
     if (result.failure) {
@@ -261,7 +290,18 @@ void FileIndex::adopt_file(const std::string& key) {
       }));
       return;
     }
-    if (result.is_committed) log_info("file_adopted", {{"key", key}});
+    const std::string& first_key = group.file_keys.front();
+    if (result.is_committed) {
+      log_info("file_adopted", {{"key", key}});
+      for (const CatalogEntry& entry : expected_entries)
+        notify_superseded_run(context_.endpoint, entry);
+    } else if (is_job_outcome(first_key) && needs_adoption(first_key) &&
+               std::ranges::all_of(result.entries,
+                                   std::bind_front(allows_outcome, *find_record(first_key)))) {
+      adopt_file(first_key, result.entries);
+      --adoption_count_;
+      return;
+    }
     for (size_t index = 0; index < group.file_keys.size(); ++index) {
       const std::string& file_key = group.file_keys[index];
       // The watch may already have reported this outcome, or a later one.

@@ -39,7 +39,8 @@ struct MarkerReply {
 ///
 /// Markers with another cluster id date from before a forced recovery. Records that the recovered
 /// catalog lacks are committed again from them, before anything is collected, unless their name has
-/// been dropped or used again. A record in the catalog is never replaced.
+/// been dropped or used again. A record in the catalog is never replaced, except that of a job
+/// whose end the catalog has missed.
 class FileIndex {
  public:
   struct Entry {
@@ -102,7 +103,8 @@ class FileIndex {
   void add_usage(const std::string& key, const FileRecord& record, int64_t sign);
   void remove_if_unlisted(const std::string& key);
   bool needs_adoption(const std::string& key) const;
-  void adopt_file(const std::string& key);
+  /// `expected_entries` are those that an earlier attempt has found. Without them it expects none.
+  void adopt_file(const std::string& key, const std::vector<CatalogEntry>& expected_entries = {});
 
   StorageContext context_;
   EntryMap entries_;

@@ -78,7 +78,8 @@ void StoreLeader::reassign_datasets(NodeId node) {
 std::optional<StoreUsage> StoreLeader::get_usage() const {
   if (!reconciler_.has_scanned()) return std::nullopt;
   return StoreUsage{collector_.get_used_bytes(), free_bytes_, index_.get_entries().size(),
-                    reconciler_.get_under_replicated_count()};
+                    reconciler_.get_under_replicated_count(),
+                    stores_.get_state(context_.get_store()) == StoreState::kDecommissioned};
 }
 
 void StoreLeader::measure_free_space() {

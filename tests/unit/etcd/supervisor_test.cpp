@@ -203,7 +203,7 @@ TEST_F(SupervisorTest, ForcedRecoveryUsesTheDatabaseIfTheLogIsCorrupt) {
   Bytes start(1 << 16, '\0');
   file.read(start.data(), std::ssize(start));
   file.seekp(static_cast<std::streamoff>(start.find("confirmed"))).put('X').flush();
-  EXPECT_FALSE(recover_catalog(get_machine('a').get_directory()));
+  EXPECT_FALSE(recover_catalog(get_machine('a').get_directory()).is_log_replayed);
   start_machines("a");
   EXPECT_EQ(read_value('a', "name"), "confirmed");
 }

@@ -1,0 +1,11 @@
+# Machines that were reset for a restore bootstrapped an empty cluster
+
+- **Found by:** an independent model reviewer, from the code; then reproduced.
+- **Symptom:** A backup was recovered on a host outside the shared `--join` list. The listed machines, which were reset, made a second cluster
+  without the data.
+- **Cause:** They look like a first start unless a member dials them, and the recovery erased the members' addresses.
+- **Fix:** A member saves its own address, and the recovery keeps that and the others'. The recovered store dials each until a store with a cluster id
+  answers there, or its store is decommissioned. So a copy that is recovered beside the running original leaves it alone.
+- **Cost:** Two fields in `member.json`. A backup by 0.2.0 lacks the copied machine's own address. Machines that start before the recovered one
+  still make a new cluster: nothing distinguishes that from a reset of the whole cluster.
+- **Test:** `reset_machines_ignore_restored_cluster.py` and `restored_copy_disturbs_original.py` in `tests/cases/catalog`.
