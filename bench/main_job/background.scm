@@ -63,26 +63,28 @@
     (for-each (lambda (number) (send process number) (sleep 0.002)) (iota 100))
     (equal? (call process 'report) (iota 100))))
 
-;; Calls (run-round index) every `period` seconds for `duration` seconds. Returns the numbers of
-;; right rounds, wrong rounds and rounds that raised a node-down error.
-(define (repeat-rounds duration period run-round)
+;; Calls (run-round index) every `period` seconds from `offset` to `duration` seconds. Returns the
+;; numbers of right rounds, wrong rounds and rounds that raised node-down outside the failure phase.
+(define (repeat-rounds offset duration period run-round)
   (let ((start-time (get-monotonic-seconds)))
+    (define (get-elapsed-time) (- (get-monotonic-seconds) start-time))
+    (define (overlaps-failure? round-start)
+      (< (max round-start failure-start-time) (min (get-elapsed-time) recovery-time)))
     (let loop ((index 0) (counts '(0 0 0)))
-      (let ((elapsed (- (get-monotonic-seconds) start-time)))
-        (if (>= (max elapsed (* index period)) duration)
+      (let ((round-start (max (get-elapsed-time) (+ offset (* index period)))))
+        (if (>= round-start duration)
             counts
             (begin
-              (sleep (max 0 (- (* index period) elapsed)))
+              (sleep (max 0 (- round-start (get-elapsed-time))))
               (loop (+ index 1)
-                    (map + counts (guard (raised ((node-down-error? raised) '(0 0 1)))
+                    (map + counts (guard (raised ((node-down-error? raised)
+                                                  (list 0 0 (if (overlaps-failure? round-start) 0 1))))
                                     (if (run-round index) '(1 0 0) '(0 1 0)))))))))))
 
 ;; Like repeat-rounds, but the drivers run the rounds in rotation.
 (define (repeat-shared-rounds duration period run-round)
-  (let ((offset (min duration (* period driver-index))))
-    (sleep offset)
-    (repeat-rounds (- duration offset) (* period driver-count)
-                   (lambda (index) (run-round (+ (* index driver-count) driver-index))))))
+  (repeat-rounds (* period driver-index) duration (* period driver-count)
+                 (lambda (index) (run-round (+ (* index driver-count) driver-index)))))
 
 ;; A round of the large graph is one send. Each driver sends to its share of the servers.
 (define (run-background-load kind duration scale)
@@ -98,8 +100,8 @@
                                         (spawn node run-graph-holder)))
                                  servers
                                  (iota (length servers)))))
-       (repeat-rounds duration (/ 10 (length holders))
+       (repeat-rounds 0 duration (/ 10 (length holders))
                       (lambda (index)
                         (call (list-ref holders (remainder index (length holders))) graph)))))
     ((code-churn) (repeat-shared-rounds duration 2 run-code-churn-round))
-    ((migration) (repeat-rounds duration 0.25 (lambda (index) (run-migration-round))))))
+    ((migration) (repeat-rounds 0 duration 0.25 (lambda (index) (run-migration-round))))))

@@ -11,6 +11,8 @@ PHASES = ("calm", "failure")
 TICK_BUCKET_RATIO = 1.05
 TICK_TARGET_MS = 20
 FAILURE_TARGET_FACTOR = 2
+# Seconds after the failure phase in which a node may still be reported as down.
+RECOVERY_TIMEOUT = 5
 
 
 @dataclass
@@ -67,9 +69,10 @@ class Report:
         )
         self.problems += [f"{count} x {error}" for error, count in errors.items()]
 
-    def add_ticks(self, numbers: list[float], duration: float, allows_loss: bool) -> None:
+    def add_ticks(self, numbers: list[float], duration: float, failure_duration: float) -> None:
         """`numbers` is the result of collect-tick-reports in ticks.scm."""
-        sent_count, stopped_count, received_count, violation_count, *buckets = map(int, numbers)
+        (position_count, reachable_count, sent_count, stopped_count, received_count,
+         violation_count, *buckets) = map(int, numbers)
         size = len(buckets) // len(PHASES)
         for phase, counts in zip(PHASES, (buckets[:size], buckets[size:])):
             latencies = {TICK_BUCKET_RATIO**index / 1000: n for index, n in enumerate(counts)}
@@ -80,13 +83,19 @@ class Report:
         self.figures["ticks lost"] = sent_count - received_count
         if violation_count:
             self.problems.append(f"{violation_count} ticks were doubled, reordered or skipped")
-        if received_count != sent_count and not allows_loss:
+        if stopped_count < (reachable_count if failure_duration else position_count):
+            self.problems.append(f"{stopped_count} of {position_count} positions reported, and "
+                                 f"{reachable_count} were reachable")
+        # An unreachable position does not report the ticks that it had received earlier.
+        max_lost_fraction = failure_duration and (
+            (failure_duration + RECOVERY_TIMEOUT) / duration + 1 - reachable_count / position_count)
+        if not 0 <= sent_count - received_count <= max_lost_fraction * sent_count:
             self.problems.append(f"{sent_count} ticks were sent and {received_count} received")
 
-    def add_background(self, kind: str, numbers: list[float], allows_loss: bool) -> None:
+    def add_background(self, kind: str, numbers: list[float]) -> None:
         right_count, wrong_count, node_down_count = map(int, numbers)
         self.figures[f"{kind} rounds checked"] = right_count
-        if wrong_count or (node_down_count and not allows_loss):
+        if wrong_count or node_down_count:
             self.problems.append(f"{kind}: {wrong_count} wrong, {node_down_count} node-down")
 
     def format_text(self) -> str:

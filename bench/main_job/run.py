@@ -25,7 +25,7 @@ from pathlib import Path
 from clients import Client, ClientPool, Request
 from local_cluster import LocalCluster
 from reference import check_answer
-from report import Report
+from report import RECOVERY_TIMEOUT, Report
 from shapes import DIMENSIONS, REVALUER_DEFINITIONS
 from workload import BATCH, Job, Workload
 
@@ -90,7 +90,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--failure-at", type=float, default=math.inf,
                         help="start of the failure phase, in which a local cluster has one "
                              "machine paused; with --connect, cause the failure yourself")
-    parser.add_argument("--failure-duration", type=float, default=60)
+    parser.add_argument("--failure-duration", type=float, default=60,
+                        help="a failure that is permanent must last until the end of the run")
     parser.add_argument("--start-at", type=float, default=0, metavar="UNIX_TIME",
                         help="start the load no earlier than this")
     parser.add_argument("--timeout", type=float, default=120,
@@ -129,7 +130,11 @@ class Benchmark:
         if secret_file:
             command += ["--secret-file", str(secret_file)]
         position_count = round(options.shard_mb * 1e6 / BYTES_PER_POSITION)
-        definitions = (f"(define positions-per-shard {position_count})"
+        has_failure = self.failure_start < self.failure_end
+        recovery_time = self.failure_end + (RECOVERY_TIMEOUT if has_failure else 0)
+        definitions = (f"(define failure-start-time {self.failure_start})"
+                       f"(define recovery-time {recovery_time})"
+                       f"(define positions-per-shard {position_count})"
                        f"(define tick-order '{options.tick_order})"
                        f"(define driver-count {options.driver_count})"
                        f"(define driver-index {options.driver_index})")
@@ -253,14 +258,14 @@ class Benchmark:
         self.report.figures["server MB before"] = initial_bytes / 1e6
         self.report.figures["server MB after"] = final_bytes / 1e6
 
-        allows_loss = self.failure_start < self.failure_end
+        failure_duration = self.failure_end - self.failure_start
         try:
             if runs_ticks:
                 numbers = pool.evaluate(
-                    controller, f"(collect-tick-reports {'#t' if allows_loss else '#f'})")
-                self.report.add_ticks(numbers, options.duration, allows_loss)
+                    controller, f"(collect-tick-reports {'#t' if failure_duration else '#f'})")
+                self.report.add_ticks(numbers, options.duration, failure_duration)
             for kind, request in background_requests.items():
-                self.report.add_background(kind, pool.wait_for_numbers(request), allows_loss)
+                self.report.add_background(kind, pool.wait_for_numbers(request))
         except RuntimeError as error:
             self.report.problems.append(str(error))
         return cpu_seconds

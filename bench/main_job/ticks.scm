@@ -79,6 +79,18 @@
       (vector-set! result index (vector-ref result other-index))
       (vector-set! result other-index (vector-ref elements index)))))
 
+;; Position i is on the same server as position i + server-count.
+(define (count-reachable-positions positions server-count)
+  (define count (vector-length positions))
+  (define (count-on-server index position)
+    (guard (raised ((node-down-error? raised) 0))
+      (send/ack position 'probe)
+      (ceiling (/ (- count index) server-count))))
+  (apply + (map-in-processes (lambda (entry) (apply count-on-server entry))
+                             (list-tabulate (min count server-count)
+                                            (lambda (index)
+                                              (list index (vector-ref positions index)))))))
+
 (define (run-feeder sorted-servers position-count)
   (let ((servers (if (eq? tick-order 'shuffled) (shuffle-vector sorted-servers) sorted-servers))
         (collector (spawn (lambda () (run-collector position-count))))
@@ -93,9 +105,12 @@
                              (apply feed-positions positions collector settings)))))
       ;; The timeout keeps this recv from raising for ticks that were lost in a failure.
       (recv (('call from 'report)
-             (vector-for-each (lambda (position) (send-despite-loss position (list 'stop collector)))
-                              positions)
-             (reply from (cons sent-count (call collector 'report))))
+             (let ((reachable-count (count-reachable-positions positions (vector-length servers))))
+               (vector-for-each (lambda (position)
+                                  (send-despite-loss position (list 'stop collector)))
+                                positions)
+               (reply from
+                      (cons* position-count reachable-count sent-count (call collector 'report)))))
             (after 600 #f)))))
 
 ;; Starts the positions, and a process named tick-controller that keeps the feeders' pids.

@@ -44,7 +44,7 @@
   (display (format "busy_percent ~a~%" (compute-busy-percent initial-ticks (sum-cpu-ticks))))
   (print-quantiles 'task quantile task-times))
 (match (collect-tick-reports #f)
-  ((sent-count _ received-count violation-count . bucket-counts)
+  ((_ _ sent-count _ received-count violation-count . bucket-counts)
    (unless (and (= received-count sent-count) (zero? violation-count))
      (error "ticks were lost or reordered" sent-count received-count violation-count))
    (print-quantiles 'tick get-bucket-quantile bucket-counts)))

@@ -14,6 +14,7 @@ SAFETY_CHECKERS = (
     messages.check_order, messages.check_failed_sends, messages.check_gaps,
     messages.check_acknowledgements, messages.check_equality,
     objects.check_counters, objects.check_logs, objects.check_registers, objects.check_conflicts,
+    objects.check_doubled_additions,
     processes.check_single_runner, processes.check_lost_processes, processes.check_exit_reports,
     processes.check_unexpected_errors, processes.check_progress, processes.check_refused_migrations,
     tasks.check_answers, tasks.check_effects, tasks.check_console_output, tasks.check_dataset_names,

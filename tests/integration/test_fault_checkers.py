@@ -117,6 +117,12 @@ def build_counter(results):
                                ("counter-read", 5, 6, results[2], 0))
 
 
+@add_cases(objects.check_doubled_additions, [], [1])
+def build_digit_counter(result):
+    return make_object_history(("digit-add", 1, 2, [], 1), ("digit-add", 1, 2, UNKNOWN, 2),
+                               ("digit-read", 3, 4, result, 0))
+
+
 @add_cases(objects.check_counters, 1, 0)
 def build_read_of_own_write_with_clock_error(result):
     return History(make_actor("worker", make_operation("counter-add", 1, 2, 1, object="x"),

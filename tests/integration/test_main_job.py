@@ -11,6 +11,7 @@ import numpy
 import pytest
 
 from harness import EXECUTABLE, REPOSITORY_ROOT
+from report import Report
 
 SETUP = """
 (load "examples/risk/pricing.scm")
@@ -132,6 +133,18 @@ def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
     report = json.loads((tmp_path / "report.json").read_text())
     assert {row["name"].split()[0] for row in report["rows"]} == {
         "what-if", "desk-var", "monte-carlo", "batch", "ticks"}
+
+
+@pytest.mark.parametrize("failure_duration, reachable_count, stopped_count, lost_count, is_valid", [
+    (0, 100, 100, 0, True), (0, 100, 100, 1, False), (0, 90, 90, 0, False),
+    (10, 100, 100, 140, True), (10, 100, 100, 160, False), (10, 100, 99, 0, False),
+    (10, 90, 90, 240, True), (10, 90, 90, 260, False), (10, 100, 100, -1, False)])
+def test_the_benchmark_accepts_only_the_losses_that_a_failure_explains(
+        failure_duration, reachable_count, stopped_count, lost_count, is_valid):
+    report = Report()
+    report.add_ticks([100, reachable_count, 1000, stopped_count, 1000 - lost_count, 0], 100,
+                     failure_duration)
+    assert (report.problems == []) == is_valid
 
 
 def test_the_reports_of_two_drivers_merge(alate, tmp_path):

@@ -60,6 +60,12 @@ def check_counters(history):
             for operation in completed})
 
 
+def check_doubled_additions(history):
+    for operation in history.select_operations("digit-add", "digit-read"):
+        if operation.result:
+            yield f"the additions with these values were applied twice: {operation}"
+
+
 def check_logs(history):
     for operations in group_by_object(history, "log-append", "log-read"):
         reads = [operation for operation in operations if operation.name == "log-read"]

@@ -14,6 +14,17 @@
       (counter-add ,(lambda (value) (box-add! cell 1)))
       (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ count 1))))))))
 
+;; Each addition has a base-4 digit of its own, so one whose outcome is unknown cannot mask another
+;; that is applied twice. A method returns the indexes of the digits above 1.
+(define (make-digit-counter-methods)
+  (define (list-doubled-digits sum)
+    (let ((digits (reverse (string->list (number->string sum 4)))))
+      (filter-map (lambda (digit index) (and (char>? digit #\1) index))
+                  digits (iota (length digits)))))
+  (let ((cell (box 0)))
+    `((digit-read ,(lambda (value) (list-doubled-digits (unbox cell))))
+      (digit-add ,(lambda (value) (list-doubled-digits (box-add! cell (expt 4 value))))))))
+
 ;; The characters are consecutive, so the position of the port is a counter.
 (define (make-input-port-methods)
   (let* ((first-code #x10000)
@@ -83,7 +94,7 @@
   `((counter ,make-counter-methods) (input-port ,make-input-port-methods)
     (list-cell ,make-list-cell-methods) (output-port ,make-output-port-methods)
     (register ,make-register-methods) (variable ,make-variable-methods)
-    (weak-table ,make-weak-table-methods)))
+    (weak-table ,make-weak-table-methods) (digit-counter ,make-digit-counter-methods)))
 
 ;; Returns the methods, or #f. The process that creates the object exits.
 (define (create-object! actor home make-methods)

@@ -46,11 +46,13 @@
         (call server 'get-port)
         (begin (spawn serve-history-port) (sleep 0.001) (request-history-port)))))
 
-;; A drain moves a port server, with its name, away from its port.
+;; A drain moves a port server, with its name, away from its port. A cancellation kills one that
+;; the cancelled task or job has spawned.
 (define (get-history-port actor)
   (define (is-local? port) (and port (eq? (node-of port) (current-node))))
   (unless (is-local? (actor-port actor))
-    (let ((port (guard (raised ((node-down-error? raised) #f)) (request-history-port))))
+    (let ((port (guard (raised ((or (node-down-error? raised) (no-process-error? raised)) #f))
+                  (request-history-port))))
       (set-actor-port! actor (if (is-local? port) port (open-history-port)))))
   (actor-port actor))
 

@@ -5,9 +5,12 @@
   (let* ((deadline (draw-deadline round))
          (element-count (* (get-setting 'client-memory-mb) 125000))
          (destinations (cons 'absent (if (zero? element-count) '() (list (current-node)))))
+         (parent (self))
          (receiver (spawn-actor round 'receiver (draw-element round servers) #f
                                 (lambda (actor)
+                                  (trap-exits! #t) ; A link can break during the allocation.
                                   (let ((padding (make-vector element-count 0)))
+                                    (try-send parent 'allocated)
                                     (receive-messages actor #f (+ deadline loss-timeout))
                                     (vector-length padding))))))
     (define (request-migration! index)
@@ -23,5 +26,6 @@
                                'moved)))))
     (when receiver
       (let ((handles (spawn-senders-and-watchers round receiver servers #f deadline)))
-        (repeat-until round deadline 0.5 request-migration!)
+        (when (recv ('allocated #t) (after round-duration #f))
+          (repeat-until round deadline 0.5 request-migration!))
         (await-actors round (cons receiver handles))))))

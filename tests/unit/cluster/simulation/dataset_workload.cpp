@@ -161,6 +161,7 @@ class DatasetWorkload final : public Workload {
 
   DatasetStore::FetchCallback begin_read(ModelNode& node, Dataset& dataset) {
     const NodeId reader = node.get_node().get_id();
+    const Instant start_time = network_.get_now();
     const auto finish = world_.begin_operation(node, "progress: a read of a dataset never ended");
     return [=, this, &dataset,
             must_exist = track_existence(dataset)](const DatasetStore::FetchResult& result) {
@@ -168,7 +169,7 @@ class DatasetWorkload final : public Workload {
       if (const auto* failure = std::get_if<Failure>(&result)) {
         history_.check(!must_exist() || failure->kind != FailureKind::kInvalidName,
                        "datasets: a confirmed name was reported as invalid");
-        return history_.check(!must_exist() || faults_.may_lack_majority(reader, /*start=*/{}),
+        return history_.check(!must_exist() || faults_.may_lack_majority(reader, start_time),
                               "datasets: a confirmed dataset was unreadable");
       }
       const auto& [bytes, dependencies] = std::get<Payload>(result);

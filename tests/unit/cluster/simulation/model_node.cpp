@@ -28,6 +28,23 @@ Payload ModelWorld::draw_payload(ModelMemory& memory, Bytes bytes) {
                       has_dependencies ? memory.draw_dependencies() : Dependencies());
 }
 
+void ModelWorld::record_node_down(const History::ProcessPair& pair, Instant start,
+                                  NodeId destination) {
+  ++node_down_count;
+  if (!checks_false_reports) return;
+  if (visited_nodes[pair.second].empty()) start = {};  // A spawn that was lost stays node-down.
+  std::set<NodeId> involved_nodes{pair.second.node, destination};
+  for (const GlobalId pid : {pair.first, pair.second}) {
+    involved_nodes.insert(visited_nodes[pid].begin(), visited_nodes[pid].end());
+    involved_nodes.insert(transit_nodes[pid].begin(), transit_nodes[pid].end());
+  }
+  const bool is_refused = destination != kNoNode && nodes.at(destination)->get_member().is_draining;
+  // The open bug of SignalScenario.ServerThatJoinsInASplitReachesBothSides.
+  if (outages.has_joined_in_partition(involved_nodes, start)) return;
+  history.check(is_refused || outages.has_outage(involved_nodes, start),
+                "P5: a reachable process was reported as node-down");
+}
+
 std::function<void()> ModelWorld::begin_operation(ModelNode& node, const char* violation) {
   const auto entry =
       pending_operations.emplace(pending_operations.end(), &node, violation, network.get_now());
@@ -156,7 +173,7 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
   process.awaited_ref.reset();
   process.is_blocked = result == SendResult::kBlocked;
   if (result >= SendResult::kNodeDown) {
-    ++world_.node_down_count;
+    world_.record_node_down({process.pid, target}, /*start=*/{});
     process.unraised_losses.erase(target);
     world_.history.record_reported_loss({process.pid, target});
   }
@@ -209,6 +226,7 @@ void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node)
   process.is_blocked = result == SendResult::kBlocked;
   if (result != SendResult::kSent) return;
   world_.pids.push_back(signal.target);
+  world_.transit_nodes[signal.target].insert(node_.get_id());
   if (starts_watch(kind)) add_watch(process, signal);
 }
 
@@ -296,7 +314,8 @@ void ModelNode::apply_answer(ModelProcess& process, const RoutedSignal& answer, 
 
   History& history = world_.history;
   if (answer.failure > SignalFailure::kNoProcess) {
-    ++world_.node_down_count;
+    world_.record_node_down(pair, watch.start_time,
+                            watch.signal.kind == kMigrate ? watch.destination : kNoNode);
     if (is_message(watch.signal.kind)) history.record_failed_request(pair, watch.message_index);
   } else if (answer.kind == kReply) {
     history.record_acknowledgement(pair, watch.message_index);
@@ -326,8 +345,9 @@ void ModelNode::wake_sender(GlobalId sender) {
   if (ModelProcess* process = find_process(sender)) process->is_blocked = false;
 }
 
-void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId /*node*/) {
-  ++world_.node_down_count;
+void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId node) {
+  // The notice of a missed message names the node of its sender, but not always the process.
+  world_.record_node_down({sender, target.serial == 0 ? GlobalId{node, 0} : target}, /*start=*/{});
   ModelProcess& process = processes_.at(sender);
   world_.history.record_step(sender, process.step_count);
   process.unraised_losses.insert(target);
@@ -398,6 +418,7 @@ void ModelNode::resume_process(GlobalId pid) {
 }
 
 void ModelNode::remove_process(GlobalId pid, Route route) {
+  world_.transit_nodes[pid].insert(route.node);
   for (const auto& name : processes_[pid].group_names) groups_.record_departure(name, {pid, route});
   if (processes_[pid].is_paused) processes_.erase(pid);
 }

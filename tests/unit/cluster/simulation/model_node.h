@@ -50,6 +50,9 @@ struct ModelWorld {
   bool is_running(GlobalId pid) const;
   /// Seals `bytes`, sometimes with dependencies from `memory`.
   Payload draw_payload(ModelMemory& memory, Bytes bytes);
+  /// Checks that a node of `pair`, or `destination`, has had an outage since `start`.
+  void record_node_down(const History::ProcessPair& pair, Instant start,
+                        NodeId destination = kNoNode);
   /// Unless the result is called or `node` crashes, the run ends with `violation`.
   std::function<void()> begin_operation(ModelNode& node, const char* violation);
 
@@ -58,6 +61,7 @@ struct ModelWorld {
   SimulatedStorage storage{network};
   CellHistory cell_history{network, history};
   OutageHistory outages{storage.quorum};
+  bool checks_false_reports = false;  ///< Requires that `outages` has every fault.
   std::list<std::tuple<ModelNode*, const char*, Instant>> pending_operations;
   std::map<Bytes, int> effect_counts;   ///< See TaskNode.
   std::vector<ModelProcess> snapshots;  ///< A snapshot's bytes are its index here.
@@ -65,6 +69,8 @@ struct ModelWorld {
   std::map<GlobalId, NodeId>
       last_nodes;  ///< Where each started process that has not exited last ran.
   std::map<GlobalId, std::set<NodeId>> visited_nodes;
+  /// The node that spawned each process, and the destinations of its committed moves.
+  std::map<GlobalId, std::set<NodeId>> transit_nodes;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;

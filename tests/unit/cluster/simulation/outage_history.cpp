@@ -24,10 +24,13 @@ void OutageHistory::extend_interval(Interval& interval, Duration duration, Durat
 
 void OutageHistory::sample_nodes() {
   const Instant now = network_.get_now();
-  const Duration interval = now - std::exchange(sample_time_, now);
+  const Instant previous_time = std::exchange(sample_time_, now);
+  const Duration interval = now - previous_time;
   std::map<std::string, const SimulatedNode*> latest_servers;
   for (const auto& node : network_.get_nodes()) {
     const Member& member = node->membership.get_self();
+    if (node->membership.get_join_state() != JoinState::kJoining)
+      join_times_.try_emplace(member.id, previous_time);
     if (!member.is_client) latest_servers[member.name] = node.get();
     if (!node->is_running()) extend_interval(node_outages_[member.id], {}, interval);
     if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
@@ -60,6 +63,18 @@ bool OutageHistory::has_outage(const std::set<NodeId>& nodes, Instant start) con
     }
   }
   return false;
+}
+
+bool OutageHistory::has_joined_in_partition(const std::set<NodeId>& nodes, Instant start) const {
+  const auto is_recent = [start](Instant time) { return time + kFailureReportTimeout >= start; };
+  const auto has_joined = [&](NodeId node) {
+    const auto time = join_times_.find(node);
+    if (time == join_times_.end()) return node != kNoNode;
+    return time->second != Instant() && is_recent(time->second);  // Not before the first sample.
+  };
+  return std::ranges::any_of(nodes, has_joined) &&
+         std::ranges::any_of(link_outages_,
+                             [&](const auto& entry) { return is_recent(entry.second.end); });
 }
 
 bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {

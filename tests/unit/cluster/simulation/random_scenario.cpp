@@ -18,6 +18,7 @@ class RandomScenario {
   /// A quarter of the seeds put about three servers on each machine.
   RandomScenario(uint64_t seed, size_t server_count)
       : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0) {
+    world_.checks_false_reports = true;
     if (seed % 4 == 0) world_.max_handoff_delay = 30ms;  // As behind a stalled worker.
   }
 

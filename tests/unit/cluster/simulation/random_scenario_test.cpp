@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/safeguards.h"
+
 namespace alate {
 namespace {
 
@@ -33,6 +35,18 @@ TEST(RandomScenarioTest, LargerClusterKeepsEveryPromise) {
   for (uint64_t seed = 0; seed < 3; ++seed) {
     EXPECT_EQ(run_random_scenario({.seed = seed, .node_count = 50}).violation, "") << seed;
   }
+}
+
+// Without this safeguard a watch on a migrated process times out, although no node has failed.
+TEST(RandomScenarioTest, DetectsAFalseNodeDown) {
+  disabled_safeguard = Safeguard::kMovedNotice;
+  bool is_detected = false;
+  for (uint64_t seed = 0; seed < kSeedsPerCase && !is_detected; ++seed) {
+    is_detected = run_random_scenario({.seed = seed}).violation ==
+                  "P5: a reachable process was reported as node-down";
+  }
+  disabled_safeguard = Safeguard::kNone;
+  EXPECT_TRUE(is_detected);
 }
 
 TEST(RandomScenarioTest, SeedReplaysExactly) {

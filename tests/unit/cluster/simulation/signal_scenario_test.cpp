@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -192,6 +194,23 @@ TEST_F(SignalScenario, AcceptedGossipDoesNotBreakAWorkingChannel) {
   EXPECT_TRUE(client.membership.is_down(get_server(0)));
   EXPECT_EQ(get_process(watcher).watches.size(), 1);
   network_.stop_node(server);
+}
+
+// An expected failure: it believes its seed's gossip until the other side has refuted that.
+TEST_F(SignalScenario, ServerThatJoinsInASplitReachesBothSides) {
+  for (size_t index = 0; index < 4; ++index)
+    network_.partition_pair(get_server(index / 2), get_server(2 + index % 2));
+  network_.run_for(10s);
+  simulation_.add_server();
+  ModelNode& server = *simulation_.get_nodes().back();
+  ASSERT_TRUE(network_.run_until(
+      [&] { return server.get_node().membership.get_join_state() == JoinState::kJoined; }));
+  for (const size_t index : {0, 3}) {
+    ModelProcess& process = server.create_process();
+    server.start_watch(process, SignalKind::kMigrate, process.pid, get_server(index));
+  }
+  network_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world_.node_down_count, 0), "node_down_count");
 }
 
 }  // namespace
