@@ -117,7 +117,7 @@ void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages
                                           const UndeliveredMessages::Backlog& backlog,
                                           bool is_deliverable) {
   const auto [sender, target] = pair;
-  if (is_deliverable) unreported_losses_.erase(pair);
+  if (is_deliverable) unreported_losses_.erase({sender, target});
   for (const LostSignal& message : backlog.messages) {
     if (is_deliverable) {
       context_.sender.route_signal(message.signal, message.payload.bytes,
@@ -189,7 +189,7 @@ void LossReporter::report_watch_failure(const RoutedSignal& watch, NodeId node,
   using enum SignalKind;
   // This report tells the watcher what its losses at `node` would.
   for (auto loss = unreported_losses_.lower_bound({watch.sender, {}});
-       loss != unreported_losses_.end() && loss->first.first == watch.sender;)
+       loss != unreported_losses_.end() && loss->first.sender == watch.sender;)
     loss = loss->second == node ? unreported_losses_.erase(loss) : std::next(loss);
   if (!starts_link(watch.kind) && watch.target.serial != 0) {
     const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
@@ -253,6 +253,43 @@ void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
     context_.losses.add_fence(pid, fence);
     context_.sender.add_fence(fence);
   }
+}
+
+void LossReporter::record_parked_signal(const RoutedSignal& signal, NodeId node) {
+  if (!context_.membership.get_self().is_client || is_own_process(signal.target)) return;
+  // The sleep of this client has already failed the calls to it.
+  const bool is_awaited_reply = signal.kind == SignalKind::kReply &&
+                                signal.failure == SignalFailure::kNone &&
+                                !context_.endpoint.has_resumed_within(kFailureTimeout);
+  if (is_awaited_reply || signal.kind == SignalKind::kKill)
+    unreported_losses_[{signal.sender, signal.target, signal.kind}] = node;
+}
+
+void LossReporter::record_retry(const RoutedSignal& signal) {
+  if (signal.kind == SignalKind::kKill)
+    unreported_losses_.erase({signal.sender, signal.target, signal.kind});
+}
+
+void LossReporter::record_own_process(GlobalId pid) {
+  const auto next = own_pid_ranges_.upper_bound(pid);
+  const bool extends_range = next != own_pid_ranges_.begin() &&
+                             std::prev(next)->first.node == pid.node &&
+                             std::prev(next)->second == pid.serial;
+  (extends_range ? std::prev(next)->second : own_pid_ranges_[pid]) = pid.serial + 1;
+}
+
+bool LossReporter::is_own_process(GlobalId pid) const {
+  const auto next = own_pid_ranges_.upper_bound(pid);
+  return next != own_pid_ranges_.begin() && std::prev(next)->first.node == pid.node &&
+         pid.serial < std::prev(next)->second;
+}
+
+std::map<LossReporter::UnreportedLoss, NodeId> LossReporter::list_unreported_losses() const {
+  auto losses = unreported_losses_;
+  std::erase_if(losses, [this](const auto& entry) {
+    return entry.first.kind != SignalKind::kMessage && context_.endpoint.has_exited(entry.second);
+  });
+  return losses;
 }
 
 bool LossReporter::may_defer_loss(const RoutedSignal& signal, NodeId node) {

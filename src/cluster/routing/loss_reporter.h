@@ -13,6 +13,14 @@ namespace alate {
 /// Turns lost and refused signals into loss marks, backlogs and failed watches.
 class LossReporter {
  public:
+  struct UnreportedLoss {
+    GlobalId sender;
+    GlobalId target;
+    SignalKind kind = SignalKind::kMessage;  ///< Or kReply, or kKill.
+
+    auto operator<=>(const UnreportedLoss&) const = default;
+  };
+
   explicit LossReporter(RoutingContext& context) : context_(context) {}
 
   /// Reports or keeps every signal and watch that the ended epoch with `peer` affects.
@@ -44,8 +52,15 @@ class LossReporter {
   void fail_message_after_gap(const LostSignal& message, NodeId node);
   /// Installs the losses of a process that has arrived.
   void restore_losses(GlobalId pid, const SenderLosses& losses);
-  /// On a client: the pairs whose messages may be lost, unknown to the sender, with their nodes.
-  const auto& get_unreported_losses() const { return unreported_losses_; }
+  /// `signal` may not have reached `node`, and SignalRetries keeps it or its substitute.
+  void record_parked_signal(const RoutedSignal& signal, NodeId node);
+  /// A parked `signal` is sent again.
+  void record_retry(const RoutedSignal& signal);
+  /// This client has spawned `pid` as a process that its exit kills.
+  void record_own_process(GlobalId pid);
+  /// On a client: the messages, replies and kills that may be lost, unknown to their senders, with
+  /// their nodes. A reply or kill is omitted if its target has exited or ends with this client.
+  std::map<UnreportedLoss, NodeId> list_unreported_losses() const;
   /// Whether messages wait for the network of this client, which has just woken.
   bool is_reconnecting() const {
     return std::ranges::any_of(reconnecting_nodes_, [this](NodeId node) {
@@ -63,10 +78,12 @@ class LossReporter {
   std::vector<LostSignal> mark_losses(const std::vector<LostSignal>& lost, NodeId node);
   void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
   void add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark);
+  bool is_own_process(GlobalId pid) const;
 
   RoutingContext& context_;
   std::vector<GlobalId> exited_senders_;  // Their marks apply to what they left in an outbox.
-  std::map<UndeliveredMessages::ProcessPair, NodeId> unreported_losses_;
+  std::map<UnreportedLoss, NodeId> unreported_losses_;
+  std::map<GlobalId, uint64_t> own_pid_ranges_;  // From the first pid to the end serial.
   std::set<NodeId> reconnecting_nodes_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "cluster/routing/signal_sender.h"
 #include "cluster/wire_format.h"
+#include "cluster/routing/loss_reporter.h"
 
 namespace alate {
 namespace {
@@ -23,6 +24,7 @@ void SignalRetries::park_signal(const RoutedSignal& signal, NodeId node) {
     return;
   }
   if (is_answer(signal.kind) && !is_enabled(Safeguard::kNodeDownSubstitute)) return;
+  context_.reporter.record_parked_signal(signal, node);
   const auto [parked, is_new] = parked_signals_.try_emplace(node);
   const bool has_payload = is_answer(signal.kind) || signal.kind == SignalKind::kMoved;
   parked->second.signals.push_back(has_payload ? make_node_down_substitute(signal, context_.self)
@@ -51,6 +53,7 @@ void SignalRetries::retry_parked_signals(NodeId node) {
   const std::vector<RoutedSignal> retried(signals.begin(), end);
   signals.erase(signals.begin(), end);
   for (const RoutedSignal& signal : retried) {
+    context_.reporter.record_retry(signal);
     const bool is_moved = signal.kind == SignalKind::kMoved;
     context_.sender.route_signal(
         signal, is_moved ? encode_fields(context_.routes.get_route(signal.sender)) : Bytes());

@@ -59,6 +59,11 @@ SendStatus convert_to_send_status(SendResult result) {
   return result == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
 }
 
+std::string_view get_signal_name(SignalKind kind) {
+  if (kind == SignalKind::kKill) return "kill";
+  return kind == SignalKind::kReply ? "reply" : "message";
+}
+
 Answer make_whereis_answer(std::optional<ByteView> reply) {
   if (!reply) return {.failure = SignalFailure::kNodeDownNotApplied};
   const auto pid = ByteReader(*reply).read_fixed<GlobalId>();
@@ -87,7 +92,13 @@ SignalComponent::SignalComponent(Node& node)
 
 void SignalComponent::finish_sends() {
   constexpr std::chrono::milliseconds kKillDelay{100};
-  const auto is_finished = [this] { return signal_service_.continue_exit(); };
+  LossReporter& reporter = signal_service_.get_loss_reporter();
+  std::map<LossReporter::UnreportedLoss, NodeId> losses;
+  const auto is_finished = [&] {
+    const bool is_settled = signal_service_.continue_exit();
+    losses = reporter.list_unreported_losses();  // Before the next retry of a kill unsettles it.
+    return is_settled;
+  };
   const auto kill_and_check = [&] {
     // This prevents further sends. The main process recovers in scope 0.
     scheduler_.kill_owners([](const OwnerId& owner) { return owner.scope != 0; });
@@ -96,12 +107,11 @@ void SignalComponent::finish_sends() {
   if (!wait_until(is_finished, kKillDelay) && !wait_until(kill_and_check, kAbandonmentTimeout))
     report_lost_output("messages were still in transit 5 minutes after the end of the program");
   const NodeLock lock;
-  LossReporter& reporter = signal_service_.get_loss_reporter();
-  for (const auto& [pair, node] : reporter.get_unreported_losses()) {
-    if (node_.get_endpoint().has_exited(node)) continue;
+  for (const auto& [loss, node] : losses) {
     report_lost_output(
-        fmt::format("a message from {} to {} may have been lost, because node {} was unreachable",
-                    format_value(make_pid(pair.first)), format_value(make_pid(pair.second)),
+        fmt::format("a {} from {} to {} may have been lost, because node {} was unreachable",
+                    get_signal_name(loss.kind),
+                    format_value(make_pid(loss.sender)), format_value(make_pid(loss.target)),
                     node_.get_node_name(node)));
   }
   for (const Scheduler::ListedProcess& process : scheduler_.list_processes())
@@ -224,6 +234,8 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
       signal_service_.get_sender().send_spawn(destination, signal, buffer, dependencies);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
   get_fence_service().record_process_destination(signal.target.node);
+  if (owner.client == node_.get_id())
+    signal_service_.get_loss_reporter().record_own_process(signal.target);
   if (owner.is_task()) {
     take_child_lineage();
     get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);
