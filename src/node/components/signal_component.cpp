@@ -59,6 +59,10 @@ SendStatus convert_to_send_status(SendResult result) {
   return result == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
 }
 
+size_t get_max_backlog_size() {
+  return static_cast<size_t>(get_runtime().owners.get_budget()->max_bytes / 8);
+}
+
 std::string_view get_signal_name(SignalKind kind) {
   if (kind == SignalKind::kKill) return "kill";
   return kind == SignalKind::kReply ? "reply" : "message";
@@ -162,6 +166,7 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
     routed.sender_client = find_client(routed.sender);
   const std::lock_guard lock(event_loop_);
   send_bursts(earlier_bursts);
+  routed.may_block = routed.may_block && is_reply_backlog_full(routed);
   char substitute[kSmallEncodingCapacity];
   if (bytes.size() > kMaxSmallReasonBytes && is_exit_backlog_full(routed))
     bytes = {substitute, try_encode_small_value(get_process_symbols().memory_limit, substitute)};
@@ -177,8 +182,17 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
 
 bool SignalComponent::is_exit_backlog_full(const RoutedSignal& signal) {
   return (signal.kind == SignalKind::kExit || signal.kind == SignalKind::kDown) &&
-         node_.get_endpoint().get_retained_size(signal_service_.get_route(signal.target).node) >
-             static_cast<size_t>(get_runtime().owners.get_budget()->max_bytes / 8);
+         node_.get_endpoint().get_retained_size(signal_service_.get_route(signal.target).node) > get_max_backlog_size();
+}
+
+bool SignalComponent::is_reply_backlog_full(const RoutedSignal& reply) {
+  Endpoint& endpoint = node_.get_endpoint();
+  const NodeId node = signal_service_.get_route(reply.target).node;
+  if (node == node_.get_id() || !endpoint.is_congested(node)) return false;
+  size_t retained_size = 0;
+  for (const NodeId peer : endpoint.list_peers_with_retained_frames())
+    retained_size += endpoint.get_retained_size(peer);
+  return retained_size > get_max_backlog_size();
 }
 
 bool SignalComponent::try_buffer_signal(const Signal& signal, ByteView bytes) {

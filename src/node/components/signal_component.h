@@ -69,6 +69,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   /// Whether `signal` is a kExit or kDown, whose sender cannot wait, for a channel that holds an
   /// eighth of --max-memory. Needs the NodeLock.
   bool is_exit_backlog_full(const RoutedSignal& signal);
+  /// Whether the channel of `reply` is congested, and all channels together hold an eighth of
+  /// --max-memory. Until then, one slow caller does not delay the others. Needs the NodeLock.
+  bool is_reply_backlog_full(const RoutedSignal& reply);
   /// Returns false, having sent nothing, if `signal` needs the lock.
   bool try_buffer_signal(const Signal& signal, ByteView bytes);
   /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.
