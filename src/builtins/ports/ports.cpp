@@ -14,6 +14,8 @@
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
 #include "vm/invoke_builtin.h"
+#include "node/components/output_component.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -99,6 +101,9 @@ Value open_output_file(CallContext& call, const std::string& path) {
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
   if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary)) {
     port->set_reservation(std::move(reservation));
+    if (const NodeId client = get_current_owner().get_id().client;
+        client != kNoNode && client != get_local_node_id())
+      get_node().get_component<OutputComponent>().announce_file(client);
     return port->get_value();
   }
   constexpr std::chrono::milliseconds kReaderPollInterval{20};
