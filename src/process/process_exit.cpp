@@ -7,6 +7,7 @@
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
+#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {
@@ -29,6 +30,7 @@ class ExitNotifier {
                          format_process_error("a forced exit ends supervisor", process_.get_pid(),
                                               worker_.rooted_value));
     }
+    FileOutputPort::flush_recent_writes();  // The exit may be reported to another node.
     share_large_reason();
     process_.watches.visit_watches(
         [this](Value key, const Watch& watch) { notify_peer(key, watch); });

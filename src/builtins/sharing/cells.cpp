@@ -16,6 +16,7 @@
 #include "process/scheduler.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
+#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {
@@ -253,6 +254,7 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
   CellAccessLog log(call, get_shared_cell(box));  // A cell that has moved has another id.
   const Value original = std::exchange(content, freeze_content(call.get_heap(), content, cell));
   record_stored_continuations(call, original, content);
+  FileOutputPort::flush_recent_writes();  // Another node may read the change at any time.
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});
   count_cell_operations(cell, 1);

@@ -14,7 +14,6 @@
 #include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
 #include "node/task_indexes.h"
-#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
@@ -241,7 +240,6 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
 void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
                                         std::optional<size_t> summand_index,
                                         bool has_read_trailer) {
-  FileOutputPort::flush_recent_writes();
   Worker& worker = Worker::get_current();
   auto [result_kind, result] =
       encode_result(worker.get_heap(), kind, value, summand_index,

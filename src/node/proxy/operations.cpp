@@ -21,6 +21,7 @@
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
+#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {
@@ -209,6 +210,8 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   Heap& heap = call.get_heap();
   if (operation.has_effect() && !may_change(object)) return call.suspend();
   if (object.get_type() != ObjectType::kPort && !has_started_request()) {
+    // Another node may read the change at any time.
+    if (operation.has_effect()) FileOutputPort::flush_recent_writes();
     for (Value* operand : {&operation.first, &operation.second}) {
       move_repeated_graph(heap, *operand);
       const Value original = std::exchange(*operand, freeze_content(heap, *operand, object));
