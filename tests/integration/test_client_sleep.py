@@ -70,7 +70,6 @@ def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send
     assert repl.evaluate("(begin (spawn 'n1 (lambda () (send parent 'next))) (recv))") == "next"
 
 
-@pytest.mark.xfail(reason="a spawn fails with the epoch of its lease", strict=True)
 def test_spawn_that_has_not_started_outlasts_a_sleep(cluster):
     repl = cluster.start_repl()
     repl.evaluate(f"(define parent (self)) {SPAWN_AND_WAIT} (spawn-and-wait 'n1 list)")
@@ -84,7 +83,6 @@ def test_spawn_that_has_not_started_outlasts_a_sleep(cluster):
     assert repl.evaluate("(recv (length length) (after 5 'timeout))") == "1000000"
 
 
-@pytest.mark.xfail(reason="only the crashed node knew of the undelivered message", strict=True)
 def test_recv_raises_if_the_sending_node_crashes_in_a_sleep(cluster):
     repl = cluster.start_repl()
     repl.evaluate("""

@@ -210,7 +210,7 @@ void HoldTable::advance_hold(GlobalId pid) {
 NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
   while (!hold.queued.empty()) {
     Route route = context_.routes.get_route(pid);
-    // A spawn fails only with its lease's epoch, which also releases the pid at the target.
+    // A spawn fails only with an epoch, which also ends the watches on its pid at the target.
     const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
                                    ? RouteStatus::kUsable
                                    : context_.resolver.resolve_route(pid, route);

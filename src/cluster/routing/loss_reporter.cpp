@@ -83,7 +83,7 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
     return;
   const bool follows_gap = context_.losses.find_mark(signal.sender, signal.target) != nullptr &&
                            !context_.undelivered.has_backlog(node, {signal.sender, signal.target});
-  const bool is_kept = is_redeliverable && !follows_gap && signal.kind == SignalKind::kMessage &&
+  const bool is_kept = is_redeliverable && !follows_gap && (signal.kind == SignalKind::kMessage || may_defer_loss(signal, node)) &&
                        !context_.endpoint.has_exited(node);
   const bool is_deferred = is_kept && may_defer_loss(signal, node);
   // The target may have left `node`. The retries of a parked signal keep looking it up.
@@ -92,6 +92,8 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
         {SignalKind::kDemonitor, signal.sender, signal.target, {context_.self, 0}}, node);
   is_kept ? context_.undelivered.add_message(node, lost, is_deferred)
           : context_.missed.record_failure(node, lost);
+  if (is_deferred && is_client_node(context_.membership, node))
+    context_.replicas.record_message(node, lost);
   add_loss_mark(signal.sender, signal.target,
                 {.node = node,
                  .is_silent = signal.is_loss_silent || is_deferred,
@@ -126,6 +128,7 @@ void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages
       context_.missed.record_failure(node, message);
     }
   }
+  if (!context_.undelivered.has_backlogs(node)) context_.replicas.withdraw_notices(node);
   if (LossMark* mark = context_.losses.find_mark(sender, target)) {
     if (mark->is_silent && backlog.is_loss_deferred) {
       is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
@@ -293,6 +296,8 @@ std::map<LossReporter::UnreportedLoss, NodeId> LossReporter::list_unreported_los
 }
 
 bool LossReporter::may_defer_loss(const RoutedSignal& signal, NodeId node) {
+  if (signal.kind == SignalKind::kSpawn)
+    return may_reconnect(context_.endpoint, context_.membership, node);
   return signal.kind == SignalKind::kMessage && !signal.is_loss_silent &&
          context_.routes.get_route(signal.target).node == node &&
          !context_.endpoint.is_abandoned(node) &&

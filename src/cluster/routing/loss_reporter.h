@@ -69,8 +69,8 @@ class LossReporter {
   }
 
  private:
-  /// A client's processes outlast its sleep, so messages to it, and from it once it has woken, wait
-  /// instead of failing.
+  /// A client's processes outlast its sleep, so messages to it, and messages and spawns from it
+  /// once it has woken, wait instead of failing.
   bool may_defer_loss(const RoutedSignal& signal, NodeId node);
   /// Reports the deferred losses at the server `node` once may_reconnect() is false.
   void check_reconnection(NodeId node);

@@ -39,8 +39,12 @@ void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
   if (signal.kind > SignalKind::kAcknowledgedMessage || signal.is_loss_silent || node == kNoNode)
     return;
   if (is_client_node(membership_, node))
-    add_notice(node, {signal.target, signal.sender, endpoint_.get_node_id(),
-                      message.position.value_or(kUnsentPosition)});
+    add_notice(node, make_notice(message, endpoint_.get_node_id()));
+}
+
+MissedMessages::Notice MissedMessages::make_notice(const LostSignal& message, NodeId sender_node) {
+  return {message.signal.target, message.signal.sender, sender_node,
+          message.position.value_or(kUnsentPosition)};
 }
 
 void MissedMessages::forward_notice(NodeId node, Notice notice) {
@@ -54,7 +58,11 @@ void MissedMessages::add_notice(NodeId node, const Notice& notice) {
   if (endpoint_.is_abandoned(node)) return;
   const auto [notices, is_new] = notices_.try_emplace(node);
   if (is_new) schedule_check(node, /*was_reachable=*/false);
-  Notice& merged = notices->second.try_emplace(notice.target, notice).first->second;
+  merge_notice(notices->second, notice);
+}
+
+void MissedMessages::merge_notice(NoticesByTarget& notices, const Notice& notice) {
+  Notice& merged = notices.try_emplace(notice.target, notice).first->second;
   if (merged.sender != notice.sender) merged.sender.serial = 0;
   // The frames that were applied in an epoch are a prefix, so the last one decides.
   if (merged.sender_node != notice.sender_node || merged.position.epoch != notice.position.epoch)

@@ -23,13 +23,22 @@ class MissedMessages {
     NodeId sender_node;
     LostSignal::Position position;
     uint64_t forward_count = 0;
+
+    /// Whether the target is told whatever its node has applied.
+    bool is_unconditional() const { return position.epoch == UINT64_MAX; }
   };
+  using NoticesByTarget = std::map<GlobalId, Notice>;
   /// Gets each notice that arrives, unless its message has arrived too.
   using Callback = std::function<void(const Notice&)>;
 
   MissedMessages(Endpoint& endpoint, const Membership& membership, RequestService& requests,
                  const UndeliveredMessages& undelivered, Callback on_missed);
 
+  static Notice make_notice(const LostSignal& message, NodeId sender_node);
+  static void merge_notice(NoticesByTarget& notices, const Notice& notice);
+
+  /// Sends `notice` once `node` has been reachable for a while.
+  void add_notice(NodeId node, const Notice& notice);
   /// `message`, for a process on `node`, has been given up.
   void record_failure(NodeId node, const LostSignal& message);
   /// Repeats `notice` at `node`, which may be this one, for a target that migrates.
@@ -47,12 +56,11 @@ class MissedMessages {
   void schedule_check(NodeId node, bool was_reachable);
   /// Sends the notices for `node` to `recipient`, which is `node` or a server that takes them over.
   void send_notices(NodeId node, NodeId recipient);
-  void add_notice(NodeId node, const Notice& notice);
 
   Endpoint& endpoint_;
   const Membership& membership_;
   RequestService& requests_;
-  std::map<NodeId, std::map<GlobalId, Notice>> notices_;  // By target. Each node has one timer.
+  std::map<NodeId, NoticesByTarget> notices_;  // Each node has one timer.
   size_t in_flight_count_ = 0;
 };
 

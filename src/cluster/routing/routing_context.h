@@ -9,6 +9,7 @@
 #include "cluster/routing/signal_host.h"
 #include "cluster/routing/undelivered_messages.h"
 #include "cluster/routing/watch_table.h"
+#include "cluster/routing/backlog_replicas.h"
 
 namespace alate {
 
@@ -46,6 +47,7 @@ struct RoutingContext {
   LocationRegistry registry;
   UndeliveredMessages undelivered;
   MissedMessages missed;
+  BacklogReplicas replicas;
 };
 
 }  // namespace alate

@@ -11,8 +11,8 @@ enum class FrameType : uint8_t { kRequest, kGrant };
 
 constexpr uint32_t kMinLeaseSize = 256;
 constexpr uint32_t kMaxLeaseSize = 32768;
-/// For this long the unspawned serials of an ended lease answer node-down instead of no-process.
-constexpr auto kAbandonedLeaseRetention = std::chrono::minutes(1);
+/// Bounds what waits for the spawns of an ended lease, which may never arrive.
+constexpr size_t kMaxLateByteCount = 4 << 20;
 
 }  // namespace
 
@@ -72,12 +72,13 @@ std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, 
   GrantedLease& lease = entry->second;
   lease.is_spawned[pid.serial - entry->first] = true;
   auto early_signals = lease.early_signals.extract(pid.serial);
-  if (++lease.spawned_count == lease.is_spawned.size()) {
+  const bool has_ended = lease.has_ended;
+  if (++lease.spawned_count == lease.is_spawned.size() && !has_ended) {
     first_serials_by_holder_.remove_key(holder, entry->first);
     granted_leases_.erase(entry);
   }
   if (early_signals.empty()) return std::vector<HeldSignal>();
-  endpoint_.unwatch_peer(holder);
+  if (!has_ended) endpoint_.unwatch_peer(holder);
   return std::move(early_signals.mapped());
 }
 
@@ -86,12 +87,17 @@ bool SerialLeases::buffer_early_signal(const RoutedSignal& signal, ByteView byte
   const auto entry = find_unspawned_lease(signal.target);
   if (entry == granted_leases_.end() || !is_enabled(Safeguard::kLeaseBuffer)) return false;
   GrantedLease& lease = entry->second;
-  if (lease.holder == kNoNode) {
+  if (lease.has_ended && !starts_watch(signal.kind)) {
+    lease.late_byte_count += sizeof(HeldSignal) + bytes.size();
+    for (const BlobPtr& blob : dependencies.blobs) lease.late_byte_count += blob->get_memory_size();
+    if (lease.late_byte_count > kMaxLateByteCount) revoke_lease(lease);
+  }
+  if (lease.holder == kNoNode || (lease.has_ended && starts_watch(signal.kind))) {
     abandon_signal_(signal);
     return true;
   }
   std::vector<HeldSignal>& signals = lease.early_signals[signal.target.serial];
-  if (signals.empty()) endpoint_.watch_peer(lease.holder);
+  if (signals.empty() && !lease.has_ended) endpoint_.watch_peer(lease.holder);
   signals.push_back({signal, {Bytes(bytes), dependencies}});
   return true;
 }
@@ -103,19 +109,32 @@ void SerialLeases::handle_epoch_end(NodeId peer) {
   }
   if (!is_enabled(Safeguard::kLeaseExpiry)) return;
   for (const uint64_t first_serial : first_serials_by_holder_.list_keys(peer)) {
-    abandon_lease(first_serial, granted_leases_.at(first_serial));
+    end_lease(first_serial, granted_leases_.at(first_serial));
   }
 }
 
-void SerialLeases::abandon_lease(uint64_t first_serial, GrantedLease& lease) {
-  const NodeId holder = std::exchange(lease.holder, kNoNode);
+/// For kRedeliveryTimeout, the unspawned serials answer node-down instead of no-process.
+void SerialLeases::end_lease(uint64_t first_serial, GrantedLease& lease) {
+  const NodeId holder = lease.holder;
+  lease.has_ended = true;
   first_serials_by_holder_.remove_key(holder, first_serial);
-  for (const auto& [serial, signals] : std::exchange(lease.early_signals, {})) {
+  std::vector<RoutedSignal> watches;
+  for (auto& [serial, signals] : lease.early_signals) {
     endpoint_.unwatch_peer(holder);
-    for (const HeldSignal& held : signals) abandon_signal_(held.signal);
+    std::erase_if(signals, [&](const HeldSignal& held) {
+      if (starts_watch(held.signal.kind)) watches.push_back(held.signal);
+      return starts_watch(held.signal.kind);
+    });
   }
-  endpoint_.start_timer(kAbandonedLeaseRetention,
+  if (endpoint_.has_exited(holder)) revoke_lease(lease);
+  for (const RoutedSignal& watch : watches) abandon_signal_(watch);
+  endpoint_.start_timer(kRedeliveryTimeout,
                         [this, first_serial] { granted_leases_.erase(first_serial); });
+}
+
+void SerialLeases::revoke_lease(GrantedLease& lease) {
+  lease.holder = kNoNode;
+  lease.early_signals.clear();
 }
 
 }  // namespace alate

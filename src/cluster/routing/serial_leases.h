@@ -13,10 +13,11 @@
 namespace alate {
 
 /// Blocks of pid serials that one node leases from another for one epoch, so that a remote spawn
-/// knows its pid without a round trip.
+/// knows its pid without a round trip. After the epoch a lease still accepts the spawns that a
+/// client sends again when it wakes.
 class SerialLeases final : public Service {
  public:
-  /// `abandon_signal` gets each signal for a pid whose lease ended before its spawn arrived.
+  /// `abandon_signal` gets each signal that cannot wait for a spawn whose epoch has ended.
   SerialLeases(Endpoint& endpoint, SignalHost& host,
                std::function<void(const RoutedSignal&)> abandon_signal);
 
@@ -49,15 +50,18 @@ class SerialLeases final : public Service {
     std::vector<GlobalId> waiters;
   };
   struct GrantedLease {
-    NodeId holder;  ///< kNoNode after the epoch has ended.
+    NodeId holder;  ///< kNoNode once the lease is revoked.
     std::vector<bool> is_spawned;
     size_t spawned_count = 0;
-    std::map<uint64_t, std::vector<HeldSignal>> early_signals;  ///< Each entry watches `holder`.
+    std::map<uint64_t, std::vector<HeldSignal>> early_signals;
+    bool has_ended = false;  ///< Its epoch. Until then, each entry of `early_signals` watches `holder`.
+    size_t late_byte_count = 0;  ///< Of the signals that were buffered since then.
   };
   using GrantedLeases = std::map<uint64_t, GrantedLease>;  // By first serial.
 
   GrantedLeases::iterator find_unspawned_lease(GlobalId pid);
-  void abandon_lease(uint64_t first_serial, GrantedLease& lease);
+  void end_lease(uint64_t first_serial, GrantedLease& lease);
+  static void revoke_lease(GrantedLease& lease);
 
   Endpoint& endpoint_;
   SignalHost& host_;

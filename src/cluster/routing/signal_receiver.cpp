@@ -107,7 +107,9 @@ void SignalReceiver::accept_burst(const RoutedSignal& signal, NodeId source, Byt
 void SignalReceiver::apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
                                  const Dependencies& dependencies) {
   const auto early_signals = context_.leases.accept_spawn(signal.target, source);
-  if (!early_signals) return;
+  // A spawn that was sent again can find its lease expired or revoked.
+  if (!early_signals)
+    return context_.missed.forward_notice(source, {signal.sender, signal.target, context_.self});
   if (starts_link(signal.kind)) accept_link(signal);
   context_.host.spawn_process(signal, bytes, dependencies, early_signals->empty());
   if (early_signals->empty()) return;

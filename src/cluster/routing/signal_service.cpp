@@ -26,7 +26,8 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .undelivered{endpoint, membership, requests,
                             std::bind_front(&LossReporter::handle_removed_backlog, &reporter_)},
                .missed{endpoint, membership, requests, context_.undelivered,
-                       std::bind_front(&SignalService::report_missed_message, this)}} {
+                       std::bind_front(&SignalService::report_missed_message, this)},
+               .replicas{endpoint, membership, requests, context_.missed}} {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, receiver_);
   requests.register_method(std::string(WatchTable::kAwaitReleaseMethod),
