@@ -145,9 +145,8 @@ void Migration::handle_peer_exit(NodeId peer) {
 bool Migration::may_expire(const PreparedState& prepared) const {
   if (!is_client_node(membership_, prepared.source)) return false;
   const NodeId owner = prepared.state.client;
-  // A client is never told that another has exited, so it needs the timeout.
-  if (owner == kNoNode) return membership_.get_self().is_client;
-  return owner == prepared.source || endpoint_.is_abandoned(owner);
+  // A daemon outlives any sleep of its source.
+  return owner != kNoNode && (owner == prepared.source || endpoint_.is_abandoned(owner));
 }
 
 /// Nothing reports the crash of a client. A live one sends its decision through any server, and the

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -148,6 +146,7 @@ TEST_F(Redelivery, MessageToADrainedNodeIsNotReportedAsLostAfterItsCrash) {
 }
 
 TEST_F(Redelivery, ClientDiscardsTheSnapshotOfACrashedClient) {
+  world_.owning_client = first_client_;
   prepare_migration(receiver_, second_client_);
   network_.crash_node(get_node(first_client_).get_node());
   const Migration& migration = get_node(second_client_).get_migration();
@@ -187,11 +186,11 @@ TEST_F(LateCommit, ProcessFromASleepingClientStartsOnItsOwnClient) {
   EXPECT_NE(get_node(second_client_).find_process(receiver_), nullptr);
 }
 
-// An expected failure: a client cannot tell a crashed client from one that sleeps.
 TEST_F(LateCommit, DaemonFromASleepingClientStartsOnAnotherClient) {
-  const bool is_retained = is_snapshot_retained(second_client_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_retained), "is_retained");
-  network_.crash_node(get_node(first_client_).get_node());
+  ASSERT_TRUE(is_snapshot_retained(second_client_));
+  heal_after(0s);
+  network_.run_for(2min);
+  EXPECT_NE(get_node(second_client_).find_process(receiver_), nullptr);
 }
 
 class MissedMessage : public Redelivery {
