@@ -107,8 +107,9 @@ enum class Safeguard : uint8_t {
   kNoticeDelegation,   ///< The destination tells a holder that was unreachable.
 
   // Process groups.
-  kGroupChangeWait,  ///< A join or leave returns only after every cache has applied it.
-  kGroupForwarding,  ///< A lookup follows a member that has migrated.
+  kGroupChangeWait,    ///< A join or leave returns only after every cache has applied it.
+  kGroupForwarding,    ///< A lookup follows a member that has migrated.
+  kGroupLeaveVersion,  ///< A leave overrides the records of the member's former nodes.
 
   // Storage, tasks and jobs.
   kDistinctMachines,    ///< Replicas and holders are on different machines.

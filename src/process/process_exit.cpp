@@ -3,11 +3,11 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
+#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

@@ -6,6 +6,7 @@
 
 #include "builtins/ports/port_arguments.h"
 #include "data/unicode.h"
+#include "node/components/output_component.h"
 #include "objects/file_output_port.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
@@ -13,9 +14,8 @@
 #include "process/accounting/file_quota.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
-#include "vm/invoke_builtin.h"
-#include "node/components/output_component.h"
 #include "value/identity.h"
+#include "vm/invoke_builtin.h"
 
 namespace alate {
 namespace {

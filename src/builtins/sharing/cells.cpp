@@ -12,11 +12,11 @@
 #include "node/proxy/stored_continuations.h"
 #include "objects/cell_activity.h"
 #include "objects/combination.h"
+#include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
 #include "process/scheduler.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

@@ -12,7 +12,19 @@ GroupBucket compute_group_bucket(std::string_view name) {
 
 void GroupPresence::set_presence(NodeId node, GroupBucket bucket, bool has_members) {
   if (bucket >= kBucketCount) throw DecodeError("group bucket out of range");
-  if (buckets_by_node_[node].set(bucket, has_members).none()) clear_presence(node);
+  if (buckets_by_node_[node].set(bucket, has_members).none()) buckets_by_node_.erase(node);
+}
+
+void GroupPresence::set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members,
+                                         uint64_t version) {
+  if (bucket >= kBucketCount) throw DecodeError("group bucket out of range");
+  RelayedChange& change = relayed_changes_[node][bucket];
+  if (version > change.version) change = {version, has_members};
+}
+
+void GroupPresence::clear_presence(NodeId node) {
+  buckets_by_node_.erase(node);
+  relayed_changes_.erase(node);
 }
 
 void GroupPresence::record_member_change(const Member& member) {
@@ -31,7 +43,28 @@ std::vector<NodeId> GroupPresence::list_hosts(std::string_view name) const {
   for (const auto& [node, buckets] : buckets_by_node_) {
     if (buckets.test(bucket) && may_be_alive(node)) hosts.push_back(node);
   }
+  for (const auto& [node, changes] : relayed_changes_) {
+    const auto change = changes.find(bucket);
+    if (change != changes.end() && change->second.has_members && may_be_alive(node))
+      hosts.push_back(node);
+  }
   return hosts;
+}
+
+std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
+  std::map<NodeId, std::vector<GroupBucket>> entries;
+  for (const auto& [node, buckets] : buckets_by_node_) {
+    for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+      if (buckets.test(bucket)) entries[node].push_back(static_cast<GroupBucket>(bucket));
+    }
+  }
+  for (const auto& [node, changes] : relayed_changes_) {
+    for (const auto& [bucket, change] : changes) {
+      if (change.has_members) entries[node].push_back(bucket);
+    }
+  }
+  std::erase_if(entries, [this](const auto& entry) { return !may_be_alive(entry.first); });
+  return entries;
 }
 
 bool GroupPresence::may_be_alive(NodeId node) const {
@@ -50,6 +83,16 @@ bool GroupPresence::may_be_alive(NodeId node) const {
 bool GroupPresence::has_unreachable_server() const {
   return std::ranges::any_of(failure_times_,
                              [this](const auto& entry) { return may_be_alive(entry.first); });
+}
+
+std::vector<NodeId> GroupPresence::list_unreachable_servers() const {
+  std::vector<NodeId> servers;
+  for (const auto& [server, time] : failure_times_) servers.push_back(server);
+  for (const Member* server : membership_.get_servers()) servers.push_back(server->id);
+  std::erase_if(servers, [this](NodeId server) {
+    return membership_.may_answer(server) || !may_be_alive(server);
+  });
+  return servers;
 }
 
 }  // namespace alate

@@ -25,20 +25,33 @@ class GroupPresence {
       : endpoint_(endpoint), membership_(membership) {}
 
   void set_presence(NodeId node, GroupBucket bucket, bool has_members);
-  void clear_presence(NodeId node) { buckets_by_node_.erase(node); }
+  /// As set_presence(), for a change that a peer has relayed. Such changes can be reordered, so the
+  /// highest `version` counts, and none removes a bucket that `node` has announced itself.
+  void set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members, uint64_t version);
+  void clear_presence(NodeId node);
   void record_member_change(const Member& member);
 
   /// The nodes that may be alive and may have members of the group `name`.
   std::vector<NodeId> list_hosts(std::string_view name) const;
+  /// The buckets of each node that may be alive.
+  std::map<NodeId, std::vector<GroupBucket>> list_entries() const;
   /// False if `node` has exited, left, been replaced, or been down for kAbandonmentTimeout.
   bool may_be_alive(NodeId node) const;
   /// Whether a server is down that may be alive.
   bool has_unreachable_server() const;
+  /// Those servers, and the live ones that this node does not reach.
+  std::vector<NodeId> list_unreachable_servers() const;
 
  private:
+  struct RelayedChange {
+    uint64_t version = 0;
+    bool has_members = false;
+  };
+
   const Endpoint& endpoint_;
   const Membership& membership_;
   std::map<NodeId, std::bitset<kBucketCount>> buckets_by_node_;
+  std::map<NodeId, std::map<GroupBucket, RelayedChange>> relayed_changes_;
   std::map<NodeId, Instant> failure_times_;  // Of the servers that gossip reports as down.
 };
 

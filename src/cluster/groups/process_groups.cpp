@@ -22,9 +22,10 @@ enum class FrameType : uint8_t {
 
 /// What a reply to a lookup says about a node.
 enum class ReplyEntry : uint8_t {
-  kSource,   // It must be asked directly.
-  kRecords,  // Its records follow.
-  kHost,     // As kSource, and the lookup has no result without it.
+  kSource,     // It must be asked directly.
+  kRecords,    // Its records follow.
+  kHost,       // As kSource, and the lookup has no result without it.
+  kImporting,  // The registrar may not know every host yet.
 };
 
 constexpr std::string_view kLookupMethod = "groups.lookup";
@@ -96,7 +97,9 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
       signal_service_(signal_service),
       cache_(endpoint),
       arrival_table_(endpoint),
-      presence_(endpoint, membership) {
+      presence_(endpoint, membership),
+      exchange_(endpoint, membership, requests, presence_,
+                std::bind_front(&ProcessGroups::add_client, this)) {
   endpoint.register_service(ServiceId::kGroups, *this);
   requests.register_method(std::string(kLookupMethod),
                            std::bind_front(&ProcessGroups::answer_lookup, this));
@@ -115,14 +118,33 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
   // The servers that listed this one by gossip no longer do once it is leaving.
   if (std::exchange(is_unlisted_with_members_, is_unlisted) != is_unlisted)
     informed_servers_.clear();
-  announce_self(on_done ? std::move(on_done) : [] {});
+  announce_self([this, bucket = compute_group_bucket(name), on_done = std::move(on_done)] {
+    relay_bucket(
+        bucket, on_done ? on_done : [] {});
+  });
+}
+
+void ProcessGroups::relay_bucket(GroupBucket bucket, const std::function<void()>& on_done) {
+  if (announced_buckets_.contains(bucket) || !member_counts_.contains(bucket)) return on_done();
+  exchange_.relay_presence(bucket, /*has_members=*/true, [this, bucket, on_done] {
+    if (member_counts_.contains(bucket)) announced_buckets_.insert(bucket);
+    on_done();
+  });
+}
+
+void ProcessGroups::relay_empty_bucket(GroupBucket bucket, const std::function<void()>& on_done) {
+  if (member_counts_.contains(bucket)) return on_done();
+  exchange_.relay_presence(bucket, /*has_members=*/false, on_done);
 }
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
                                   std::function<void()> on_done) {
-  const uint64_t version = signal_service_.get_route(pid).version;
-  if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
+  const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
+  const uint64_t version = keeps_version ? signal_service_.get_route(pid).version : 0;
+  if (on_done) on_done = make_completion_barrier(3, std::move(on_done));
   publish_tombstone(name, {pid, {kNoNode, version}}, on_done);
+  relay_empty_bucket(
+      compute_group_bucket(name), on_done ? on_done : [] {});
   if (on_done) arrival_table_.call_when_confirmed(name, pid, version, std::move(on_done));
 }
 
@@ -132,6 +154,7 @@ void ProcessGroups::record_departure(const std::string& name, const Location& lo
                          encode_fields(FrameType::kConfirmArrival, location), Lane::kNormal, name);
   });
   publish_tombstone(name, location, arrive);
+  relay_empty_bucket(compute_group_bucket(name), [] {});
   arrival_table_.call_when_confirmed(name, location.pid, location.route.version, arrive);
   ++unpublished_departure_count_;
   requests_.send_request(location.route.node, kPublishArrivalMethod, encode_fields(location) + name,
@@ -172,6 +195,7 @@ void ProcessGroups::update_member_count(GroupBucket bucket, bool is_join) {
     std::erase_if(informed_servers_, [this](NodeId node) { return !clients_.contains(node); });
   } else {
     member_counts_.erase(bucket);
+    announced_buckets_.erase(bucket);
   }
   for (const NodeId server : presence_subscribers_) {
     endpoint_.send_frame(server, ServiceId::kGroups,
@@ -270,9 +294,13 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
     writer.write_fixed(host);
     writer.write_fixed(ReplyEntry::kHost);
   }
+  if (is_registrar && exchange_.is_importing()) {
+    writer.write_fixed(self);
+    writer.write_fixed(ReplyEntry::kImporting);
+  }
   // Other servers may know of joins on a server that this one does not reach.
-  const bool uses_cache =
-      is_registrar && has_heard_from_clients() && !presence_.has_unreachable_server();
+  const bool uses_cache = is_registrar && has_heard_from_clients() && !exchange_.is_importing() &&
+                          !presence_.has_unreachable_server();
   for (const NodeId node : sources) {
     const GroupRecords* records =
         uses_cache || node == self ? cache_.find_records(node, name) : nullptr;
@@ -315,7 +343,8 @@ void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
     const auto node = reader.read_fixed<NodeId>();
     if (lookup.sources.insert(node).second && !membership_.may_answer(node))
       lookup.needs_restart = true;
-    const ReplyEntry entry = read_enum(reader, ReplyEntry::kHost);
+    const ReplyEntry entry = read_enum(reader, ReplyEntry::kImporting);
+    if (entry == ReplyEntry::kImporting) lookup.has_registrar_reply = false;
     if (entry == ReplyEntry::kHost) lookup.hosts.insert(node);
     if (entry != ReplyEntry::kRecords) continue;
     const GroupRecords records = read_group_records(reader);
@@ -408,7 +437,10 @@ void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
 void ProcessGroups::handle_member_change(const Member& member) {
   presence_.record_member_change(member);
   has_seen_server_ |= !member.is_client;
-  if (member.id == endpoint_.get_node_id()) last_change_time_ = endpoint_.get_now();
+  if (member.id == endpoint_.get_node_id()) {
+    last_change_time_ = endpoint_.get_now();
+    if (!member.is_draining) exchange_.import_table();
+  }
   handle_peer_reachable(member.id);
 }
 

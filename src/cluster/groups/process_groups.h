@@ -11,6 +11,7 @@
 #include "cluster/groups/arrival_table.h"
 #include "cluster/groups/group_cache.h"
 #include "cluster/groups/group_presence.h"
+#include "cluster/groups/presence_exchange.h"
 #include "cluster/request_service.h"
 #include "cluster/routing/signal_service.h"
 
@@ -31,6 +32,8 @@ namespace alate {
 /// 5. A lookup that reaches no server, or under half of the live ones, has no result.
 /// 6. A join waits until every reachable server knows that the node has members of the group. A
 ///    lookup that does not reach such a node has no result while that node may be alive.
+/// 7. The other servers learn that through any peer that reaches both, and a new server from an
+///    older one.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
@@ -69,6 +72,8 @@ class ProcessGroups final : public Service {
   void publish_tombstone(const std::string& name, const Location& record,
                          std::function<void()> on_done);
   void announce_self(std::function<void()> on_done);
+  void relay_bucket(GroupBucket bucket, const std::function<void()>& on_done);
+  void relay_empty_bucket(GroupBucket bucket, const std::function<void()>& on_done);
   void add_client(NodeId client);
   /// False on a server that has just joined. Its cache would hide the clients that others know.
   bool has_heard_from_clients() const;
@@ -91,8 +96,10 @@ class ProcessGroups final : public Service {
   GroupCache cache_;
   ArrivalTable arrival_table_;
   GroupPresence presence_;
+  PresenceExchange exchange_;
   std::map<GroupBucket, size_t> member_counts_;  // Of this node. None is zero.
-  uint64_t presence_version_ = 0;                // Increases with each new key of member_counts_.
+  std::set<GroupBucket> announced_buckets_;  // Those keys for which relay_bucket() has finished.
+  uint64_t presence_version_ = 0;            // Increases with each new key of member_counts_.
   std::set<NodeId> presence_subscribers_;  // The servers that got those keys in the current epoch.
   std::set<NodeId> clients_;               // On a server: those with members. They are watched.
   std::set<NodeId>

@@ -158,6 +158,8 @@ void Migration::schedule_orphan_sweep() {
     const bool is_connected = !membership_.is_seeking_server();
     for (auto& [pid, prepared] : prepared_states_) {
       if (is_connected && may_expire(prepared)) prepared.undecided_duration += kOrphanSweepInterval;
+      if (membership_.get_self().is_client && is_client_node(membership_, prepared.source))
+        signal_service_.query_client_exit(prepared.source);
     }
     std::erase_if(prepared_states_, [](const auto& entry) {
       return entry.second.undecided_duration > kOrphanedStateRetention;

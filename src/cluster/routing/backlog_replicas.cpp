@@ -75,12 +75,13 @@ void BacklogReplicas::update_backup(NodeId client) {
 
 void BacklogReplicas::send_withdrawal(NodeId backup, NodeId client) {
   if (backup == kNoNode || endpoint_.is_abandoned(backup)) return;
-  requests_.send_request(backup, kUpdateMethod, encode_fields(client),
-                         [this, backup, client](std::optional<ByteView> reply) {
-                           const auto source = sources_.find(client);
-                           if (!reply && (source == sources_.end() || source->second.backup != backup))
-                             send_withdrawal(backup, client);
-                         });
+  requests_.send_request(
+      backup, kUpdateMethod, encode_fields(client),
+      [this, backup, client](std::optional<ByteView> reply) {
+        const auto source = sources_.find(client);
+        if (!reply && (source == sources_.end() || source->second.backup != backup))
+          send_withdrawal(backup, client);
+      });
 }
 
 void BacklogReplicas::handle_update(ReplyAddress address, ByteView request) {
@@ -101,9 +102,10 @@ void BacklogReplicas::schedule_check(ReplicaKey key) {
   endpoint_.start_timer(kCheckInterval, [this, key] {
     const auto [node, client] = key;
     const NoticesByTarget& notices = replicas_.at(key);
-    const bool is_lost = endpoint_.has_exited(node) ||
-                         (membership_.is_down(node) &&
-                          endpoint_.has_answered_since(client, endpoint_.get_now() - 2 * kCheckInterval));
+    const bool is_lost =
+        endpoint_.has_exited(node) ||
+        (membership_.is_down(node) &&
+         endpoint_.has_answered_since(client, endpoint_.get_now() - 2 * kCheckInterval));
     if (!is_lost && !notices.empty() && !endpoint_.is_abandoned(client)) return schedule_check(key);
     for (const auto& [target, notice] : notices) missed_.add_notice(client, notice);
     endpoint_.unwatch_peer(client);

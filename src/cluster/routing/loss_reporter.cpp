@@ -83,7 +83,8 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
     return;
   const bool follows_gap = context_.losses.find_mark(signal.sender, signal.target) != nullptr &&
                            !context_.undelivered.has_backlog(node, {signal.sender, signal.target});
-  const bool is_kept = is_redeliverable && !follows_gap && (signal.kind == SignalKind::kMessage || may_defer_loss(signal, node)) &&
+  const bool is_kept = is_redeliverable && !follows_gap &&
+                       (signal.kind == SignalKind::kMessage || may_defer_loss(signal, node)) &&
                        !context_.endpoint.has_exited(node);
   const bool is_deferred = is_kept && may_defer_loss(signal, node);
   // The target may have left `node`. The retries of a parked signal keep looking it up.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/membership.h"
+#include "cluster/routing/backlog_replicas.h"
 #include "cluster/routing/location_registry.h"
 #include "cluster/routing/loss_table.h"
 #include "cluster/routing/missed_messages.h"
@@ -9,7 +10,6 @@
 #include "cluster/routing/signal_host.h"
 #include "cluster/routing/undelivered_messages.h"
 #include "cluster/routing/watch_table.h"
-#include "cluster/routing/backlog_replicas.h"
 
 namespace alate {
 

@@ -54,7 +54,8 @@ class SerialLeases final : public Service {
     std::vector<bool> is_spawned;
     size_t spawned_count = 0;
     std::map<uint64_t, std::vector<HeldSignal>> early_signals;
-    bool has_ended = false;  ///< Its epoch. Until then, each entry of `early_signals` watches `holder`.
+    bool has_ended =
+        false;  ///< Its epoch. Until then, each entry of `early_signals` watches `holder`.
     size_t late_byte_count = 0;  ///< Of the signals that were buffered since then.
   };
   using GrantedLeases = std::map<uint64_t, GrantedLease>;  // By first serial.

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/signal_sender.h"
 #include "cluster/wire_format.h"
-#include "cluster/routing/loss_reporter.h"
 
 namespace alate {
 namespace {

@@ -4,10 +4,16 @@
 #include "cluster/wire_format.h"
 
 namespace alate {
+namespace {
+
+constexpr std::string_view kHasExitedMethod = "has_exited";
+
+}  // namespace
 
 SignalService::SignalService(Endpoint& endpoint, Membership& membership, RequestService& requests,
                              SignalHost& host)
-    : context_{.endpoint = endpoint,
+    : requests_(requests),
+      context_{.endpoint = endpoint,
                .membership = membership,
                .host = host,
                .self = endpoint.get_node_id(),
@@ -37,7 +43,21 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                                  read_fixed_list<GlobalId>(reader),
                                  [&requests, address] { requests.send_reply(address, {}); });
                            });
+  requests.register_method(Bytes(kHasExitedMethod), [this](ReplyAddress address, ByteView request) {
+    const auto node = ByteReader(request).read_fixed<NodeId>();
+    requests_.send_reply(address, encode_fields(context_.endpoint.has_exited(node)));
+  });
   resolver_.sweep_routes();
+}
+
+void SignalService::query_client_exit(NodeId client) {
+  const NodeId server = context_.membership.select_random_server();
+  if (server == kNoNode || context_.endpoint.has_exited(client)) return;
+  requests_.send_request(server, kHasExitedMethod, encode_fields(client),
+                         [this, client](std::optional<ByteView> reply) {
+                           if (reply == encode_fields(true))
+                             context_.endpoint.report_peer_exit(client);
+                         });
 }
 
 void SignalService::fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node) {

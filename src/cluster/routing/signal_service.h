@@ -38,6 +38,9 @@ class SignalService final : public Service {
   bool continue_exit();
   /// Ends the monitors and calls of this node's processes at their targets, just before it exits.
   void withdraw_monitors();
+  /// Only servers are told of every exit of a client. Asks one, and reports an exit to the
+  /// endpoint.
+  void query_client_exit(NodeId client);
 
   void handle_frame(NodeId source, ByteView payload) override {
     receiver_.handle_signal_frame(source, payload);
@@ -60,6 +63,7 @@ class SignalService final : public Service {
   void handle_lookup_end();
   void report_missed_message(const MissedMessages::Notice& notice);
 
+  RequestService& requests_;
   RoutingContext context_;
   RouteResolver resolver_{context_};
   SignalSender sender_{context_};

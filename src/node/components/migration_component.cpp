@@ -13,11 +13,11 @@
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/proxy_component.h"
+#include "objects/file_output_port.h"
 #include "process/accounting/memory_charge.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

@@ -45,12 +45,13 @@ void OutputComponent::announce_file(NodeId client) {
 }
 
 void OutputComponent::send_file_notice(NodeId client) {
-  node_.get_requests().send_request(
-      client, kFileNoticeMethod, {}, [this, client](std::optional<ByteView> reply) {
-        if (reply) return;
-        if (!node_.get_endpoint().is_abandoned(client)) return send_file_notice(client);
-        notified_clients_.erase(client);
-      });
+  node_.get_requests().send_request(client, kFileNoticeMethod, {},
+                                    [this, client](std::optional<ByteView> reply) {
+                                      if (reply) return;
+                                      if (!node_.get_endpoint().is_abandoned(client))
+                                        return send_file_notice(client);
+                                      notified_clients_.erase(client);
+                                    });
 }
 
 /// A server buffers console output only after it has failed to reach this client.
@@ -88,7 +89,8 @@ void OutputComponent::flush_servers() {
     node_.get_requests().send_request(server, kFlushMethod, encode_fields(are_servers_temporary),
                                       [state, server](std::optional<ByteView> reply) {
                                         state->pending_servers.erase(server);
-                                        if (!reply) return state->unanswered_servers.push_back(server);
+                                        if (!reply)
+                                          return state->unanswered_servers.push_back(server);
                                         state->replies.emplace_back(server, *reply);
                                       });
   };

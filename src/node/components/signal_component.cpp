@@ -114,9 +114,8 @@ void SignalComponent::finish_sends() {
   for (const auto& [loss, node] : losses) {
     report_lost_output(
         fmt::format("a {} from {} to {} may have been lost, because node {} was unreachable",
-                    get_signal_name(loss.kind),
-                    format_value(make_pid(loss.sender)), format_value(make_pid(loss.target)),
-                    node_.get_node_name(node)));
+                    get_signal_name(loss.kind), format_value(make_pid(loss.sender)),
+                    format_value(make_pid(loss.target)), node_.get_node_name(node)));
   }
   for (const Scheduler::ListedProcess& process : scheduler_.list_processes())
     reporter.handle_sender_exit(get_global_id(process.pid));
@@ -182,7 +181,8 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
 
 bool SignalComponent::is_exit_backlog_full(const RoutedSignal& signal) {
   return (signal.kind == SignalKind::kExit || signal.kind == SignalKind::kDown) &&
-         node_.get_endpoint().get_retained_size(signal_service_.get_route(signal.target).node) > get_max_backlog_size();
+         node_.get_endpoint().get_retained_size(signal_service_.get_route(signal.target).node) >
+             get_max_backlog_size();
 }
 
 bool SignalComponent::is_reply_backlog_full(const RoutedSignal& reply) {

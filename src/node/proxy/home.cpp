@@ -7,11 +7,11 @@
 #include "node/proxy/home_call.h"
 #include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
+#include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_quota.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

@@ -15,13 +15,13 @@
 #include "node/proxy/update_combiner.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
+#include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_charge.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

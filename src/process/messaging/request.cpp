@@ -1,9 +1,9 @@
 #include "process/messaging/request.h"
 
+#include "objects/file_output_port.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
-#include "objects/file_output_port.h"
 
 namespace alate {
 namespace {

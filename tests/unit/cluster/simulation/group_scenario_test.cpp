@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -178,11 +180,17 @@ TEST_F(GroupScenario, CachedLookupTakesASecondRoundTripOnlyForMembers) {
   Instant start = network_.get_now();
   EXPECT_EQ(list_members(first_client_), Members());
   EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
-  const Members expected{create_member(get_server(0)), create_member(second_client_)};
+  Members expected{create_member(first_client_)};
   fill_cache();
   start = network_.get_now();
   EXPECT_EQ(list_members(first_client_), expected);
-  EXPECT_LT(network_.get_now() - start, 5 * network_.conditions.max_delay);
+  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
+  for (const NodeId node : {get_server(0), get_server(1), second_client_})
+    expected.insert(create_member(node));
+  fill_cache();
+  start = network_.get_now();
+  EXPECT_EQ(list_members(first_client_), expected);
+  EXPECT_LT(network_.get_now() - start, 4.25 * network_.conditions.max_delay);
 }
 
 TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
@@ -226,6 +234,67 @@ TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   migrate_process(pid, first_client_);
   set_membership(pid, false);
   EXPECT_EQ(list_members(first_client_).value_or(Members{pid}).count(pid), 0);
+}
+
+TEST_F(GroupScenario, LeaveOverridesAnEarlierReply) {
+  const GlobalId pid = create_member(get_server(0));
+  const Members expected{create_member(second_client_)};
+  fill_cache();
+  network_.stall_link(second_client_, first_client_, 500ms);
+  std::optional<Members> members;
+  network_.run_on_node(get_node(first_client_).get_node(), [&] {
+    get_node(first_client_).get_groups().list_members(kGroupName, [&](const auto& result) {
+      members = result;
+    });
+  });
+  network_.run_for(50ms);
+  migrate_process(pid, first_client_);
+  set_membership(pid, false);
+  EXPECT_EQ(members, std::nullopt);
+  network_.run_for(1s);
+  EXPECT_EQ(members, expected);
+}
+
+TEST_F(GroupScenario, NewServersKnowTheMembersOfUnreachableNodes) {
+  for (const NodeId node : {second_client_, get_server(3)}) {
+    const GlobalId pid = create_member(node);
+    network_.isolate_node(node);
+    network_.run_for(10s);
+    // Enough that one of them becomes the registrar.
+    for (int count = 0; count < 16; ++count) {
+      simulation_.add_server();
+      network_.isolate_node(node);
+    }
+    network_.run_for(15s);
+    EXPECT_EQ(list_members(first_client_), std::nullopt);
+    network_.heal_partitions();
+    network_.run_for(20s);
+    EXPECT_EQ(list_members(first_client_), Members{pid});
+    set_membership(pid, false);
+  }
+}
+
+TEST_F(GroupScenario, JoinReachesTheOtherSideThroughAPeer) {
+  const NodeId server = get_server(3);
+  const GlobalId pid = create_process(server);
+  send_message(create_process(second_client_), pid);
+  fill_cache();
+  for (const NodeId node : {get_server(0), get_server(1), get_server(2), first_client_})
+    network_.partition_pair(server, node);
+  network_.run_for(10s);
+  set_membership(pid, true);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.heal_partitions();
+}
+
+// An expected failure: no node can tell the other side, and a join needs no quorum.
+TEST_F(GroupScenario, JoinOnAnIsolatedServerFailsLookups) {
+  network_.isolate_node(get_server(3));
+  network_.run_for(10s);
+  create_member(get_server(3));
+  const bool has_result = list_members(first_client_).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_result), "has_result");
+  network_.heal_partitions();
 }
 
 TEST_F(GroupScenario, ExitOverridesAFormerNodesRecord) {

@@ -13,6 +13,10 @@ class GroupWorkload final : public Workload {
   using Workload::Workload;
 
   Duration start_operation() override {
+    for (const auto& node : network_.get_nodes()) {
+      if (!faults_.is_affected(node->get_id()))
+        last_unaffected_times_[node->get_id()] = network_.get_now();
+    }
     if (!world_.pids.empty() && network_.draw_boolean(0.3)) {
       simulation_.run_process(network_.draw_element(world_.pids),
                               std::bind_front(&GroupWorkload::toggle_membership, this));
@@ -23,6 +27,12 @@ class GroupWorkload final : public Workload {
   }
 
   void check_final_state() override {
+    // A silent crash cannot be told from a partition until the node is abandoned.
+    const auto is_crashed_host = [this](const auto& node) {
+      return node->get_node().is_crashed && is_affected_host(*node);
+    };
+    if (std::ranges::any_of(simulation_.get_nodes(), is_crashed_host))
+      network_.run_for(kAbandonmentTimeout + 10s);
     check_lookup(simulation_.get_late_client(), /*is_final=*/true);
   }
 
@@ -35,10 +45,13 @@ class GroupWorkload final : public Workload {
     Phase& phase = phases_[process.pid];
     if (phase % 2 != 0) return;
     const auto finish = world_.begin_operation(node, "progress: a change of a group never ended");
-    node.set_membership(process, kGroupName, ++phase % 4 == 1, [&phase, finish] {
-      ++phase;
-      finish();
-    });
+    node.set_membership(process, kGroupName, ++phase % 4 == 1,
+                        [this, &phase, finish, pid = process.pid] {
+                          ++phase;
+                          announced_pids_.erase(pid);
+                          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
+                          finish();
+                        });
   }
 
   bool may_be_unreachable(NodeId node) const {
@@ -51,37 +64,48 @@ class GroupWorkload final : public Workload {
                                 [this](NodeId node) { return may_be_unreachable(node); });
   }
 
-  bool may_have_unreachable_member() const {
-    return !std::ranges::all_of(
-        phases_, [this](const auto& entry) { return is_always_reachable(entry.first); });
+  /// Whether `node` has had a fault, and a member since then.
+  bool is_affected_host(ModelNode& node) {
+    const NodeId id = node.get_node().get_id();
+    if (!may_be_unreachable(id)) return false;
+    const auto deadline = world_.group_host_deadlines.find(id);
+    return (deadline != world_.group_host_deadlines.end() &&
+            deadline->second >= last_unaffected_times_[id]) ||
+           std::ranges::any_of(phases_, [&](const auto& entry) {
+             const ModelProcess* process = node.find_process(entry.first);
+             return process != nullptr && !process->group_names.empty();
+           });
   }
 
-  /// A silent crash cannot be told from a partition.
-  bool has_member_node_crashed() const {
-    return std::ranges::any_of(network_.get_nodes(), [this](const auto& node) {
-      return node->is_crashed && may_be_unreachable(node->get_id()) &&
-             std::ranges::any_of(phases_, [&](const auto& entry) {
-               return std::ranges::count(world_.visited_nodes[entry.first], node->get_id()) > 0;
-             });
+  bool has_unreachable_host(ModelNode& caller) {
+    return std::ranges::any_of(simulation_.get_nodes(), [&](const auto& node) {
+      return is_affected_host(*node) &&
+             caller.get_node().membership.is_down(node->get_node().get_id());
     });
+  }
+
+  /// Whether the join of `pid` ended before any fault of its node, which it has never left.
+  bool is_announced(GlobalId pid) const {
+    return announced_pids_.contains(pid) && world_.visited_nodes[pid].size() == 1;
   }
 
   void check_lookup(ModelNode& node, bool is_final) {
     const auto finish = world_.begin_operation(node, "progress: a group was never listed");
     const NodeId caller = node.get_node().get_id();
-    const auto handle_members = [=, this, initial_phases = phases_](const auto& members) {
+    const auto handle_members = [=, this, &node, initial_phases = phases_](const auto& members) {
       finish();
       const bool is_connected = is_final || !may_be_unreachable(caller);
       history_.check(
-          members || !is_connected || has_member_node_crashed() ||
-              (!is_final && (faults_.exceeds_one_failure() || may_have_unreachable_member())),
+          members || !is_connected ||
+              (!is_final && (faults_.exceeds_one_failure() || has_unreachable_host(node))),
           "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {
         if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
         if (phase % 4 == 0) {
           history_.check(!members->contains(pid), "groups: a former member is still listed");
         } else if (is_connected && world_.is_running(pid) &&
-                   (is_final || is_always_reachable(pid))) {
+                   (is_final || is_always_reachable(pid) ||
+                    (is_announced(pid) && !faults_.exceeds_one_failure()))) {
           history_.check(members->contains(pid), "groups: a member is not listed");
         }
       }
@@ -96,6 +120,8 @@ class GroupWorkload final : public Workload {
   }
 
   std::map<GlobalId, Phase> phases_;
+  std::set<GlobalId> announced_pids_;
+  std::map<NodeId, Instant> last_unaffected_times_;
   std::vector<GlobalId> exited_pids_;  // Before the final lookup.
 };
 

@@ -13,6 +13,9 @@ using enum SignalKind;
 /// Refs have a node of their own, so that they never equal a pid.
 constexpr NodeId kRefNode = 1;
 
+constexpr std::chrono::seconds kMaxLeaveDelay{1};
+constexpr std::chrono::seconds kDepartureRecordLifetime{30};
+
 }  // namespace
 
 bool ModelWorld::is_running(GlobalId pid) const {
@@ -246,6 +249,7 @@ void ModelNode::receive_messages(ModelProcess& process) {
 
 void ModelNode::set_membership(ModelProcess& process, const std::string& name, bool is_member,
                                std::function<void()> on_done) {
+  extend_host_deadline(process, node_.get_id(), kMaxLeaveDelay);
   process.group_names.erase(name);
   if (!is_member) return groups_.remove_member(name, process.pid, std::move(on_done));
   process.group_names.insert(name);
@@ -263,6 +267,7 @@ void ModelNode::exit_process(ModelProcess& process) {
   for (const auto& [ref, watcher] : exited.watchers) {
     send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
+  extend_host_deadline(exited, node_.get_id(), kMaxLeaveDelay);
   for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
   defer_handoff([this, pid = exited.pid] {
     drain_outboxes();
@@ -417,8 +422,16 @@ void ModelNode::resume_process(GlobalId pid) {
   world_.pause_times.erase(pid);
 }
 
+void ModelNode::extend_host_deadline(const ModelProcess& process, NodeId node, Duration duration) {
+  if (process.group_names.empty()) return;
+  Instant& deadline = world_.group_host_deadlines[node];
+  deadline = std::max(deadline, world_.network.get_now() + duration);
+}
+
 void ModelNode::remove_process(GlobalId pid, Route route) {
   world_.transit_nodes[pid].insert(route.node);
+  extend_host_deadline(processes_[pid], node_.get_id(), kMaxLeaveDelay);
+  extend_host_deadline(processes_[pid], route.node, kDepartureRecordLifetime);
   for (const auto& name : processes_[pid].group_names) groups_.record_departure(name, {pid, route});
   if (processes_[pid].is_paused) processes_.erase(pid);
 }

@@ -71,6 +71,8 @@ struct ModelWorld {
   std::map<GlobalId, std::set<NodeId>> visited_nodes;
   /// The node that spawned each process, and the destinations of its committed moves.
   std::map<GlobalId, std::set<NodeId>> transit_nodes;
+  /// Until when other nodes may assume that a node has group members, although it has none.
+  std::map<NodeId, Instant> group_host_deadlines;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
@@ -125,6 +127,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void exit_process(ModelProcess& process);
 
  private:
+  void extend_host_deadline(const ModelProcess& process, NodeId node, Duration duration);
   bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                       const Dependencies& dependencies) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,

@@ -131,6 +131,28 @@ TEST_F(Redelivery, SenderThatMigratesIsToldOfItsBacklog) {
   EXPECT_EQ(get_process(sender_).unraised_losses, std::set{receiver_});
 }
 
+TEST_F(Redelivery, ClientIsToldOfABacklogWhoseNodeHasCrashed) {
+  world_.owning_client = first_client_;
+  network_.isolate_node(first_client_);
+  send_message(sender_, receiver_);
+  network_.run_for(5s);
+  network_.crash_node(get_node(get_server(0)).get_node());
+  heal_after(60s);
+  network_.run_for(5s);
+  EXPECT_EQ(get_process(receiver_).unraised_losses, std::set{sender_});
+}
+
+TEST_F(Redelivery, ClientIsNotToldOfADeliveredBacklogWhoseNodeHasCrashed) {
+  world_.owning_client = first_client_;
+  network_.isolate_node(first_client_);
+  send_message(sender_, receiver_);
+  heal_after(10s);
+  network_.crash_node(get_node(get_server(0)).get_node());
+  network_.run_for(20s);
+  EXPECT_EQ(count_deliveries(), 1);
+  EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
+}
+
 /// The client subscribes to two of the servers, whose gossip also carries acknowledgements.
 TEST_F(Redelivery, MessageToADrainedNodeIsNotReportedAsLostAfterItsCrash) {
   for (size_t index = 1; index < 4; ++index) {
@@ -149,6 +171,18 @@ TEST_F(Redelivery, ClientDiscardsTheSnapshotOfACrashedClient) {
   world_.owning_client = first_client_;
   prepare_migration(receiver_, second_client_);
   network_.crash_node(get_node(first_client_).get_node());
+  const Migration& migration = get_node(second_client_).get_migration();
+  network_.run_for(9min);
+  EXPECT_EQ(migration.get_prepared_count(), 1);
+  network_.run_for(2min);
+  EXPECT_EQ(migration.get_prepared_count(), 0);
+}
+
+TEST_F(Redelivery, ClientDiscardsTheSnapshotOfADaemonOnceAServerKnowsOfTheCrash) {
+  prepare_migration(receiver_, second_client_);
+  network_.crash_node(get_node(first_client_).get_node());
+  SimulatedNode& server = get_node(get_server(0)).get_node();
+  network_.run_on_node(server, [&] { server.endpoint.report_peer_exit(first_client_); });
   const Migration& migration = get_node(second_client_).get_migration();
   network_.run_for(9min);
   EXPECT_EQ(migration.get_prepared_count(), 1);

@@ -132,6 +132,7 @@ constexpr SafeguardCase kCases[] = {
     {"NoticeDelegation", kNoticeDelegation, "MovedCellScenario.HolderThatMissesTheDrainFollows"},
     {"GroupChangeWait", kGroupChangeWait, "GroupScenario.JoinInAnAnnouncedBucketWaitsForTheCaches"},
     {"GroupForwarding", kGroupForwarding, "GroupScenario.MemberIsListedBeforeTheCommitArrives"},
+    {"GroupLeaveVersion", kGroupLeaveVersion, "GroupScenario.LeaveOverridesAnEarlierReply"},
     {"DistinctMachines", kDistinctMachines, "Datasets.HaveHoldersOnTwoMachinesAlsoAfterOneIsLost"},
     {"StaleHintRetry", kStaleHintRetry, "Datasets.AreReportedAsDroppedToAClientThatHasLocatedThem"},
     {"Majority", kMajority,

@@ -1,0 +1,129 @@
+#include "cluster/groups/presence_exchange.h"
+
+#include "base/completion_barrier.h"
+#include "cluster/routing/undelivered_messages.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+/// The reply has, for each node, its id, whether it is a client, and a list of buckets.
+constexpr std::string_view kExportMethod = "groups.export_presence";
+/// The request is a list of servers, and the request of kChangeMethod for them.
+constexpr std::string_view kRelayMethod = "groups.relay_presence";
+/// The request is a node, whether it is a client, a bucket, whether it has members, and a version.
+constexpr std::string_view kChangeMethod = "groups.change_presence";
+
+}  // namespace
+
+PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& membership,
+                                   RequestService& requests, GroupPresence& presence,
+                                   std::function<void(NodeId)> on_client)
+    : endpoint_(endpoint),
+      membership_(membership),
+      requests_(requests),
+      presence_(presence),
+      on_client_(std::move(on_client)) {
+  requests.register_method(Bytes(kExportMethod), [this](ReplyAddress address, ByteView) {
+    requests_.send_reply(address, export_table());
+  });
+  requests.register_method(Bytes(kRelayMethod),
+                           std::bind_front(&PresenceExchange::handle_relay_request, this));
+  requests.register_method(Bytes(kChangeMethod), [this](ReplyAddress address, ByteView change) {
+    apply_change(change);
+    requests_.send_reply(address, {});
+  });
+}
+
+Bytes PresenceExchange::export_table() const {
+  Bytes table;
+  ByteWriter writer(table);
+  for (const auto& [node, buckets] : presence_.list_entries()) {
+    writer.write_raw(encode_fields(node, is_client_node(membership_, node)));
+    write_fixed_list(writer, buckets);
+  }
+  return table;
+}
+
+void PresenceExchange::merge_table(ByteView table) {
+  for (ByteReader reader(table); !reader.is_at_end();) {
+    const auto node = reader.read_fixed<NodeId>();
+    const bool is_client = reader.read_byte() != 0;
+    const auto buckets = read_fixed_list<GroupBucket>(reader);
+    if (node == endpoint_.get_node_id() || endpoint_.has_exited(node)) continue;
+    for (const GroupBucket bucket : buckets) presence_.set_presence(node, bucket, true);
+    track_node(node, is_client);
+  }
+}
+
+void PresenceExchange::apply_change(ByteView change) {
+  ByteReader reader(change);
+  const auto node = reader.read_fixed<NodeId>();
+  const bool is_client = reader.read_byte() != 0;
+  const auto bucket = reader.read_fixed<GroupBucket>();
+  const bool has_members = reader.read_byte() != 0;
+  if (endpoint_.has_exited(node)) return;
+  presence_.set_relayed_presence(node, bucket, has_members, reader.read_fixed<uint64_t>());
+  track_node(node, is_client);
+}
+
+void PresenceExchange::track_node(NodeId node, bool is_client) {
+  if (is_client) return on_client_(node);
+  if (const Member* server = membership_.find_member(node)) presence_.record_member_change(*server);
+}
+
+void PresenceExchange::import_table() {
+  const Member* oldest = nullptr;
+  for (const Member* server : membership_.get_servers()) {
+    if (server->id != endpoint_.get_node_id() && !membership_.is_down(server->id) &&
+        (oldest == nullptr || server->join_order < oldest->join_order))
+      oldest = server;
+  }
+  is_importing_ = oldest != nullptr;
+  if (!is_importing_) return;
+  requests_.send_request(oldest->id, kExportMethod, {}, [this](std::optional<ByteView> reply) {
+    if (!reply) return import_table();
+    is_importing_ = false;
+    merge_table(*reply);
+  });
+}
+
+void PresenceExchange::relay_presence(GroupBucket bucket, bool has_members,
+                                      std::function<void()> on_done) {
+  if (!has_members && relayed_buckets_.erase(bucket) == 0) return on_done();
+  const std::vector<NodeId> servers = presence_.list_unreachable_servers();
+  if (servers.empty()) return on_done();
+  if (has_members) relayed_buckets_.insert(bucket);
+  std::vector<NodeId> peers;
+  for (const Member* server : membership_.get_servers()) peers.push_back(server->id);
+  for (const auto& [client, member] : membership_.get_clients()) peers.push_back(client);
+  Bytes request;
+  ByteWriter writer(request);
+  write_fixed_list(writer, servers);
+  request += encode_fields(endpoint_.get_node_id(), membership_.get_self().is_client, bucket,
+                           has_members, ++last_version_);
+  send_requests(peers, kRelayMethod, request, std::move(on_done));
+}
+
+void PresenceExchange::handle_relay_request(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto servers = read_fixed_list<NodeId>(reader);
+  send_requests(servers, kChangeMethod, reader.get_remaining(),
+                [this, address] { requests_.send_reply(address, {}); });
+}
+
+/// Skips the `nodes` that are down.
+void PresenceExchange::send_requests(const std::vector<NodeId>& nodes, std::string_view method,
+                                     ByteView request, std::function<void()> on_done) {
+  const auto arrive = make_completion_barrier(nodes.size(), std::move(on_done));
+  for (const NodeId node : nodes) {
+    if (membership_.is_down(node)) {
+      arrive();
+    } else {
+      requests_.send_request(node, method, request,
+                             [arrive](std::optional<ByteView>) { arrive(); });
+    }
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "cluster/groups/group_presence.h"
+#include "cluster/request_service.h"
+
+namespace alate {
+
+/// Tells a server the presence of nodes that cannot reach it. The next snapshot from such a node
+/// replaces that.
+class PresenceExchange {
+ public:
+  /// `on_client` gets each client whose presence arrives.
+  PresenceExchange(Endpoint& endpoint, const Membership& membership, RequestService& requests,
+                   GroupPresence& presence, std::function<void(NodeId)> on_client);
+
+  /// For a server that has just joined: copies the table of the oldest other one.
+  void import_table();
+  bool is_importing() const { return is_importing_; }
+
+  /// Asks every reachable peer to tell the unreachable servers whether this node has members in
+  /// `bucket`. Calls `on_done` when each has done so or failed, or at once if there is nothing to
+  /// tell.
+  void relay_presence(GroupBucket bucket, bool has_members, std::function<void()> on_done);
+
+ private:
+  Bytes export_table() const;
+  void merge_table(ByteView table);
+  void apply_change(ByteView change);
+  /// Starts the timeout after which an unreachable `node` no longer counts.
+  void track_node(NodeId node, bool is_client);
+  void send_requests(const std::vector<NodeId>& nodes, std::string_view method, ByteView request,
+                     std::function<void()> on_done);
+  void handle_relay_request(ReplyAddress address, ByteView request);
+
+  Endpoint& endpoint_;
+  const Membership& membership_;
+  RequestService& requests_;
+  GroupPresence& presence_;
+  std::function<void(NodeId)> on_client_;
+  std::set<GroupBucket> relayed_buckets_;  // Those whose last relayed change was a join.
+  uint64_t last_version_ = 0;
+  bool is_importing_ = false;
+};
+
+}  // namespace alate
