@@ -6,7 +6,6 @@
 - **Cause:** The destination discarded the snapshot, on the assumption that the process belonged to its source and had
   been killed.
 - **Fix:** The state names the owner. The timeout applies only if that is the source or has been abandoned.
-- **Not fixed:** A daemon that moves from one client to another. Clients are not told of the exits of other clients, so
-  without the timeout the snapshot of every crashed client would leak. That needs a query to a server.
-- **Cost:** If such a source has crashed, the server keeps the snapshot, and its drain lists it and fails.
-- **Test:** `LateCommit` in `tests/unit/cluster/simulation/redelivery_test.cpp`, whose last test is an expected failure.
+  Clients are not told of the exits of other clients, so a client that holds a snapshot asks a server every 30 s.
+- **Cost:** If such a source has crashed unnoticed, the destination keeps the snapshot, and a server's drain lists it and fails.
+- **Test:** `LateCommit` in `tests/unit/cluster/simulation/redelivery_test.cpp`.

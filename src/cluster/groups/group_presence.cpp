@@ -6,18 +6,19 @@
 
 namespace alate {
 
-GroupBucket compute_group_bucket(std::string_view name) {
-  return hash_group_name(name) % GroupPresence::kBucketCount;
-}
+GroupBucket compute_group_bucket(std::string_view name) { return hash_group_name(name); }
 
 void GroupPresence::set_presence(NodeId node, GroupBucket bucket, bool has_members) {
-  if (bucket >= kBucketCount) throw DecodeError("group bucket out of range");
-  if (buckets_by_node_[node].set(bucket, has_members).none()) buckets_by_node_.erase(node);
+  auto& buckets = buckets_by_node_[node];
+  if (has_members) {
+    buckets.insert(bucket);
+  } else if (buckets.erase(bucket); buckets.empty()) {
+    buckets_by_node_.erase(node);
+  }
 }
 
 void GroupPresence::set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members,
                                          uint64_t version) {
-  if (bucket >= kBucketCount) throw DecodeError("group bucket out of range");
   RelayedChange& change = relayed_changes_[node][bucket];
   if (version > change.version) change = {version, has_members};
 }
@@ -41,7 +42,7 @@ std::vector<NodeId> GroupPresence::list_hosts(std::string_view name) const {
   const GroupBucket bucket = compute_group_bucket(name);
   std::vector<NodeId> hosts;
   for (const auto& [node, buckets] : buckets_by_node_) {
-    if (buckets.test(bucket) && may_be_alive(node)) hosts.push_back(node);
+    if (buckets.contains(bucket) && may_be_alive(node)) hosts.push_back(node);
   }
   for (const auto& [node, changes] : relayed_changes_) {
     const auto change = changes.find(bucket);
@@ -53,11 +54,8 @@ std::vector<NodeId> GroupPresence::list_hosts(std::string_view name) const {
 
 std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
   std::map<NodeId, std::vector<GroupBucket>> entries;
-  for (const auto& [node, buckets] : buckets_by_node_) {
-    for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-      if (buckets.test(bucket)) entries[node].push_back(static_cast<GroupBucket>(bucket));
-    }
-  }
+  for (const auto& [node, buckets] : buckets_by_node_)
+    entries[node].assign(buckets.begin(), buckets.end());
   for (const auto& [node, changes] : relayed_changes_) {
     for (const auto& [bucket, change] : changes) {
       if (change.has_members) entries[node].push_back(bucket);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <map>
 #include <string_view>
@@ -10,8 +10,8 @@
 
 namespace alate {
 
-/// A hash of a group name. Groups with equal buckets are not distinguished.
-using GroupBucket = uint16_t;
+/// The hash of a group name. A collision can only make a lookup raise unnecessarily.
+using GroupBucket = uint64_t;
 
 GroupBucket compute_group_bucket(std::string_view name);
 
@@ -19,8 +19,6 @@ GroupBucket compute_group_bucket(std::string_view name);
 /// it, so that a lookup can tell whether an unreachable node may have members.
 class GroupPresence {
  public:
-  static constexpr size_t kBucketCount = 8192;
-
   GroupPresence(const Endpoint& endpoint, const Membership& membership)
       : endpoint_(endpoint), membership_(membership) {}
 
@@ -50,7 +48,7 @@ class GroupPresence {
 
   const Endpoint& endpoint_;
   const Membership& membership_;
-  std::map<NodeId, std::bitset<kBucketCount>> buckets_by_node_;
+  std::map<NodeId, boost::unordered_flat_set<GroupBucket>> buckets_by_node_;
   std::map<NodeId, std::map<GroupBucket, RelayedChange>> relayed_changes_;
   std::map<NodeId, Instant> failure_times_;  // Of the servers that gossip reports as down.
 };

@@ -205,12 +205,11 @@ TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
 }
 
 TEST_F(GroupScenario, JoinInAnAnnouncedBucketWaitsForTheCaches) {
-  size_t other_group = 0;
-  while (compute_group_bucket(std::to_string(other_group)) != compute_group_bucket(kGroupName))
-    ++other_group;
+  const std::string other_group = std::string(1, '\0') + kGroupName;
+  ASSERT_EQ(compute_group_bucket(other_group), compute_group_bucket(kGroupName));
   simulation_.run_process(create_process(second_client_),
                           [&](ModelNode& node, ModelProcess& process) {
-                            node.set_membership(process, std::to_string(other_group), true, [] {});
+                            node.set_membership(process, other_group, true, [] {});
                           });
   fill_cache();
   stall_links_to_servers(second_client_);
