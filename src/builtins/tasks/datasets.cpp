@@ -145,8 +145,8 @@ Value get_dataset(CallContext& call, Value name) {
       entry != recent_values.end() && !has_waited && !is_in_critical_section()) {
     return entry->second;
   }
-  const auto answer = await_result<FetchAnswer>(
-      [&](auto on_done) { fetch_with_revision(written_name, on_done); }, {.is_restartable = true});
+  const auto answer = await_query_result<FetchAnswer>(
+      [&](auto on_done) { fetch_with_revision(written_name, on_done); });
   if (!answer) return call.suspend();
   const auto& [result, revision] = *answer;
   if (const auto* failure = std::get_if<Failure>(&result)) throw make_failure_error(*failure);
@@ -168,9 +168,8 @@ Value drop_dataset(CallContext& call, Value name) {
 
 Value list_holders(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  const auto result = await_result<DatasetStore::HolderListResult>(
-      [&](auto on_done) { get_datasets().list_holders(written_name, on_done); },
-      {.is_restartable = true});
+  const auto result = await_query_result<DatasetStore::HolderListResult>(
+      [&](auto on_done) { get_datasets().list_holders(written_name, on_done); });
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
   std::set<std::string> node_names;
@@ -190,8 +189,8 @@ std::string format_name_prefix(Value prefix) {
 
 Value list_dataset_names(CallContext& call, Value prefix) {
   const std::string text = format_name_prefix(prefix);
-  const auto result = await_result<DatasetStore::ListResult>(
-      [&](auto on_done) { get_datasets().list_datasets(text, on_done); }, {.is_restartable = true});
+  const auto result = await_query_result<DatasetStore::ListResult>(
+      [&](auto on_done) { get_datasets().list_datasets(text, on_done); });
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
   std::deque<ListedDataset> datasets = *std::get<0>(*result);

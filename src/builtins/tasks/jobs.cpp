@@ -39,7 +39,7 @@ bool await_change(const Start& start) {
 /// suspend.
 template <typename Result, typename Start>
 std::optional<Result> await_query(const Start& start) {
-  auto result = await_result<std::variant<Result, Failure>>(start, {.is_restartable = true});
+  auto result = await_query_result<std::variant<Result, Failure>>(start);
   if (!result) return std::nullopt;
   if (const auto* failure = std::get_if<Failure>(&*result))
     throw make_failure_error(*failure, ErrorKind::kGeneral);

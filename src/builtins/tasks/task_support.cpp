@@ -1,8 +1,10 @@
 #include "builtins/tasks/task_support.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "builtins/sharing/outdated_procedures.h"
+#include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
@@ -40,6 +42,20 @@ bool is_small_datum(Value name) {
 }
 
 }  // namespace
+
+bool try_schedule_retry(const Failure* failure, std::function<void()> retry) {
+  constexpr std::chrono::milliseconds kRetryInterval{250};
+  if (failure == nullptr || (failure->kind != FailureKind::kNodeDownNotApplied &&
+                             failure->kind != FailureKind::kHoldersLost))
+    return false;
+  Endpoint& endpoint = get_node().get_endpoint();
+  const Membership& membership = get_node().get_membership();
+  const bool may_succeed = std::ranges::any_of(membership.get_servers(), [&](const Member* server) {
+    return may_reconnect(endpoint, membership, server->id);
+  });
+  if (may_succeed) endpoint.start_timer(kRetryInterval, std::move(retry));
+  return may_succeed;
+}
 
 SchemeError make_failure_error(const Failure& failure, ErrorKind invalid_name_kind) {
   if (failure.kind == FailureKind::kInvalidName) return {invalid_name_kind, failure.message};

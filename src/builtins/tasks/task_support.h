@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <variant>
 
 #include "builtins/processes/process_support.h"
 #include "node/components/task_component.h"
@@ -27,6 +28,36 @@ std::optional<Result> await_result(const Start& start, const RequestOptions& opt
       options);
   if (!answer) return std::nullopt;
   return std::any_cast<Result>(std::move(answer->data));
+}
+
+template <typename Success>
+const Failure* find_failure(const std::variant<Success, Failure>& result) {
+  return std::get_if<Failure>(&result);
+}
+
+template <typename Result, typename Details>
+const Failure* find_failure(const std::pair<Result, Details>& result) {
+  return find_failure(result.first);
+}
+
+/// If `failure` may be due to the network of this client, which has just woken, calls `retry` after
+/// a delay and returns true. Needs the NodeLock.
+bool try_schedule_retry(const Failure* failure, std::function<void()> retry);
+
+/// As await_result(), for a query that changes nothing, and so can wait for a client's network.
+template <typename Result, typename Start>
+std::optional<Result> await_query_result(const Start& start) {
+  const auto start_attempt = [&](auto on_done) {
+    start([on_done](const Result& result) {
+      if (!try_schedule_retry(find_failure(result), [on_done] { on_done(std::nullopt); }))
+        on_done(result);
+    });
+  };
+  for (;;) {
+    auto attempt = await_result<std::optional<Result>>(start_attempt, {.is_restartable = true});
+    if (!attempt) return std::nullopt;
+    if (*attempt) return std::move(*attempt);
+  }
 }
 
 SchemeError make_failure_error(const Failure& failure,

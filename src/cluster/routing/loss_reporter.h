@@ -18,7 +18,7 @@ class LossReporter {
     GlobalId target;
     SignalKind kind = SignalKind::kMessage;  ///< Or kReply, or kKill.
 
-    auto operator<=>(const UnreportedLoss&) const = default;
+    auto operator<=>(const UnreportedLoss&) const = default;  // NOLINT(*-use-nullptr)
   };
 
   explicit LossReporter(RoutingContext& context) : context_(context) {}
