@@ -18,6 +18,7 @@
 #include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -63,7 +64,13 @@ class ChargedAccount final : public BatchAccount {
 };
 
 ResultKind classify_raised_value(Value raised) {
-  return ConditionRef::matches(raised) && ConditionRef(raised).has_kind(ErrorKind::kDatasetLost)
+  if (!ConditionRef::matches(raised)) return ResultKind::kRaised;
+  const ConditionRef condition(raised);
+  // An error from the catalog names no node that is down, and so has the name of this one.
+  const Value node = load_slot(raised, ConditionRef::kNode);
+  const bool is_catalog_error = condition.has_kind(ErrorKind::kNodeDown) && is_symbol(node) &&
+                                get_symbol_name(node) == get_node().get_options().name;
+  return is_catalog_error || condition.has_kind(ErrorKind::kDatasetLost)
              ? ResultKind::kDatasetUnreachable
              : ResultKind::kRaised;
 }
