@@ -3,12 +3,18 @@
 - **Found by:** An independent model tester.
 - **Symptom:** After a map had used a variable with a list of procedures, they ignored later definitions, also in the owner.
 - **Cause:** Storing in a shared cell is a send, and a sent closure keeps its definitions, because other processes may be running it.
-- **Fix:** The cell is left alone, so running processes keep their definitions. The defining process reads an updated read-only copy of the
-  content. When it next sends the cell, it stores that copy if no other process can observe the store, and otherwise raises.
-- **Cost:** Only in a process that has made such a definition: each send traverses the value once more, and the first read of each content with a
-  procedure traverses that. `freeze` copies definitions instead of using a snapshot.
-- **Failed attempts:** A warning alone left the wrong answer. A cache that held the contents kept them alive, so it has keys instead. Storing in `define`
-  would change running processes, and raising there would refuse a `define` that is followed by a store.
-- **Limits:** The warning remains for earlier references to the content, sends of a remote box, and a process that has migrated. A copy that came back
-  from another process is updated like the owner's own. A process that a finished task has left behind sees the automatic store.
-- **Tests:** The case `redefinition_misses_shared_cell`, and `tests/scheme/cluster/outdated_procedures_test.scm`.
+- **Fix:** The cell is left alone, so running processes keep their definitions. The defining process gets an error when it reads or sends the cell
+  while it has such a procedure. Three promises conflict otherwise: a running holder keeps its definitions, the owner follows `define`, and
+  both read one content.
+- **Cost:** The error also stops a program that would only have used the content's data, and a registry that can only grow must be created again.
+  In a process that has made such a definition, each send traverses the value once more, and so does the first read of each content with a
+  procedure. `freeze` copies definitions instead of using a snapshot.
+- **Failed attempts:** A warning alone left the wrong answer. Raising in `define` would refuse one that is followed by a store. Giving the defining
+  process an updated copy, and storing that if no other process could observe it, passed the case, but a second model tester broke it in several ways:
+  the copy split records that two cells shared, `box-cas!` never matched it, it missed writes to redefined data, a process that a task had spawned
+  saw the store, a forced promise ran again, and reading a queue became quadratic. It was undone.
+- **Limits:** Only the warning covers other references to the content, a box on another node, and a process that has migrated.
+- **Tests:** The case `redefinition_misses_shared_cell`, and `tests/scheme/cluster/outdated_procedures_test.scm`. The second tester's cases are
+  `redefinition_splits_shared_records`, `redefinition_fails_every_box_cas`, `redefined_data_is_stale_in_shared_cell`,
+  `redefinition_reaches_process_of_task`, `redefinition_forces_promise_again` and `redefinition_makes_queue_quadratic`.
+  `redefinition_blocks_private_variable` is an expected failure.

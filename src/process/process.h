@@ -114,7 +114,6 @@ struct ProcessFlags {
   bool is_restored : 1 = false;  ///< That message is a ProcessSnapshot::state instead.
   bool has_memory_warning : 1 = false;  ///< It got a limit error, and has not shrunk since.
   bool has_used_transport : 1 = false;
-  bool has_spawned_or_sent : 1 = false;  ///< Sends that take the fast local path do not count.
   bool has_used_timer : 1 = false;
   bool defers_migration : 1 = false;
   bool has_collected_for_spawn : 1 = false;

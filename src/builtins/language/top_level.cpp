@@ -122,8 +122,8 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   if (const Value cell = binding.get_storing_cell(); is_symbol(cell)) {
     const Value name = binding.get_name();
     const std::string warning = fmt::format(
-        "warning: {} is shared and has a procedure that uses {}; running processes, and earlier "
-        "references to its content, keep the previous definition\n",
+        "warning: a procedure that was stored in {} keeps the previous definition of {}, because "
+        "that cell is shared with other processes; store the procedure again\n",
         get_symbol_name(cell), is_symbol(name) ? get_symbol_name(name) : "a library's variable");
     if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
       return kSignal;

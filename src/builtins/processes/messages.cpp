@@ -39,7 +39,6 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
       wait_for_mailbox(worker, signal)) {
     return SendStatus::kBufferFull;
   }
-  worker.get_process().flags.has_spawned_or_sent |= signal.kind != SignalKind::kInspect;
   const SendStatus status = route_signal(worker.get_runtime(), signal, payload, &call.get_heap());
   if (status == SendStatus::kSent) worker.get_meter().count_message();
   call.get_heap().charge_fuel(kFuelPerSend);
@@ -83,13 +82,13 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 }
 
 [[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
-  prepare_cells_for_send(call, value);
+  check_sent_cells(call, value);
   return try_send_locally(call, target, value) ? kUnspecified
                                                : send_by_any_route(call, target, value);
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {
-  prepare_cells_for_send(call, message);
+  check_sent_cells(call, message);
   if (try_send_locally(call, target, message)) return kTrue;
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
@@ -124,7 +123,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   }
   if (kind != SignalKind::kInspect && !acquire_signal_permission(call, target))
     return call.suspend();
-  prepare_cells_for_send(call, payload);
+  check_sent_cells(call, payload);
   const RequestToken token = begin_signal_request(target, timeout);
   SendStatus status = SendStatus::kNodeDown;
   try {
@@ -181,7 +180,7 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .ref = get_cdr(from),
                       .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  prepare_cells_for_send(call, value);
+  check_sent_cells(call, value);
   const Value payload =
       attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call, value));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();

@@ -81,8 +81,7 @@ Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Sign
   Owner& owner = *get_process(call).owner;
   const Value start =
       make_start(call, arguments.thunk, call.get_dynamic(DynamicRegister::kParameters));
-  prepare_cells_for_send(call, start);
-  get_process(call).flags.has_spawned_or_sent = true;
+  check_sent_cells(call, start);
   if (!arguments.node || arguments.node->is_local())
     return spawn_locally(call, start, owner, watch);
   return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
@@ -127,8 +126,7 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
 Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   if (!acquire_effect_permission()) return call.suspend();
   const Value start = make_start(call, thunk, list_detached_bindings(call));
-  prepare_cells_for_send(call, start);
-  get_process(call).flags.has_spawned_or_sent = true;
+  check_sent_cells(call, start);
   check_daemon_placement(call.get_heap(), node, start);
   // The scope of a process without a client identifies its --load program.
   const OwnerId& parent = get_current_owner().get_id();

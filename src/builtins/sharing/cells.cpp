@@ -41,7 +41,7 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   if (state.content != kSignal) log.record_read(state.version);
-  return update_outdated_procedures(call, cell, state.content);
+  return require_current_procedures(call, cell, state.content);
 }
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
@@ -244,7 +244,7 @@ Value begin_update(CallContext& call, CellRef box) {
 }
 
 Value get_updated_content(CallContext& call, CellRef box) {
-  return update_outdated_procedures(call, get_shared_cell(box), get_home_cell(box).get_content());
+  return require_current_procedures(call, get_shared_cell(box), get_home_cell(box).get_content());
 }
 
 Value commit_update(CallContext& call, CellRef box, Value content) {

@@ -85,7 +85,7 @@ NodeId resolve_node_name(NodeNameRef name) {
 
 Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters) {
   Heap& heap = call.get_heap();
-  for (const Value value : {procedure, parameters}) prepare_cells_for_send(call, value);
+  for (const Value value : {procedure, parameters}) check_sent_cells(call, value);
   const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
   return encode_value(heap, heap.make_list({frozen, parameters}), {.keeps_read_only = true});
 }

@@ -147,7 +147,6 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
     if (done.charge) {
-      --unfinished_async_count;
       done.extract_reads();
       done.unpin_result();
     }
@@ -170,7 +169,7 @@ void add_task(CallContext& call, TaskHandle& handle, Value arguments,
   if (const Value seed = peek_child_seed(call); !seed.is_false())
     arguments = heap.make_object(ObjectType::kVector, {seed, arguments});
   try {
-    prepare_cells_for_send(call, arguments);
+    check_sent_cells(call, arguments);
     handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
                            dataset_name ? format_datum_name(*dataset_name) : "");
   } catch (const SchemeError&) {
@@ -200,7 +199,6 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   handle.group->charge.emplace(get_process(call).get_account(),
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
   handle.is_async = true;
-  ++unfinished_async_count;
   call.get_heap().charge_fuel(kFuelPerTask);
   submit_group(handle);
   return kUnspecified;

@@ -24,7 +24,7 @@ CopyPolicy make_freeze_policy(SegmentKind kind) {
   using enum SegmentKind;
   CopyPolicy policy =
       make_send_policy({.keeps_read_only = kind == kLiteral || kind == kCellContent});
-  // A snapshot in a shared cell follows its owner's definitions, which a frozen procedure must not.
+  // A snapshot in a shared cell can become outdated, which a frozen procedure must not.
   if (kind == kFrozen) policy.uses_snapshots = false;
   return policy;
 }

@@ -125,32 +125,34 @@ bool SegmentInstance::has_closure() const {
   return is_found;
 }
 
-bool SegmentInstance::may_reach_closure_or_cell() const {
-  if (is_writable_) return true;
-  if (const std::optional<bool> known = primary_->reaches_closure_or_cell_) return *known;
+SegmentInstance::Reach SegmentInstance::get_reach() const {
+  if (is_writable_) return {true, true, true};
+  if (const Reach reach = primary_->reach_; reach.is_known) return reach;
   // Segments form an acyclic graph. One stays pending until those that it points to are known.
   for (std::vector<const SegmentInstance*> pending = {primary_}; !pending.empty();) {
     const SegmentInstance& segment = *pending.back();
     const size_t pending_count = pending.size();
-    std::optional<bool> result = segment.reaches_closure_or_cell_;
-    if (!result) {
-      result = segment.has_closure();
+    Reach reach = segment.reach_;
+    if (!reach.is_known) {
       scan_slots(segment.get_words(), [&](Value slot) {
-        if (*result || segment.get_offset(slot) < segment.get_size()) return;
-        if (const SegmentInstance* other = find_containing(slot); other == nullptr) {
-          result = is_shared_cell(slot);
-        } else if (const auto known = other->primary_->reaches_closure_or_cell_.load()) {
-          result = known;
-        } else if (other->primary_ != pending.back()) {
+        if (!slot.is_pointer()) return;
+        reach.has_environment |= EnvironmentRef::matches(slot);
+        reach.has_shared_cell |= is_shared_cell(slot);
+        const SegmentInstance* other = find_containing(slot);
+        if (other == nullptr || other == &segment) return;
+        const Reach other_reach = other->primary_->reach_;
+        reach.has_environment |= other_reach.has_environment;
+        reach.has_shared_cell |= other_reach.has_shared_cell;
+        if (!other_reach.is_known && other->primary_ != pending.back())
           pending.push_back(other->primary_);
-        }
       });
     }
-    if (!*result && pending.size() > pending_count) continue;
-    segment.reaches_closure_or_cell_ = result;
-    pending.resize(pending_count - 1);
+    if (pending.size() > pending_count) continue;
+    reach.is_known = true;
+    segment.reach_ = reach;
+    pending.pop_back();
   }
-  return primary_->reaches_closure_or_cell_.load() == true;
+  return primary_->reach_;
 }
 
 std::string_view SegmentInstance::get_subject() const {

@@ -72,9 +72,13 @@ class alignas(16) SegmentInstance final : public Segment {
 
   /// Whether the segment holds a closure or points to one. The first call scans it.
   bool has_closure() const;
-  /// Whether it is writable, or reaches a closure or a shared cell, also through other segments.
-  /// The first call scans them.
-  bool may_reach_closure_or_cell() const;
+  struct alignas(4) Reach {
+    bool is_known = false;
+    bool has_environment = false;
+    bool has_shared_cell = false;
+  };
+  /// What it may reach, also through other segments. The first call scans them.
+  Reach get_reach() const;
 
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
   /// For the primary: whether any instance of this content has had the kind kCellContent.
@@ -108,6 +112,7 @@ class alignas(16) SegmentInstance final : public Segment {
 
   /// Differs from that of every other instance in the cluster, unless its creator has replaced it.
   uint64_t id = generate_id();
+  const Instant creation_time = Clock::now();
   /// Whether the hash covers `id`, so that no node takes equal segments for one object.
   bool has_identity = false;
   /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
@@ -134,7 +139,7 @@ class alignas(16) SegmentInstance final : public Segment {
   bool is_writable_ = false;
   mutable std::atomic<bool> has_cell_instance_ = false;
   mutable std::atomic<std::optional<bool>> has_closure_;
-  mutable std::atomic<std::optional<bool>> reaches_closure_or_cell_;
+  mutable std::atomic<Reach> reach_ = Reach{false, false, false};
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;

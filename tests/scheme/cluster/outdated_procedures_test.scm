@@ -1,68 +1,60 @@
-;; A process reads the procedures in a shared cell with its current definitions, while running
-;; processes keep theirs.
+;; After a `define`, a process cannot use a shared cell whose procedures keep the previous
+;; definition, while running processes still can.
 
 (load "tests/scheme/cluster/support.scm")
 
+(define-syntax check-outdated
+  (syntax-rules ()
+    ((_ expression) (check-error-message expression "keeps the previous definition"))))
+
 (define (get-rate) 1)
 (define (compute-fee amount) (* amount (get-rate)))
-(define limits (vector 7))
+(define (make-pricers) (alist->hash-table `((fee . ,(lambda () (compute-fee 10))))))
 (define pricers #f)
-(set! pricers (alist->hash-table `((fee . ,compute-fee)
-                                   (double . ,(lambda (amount) (* 2 (compute-fee amount))))
-                                   (limits . ,limits))))
-(define (price-trade kind) ((hash-table-ref pricers kind) 10))
+(set! pricers (make-pricers))
 (define hooks (box '()))
 (define nested (box (lambda () (map (lambda (hook) (hook)) (unbox hooks)))))
-(define (compute-all) (list (price-trade 'fee) (price-trade 'double) ((unbox nested))))
-(check-equal (await (async compute-all)) '(10 20 ()))
-(set-box! hooks (cons (lambda () (get-rate)) (unbox hooks)))
-(set-box! hooks (cons (lambda () 'constant) (unbox hooks)))
-
-;; With no other process, later tasks get the new definition too.
-(define (get-rate) 2)
-(check-equal (compute-all) '(20 40 (constant 2)))
-(check-equal (eq? pricers pricers) #t)
-(check-equal (eq? (hash-table-ref pricers 'limits) limits) #t)
-(check-raises read-only-error? (hash-table-set! pricers 'fee #f))
-(check-equal (await (async compute-all)) '(20 40 (constant 2)))
-
-(define (get-rate) 3)
-(check-equal (parallel-map (lambda (cell) ((cadr (unbox cell)))) (list hooks)) '(3))
-(let ((previous (unbox hooks))) (set-box! hooks (cdr previous)))
-(check-equal (await (async compute-all)) '(30 60 (3)))
-
-;; A task that is running keeps its definitions.
-(define is-released (box #f))
-(define task
-  (async (lambda ()
-           (let poll () (unless (unbox is-released) (sleep 0.01) (poll)))
-           (compute-all))))
-(define (get-rate) 4)
-(check-equal (compute-all) '(40 80 (4)))
-(check-raises error-object? (async compute-all))
-(set-box! is-released #t)
-(check-equal (await task) '(30 60 (3)))
-(check-equal (await (async compute-all)) '(40 80 (4)))
-
-;; So does a server, until the content is stored again.
+(define (compute-all) (list ((hash-table-ref pricers 'fee)) ((unbox nested))))
 (define server
   (spawn (get-server 0)
          (lambda () (let serve () (recv (('call from _) (reply from (compute-all)))) (serve)))))
-(define (get-rate) 5)
-(check-equal (list (compute-all) (call server 'get)) '((50 100 (5)) (40 80 (4))))
-(for-each (lambda (send-value) (check-raises error-object? (send-value compute-all)))
+(set-box! hooks (cons (lambda () (get-rate)) (unbox hooks)))
+
+;; An equal definition changes nothing, and a later one is still noticed.
+(define (get-rate) 1)
+(check-equal (list (compute-all) (await (async compute-all))) '((10 (1)) (10 (1))))
+(define (get-rate) 2)
+(check-outdated (hash-table-size pricers))
+(check-outdated (box-update! hooks values))
+(check-equal (call server 'get) '(10 (1)))
+(check-equal (run-on (get-server 1) (lambda () (compute-fee 1))) 2)
+
+;; Each kind of send raises, also for a cell that another cell reaches, and after a `cons`.
+(set! pricers (make-pricers))
+(set-box! hooks (cons (lambda () 'constant) (unbox hooks)))
+(for-each (lambda (send-value) (check-outdated (send-value compute-all)))
           (list spawn async
                 (lambda (value) (parallel-map procedure? (list value)))
                 (lambda (value) (send server (freeze (list value))))
                 (lambda (value) (call server value))))
-(check-equal (run-on (get-server 1) (lambda () (compute-fee 1))) 5)
-(set! pricers pricers)
-(box-update! hooks values)
-(check-equal (list (call server 'get) (run-on (get-server 1) compute-all))
-             '((50 100 (5)) (50 100 (5))))
 
-;; A result of `freeze` keeps its definitions, and a box on another node is read like a local one.
-(define remote (run-on (get-server 1) (lambda () (box #f))))
-(set-box! remote (list (freeze compute-fee) compute-fee))
-(define (get-rate) 6)
-(check-equal (map (lambda (procedure) (procedure 1)) (unbox remote)) '(5 6))
+;; The error has the content, whose other parts can be stored again.
+(set-box! hooks (list (guard (raised (#t (caar (error-object-irritants raised)))) (unbox hooks))
+                      (lambda () (get-rate))))
+(check-equal (list (compute-all) (call server 'get) (await (async compute-all)))
+             (make-list 3 '(20 (constant 2))))
+
+;; A procedure that is stored after a definition is current, whatever happens to its data.
+(define rates (vector 1))
+(define (get-first-rate) (vector-ref rates 0))
+(set-box! hooks get-first-rate)
+(define rates (vector 2))
+(check-outdated (unbox hooks))
+(set-box! hooks get-first-rate)
+(vector-set! rates 0 3)
+(check-equal ((unbox hooks)) 2)
+
+;; The result of `freeze` is meant to keep its definitions.
+(set-box! hooks (freeze compute-fee))
+(define (get-rate) 3)
+(check-equal ((unbox hooks) 1) 2)

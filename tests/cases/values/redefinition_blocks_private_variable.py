@@ -1,0 +1,20 @@
+# After a `define`, a send of a variable with an outdated procedure raises until its content is
+# stored again. A registry with a private variable has to recover once it stores a new content.
+# The control omits the unrelated `spawn`.
+# case: severity=3
+from harness import IS_CONTROL, check_condition, run_alate
+
+output = run_alate("repl", "--nodes=2", input_text=f"""
+(define (get-rate) 1)
+(define-values (register-pricer! compute-prices)
+  (let ((pricers '()))
+    (values (lambda (pricer) (set! pricers (cons pricer pricers)))
+            (lambda (amount) (map (lambda (pricer) (pricer amount)) pricers)))))
+(register-pricer! (lambda (amount) (* amount (get-rate))))
+(define first-prices (parallel-map compute-prices '(100)))
+{"" if IS_CONTROL else "(define unrelated-pid (spawn (lambda () #t)))"}
+(define (get-rate) 2)
+(register-pricer! (lambda (amount) 0))
+(parallel-map compute-prices '(100))
+""").stdout.strip()
+check_condition(output.endswith(("((0 200))", "((0 100))")), "a list of prices", output)
