@@ -112,6 +112,16 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
   if (route.version != 0) signal_service_.get_resolver().send_route(route.node, {target, route});
   signal_service_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
   inherit_timeout(watch.signal.sender, watch.current_route.node, watch.unconfirmed_duration);
+  // No notice of the target's move can come, and the timeout for it restarts at each arrival.
+  const Route former = watch.confirmed_route;
+  if (former.version >= route.version || membership_.may_answer(former.node)) return;
+  endpoint_.start_timer({}, [this, signal = watch.signal, former] {
+    const std::optional<Route> current = signal_service_.get_watches().find_confirmed_route(signal);
+    if (current && current->version == former.version) {
+      signal_service_.get_loss_reporter().fail_watch(signal, former.node,
+                                                     SignalFailure::kNodeDownUnknown);
+    }
+  });
 }
 
 void Migration::inherit_timeout(GlobalId watcher, NodeId node, Duration unconfirmed_duration) {

@@ -103,6 +103,7 @@ std::vector<GlobalId> HoldTable::restart_holds(NodeId peer) {
     if (context_.routes.get_route(pid).node != peer) continue;
     Hold* hold = find_hold(pid);
     hold->frozen_version.reset();  // The report of the decision may be among the lost frames.
+    record_timeout(pid, *hold, peer);
     schedule_hold(pid);
     if (std::ranges::any_of(hold->queued,
                             [](const auto& held) { return is_spawn(held.signal.kind); }))
@@ -115,15 +116,21 @@ void HoldTable::settle_route(GlobalId pid, NodeId old_node) {
   Hold& hold = get_hold(pid);
   if (!is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
   if (std::exchange(hold.is_settling, true)) return;
-  context_.endpoint.call_when_acknowledged(
-      old_node, [this, pid, old_node, &hold](bool /*is_acknowledged*/) {
-        hold.is_settling = false;
-        schedule_hold(pid);
-        if (context_.endpoint.is_unreachable(old_node) && !context_.endpoint.has_exited(old_node) &&
-            timed_out_hold_times_.emplace(pid, hold.creation_time).second)
-          context_.endpoint.start_timer(kMinLookupTimeout,
-                                        [this, pid] { timed_out_hold_times_.erase(pid); });
-      });
+  context_.endpoint.call_when_acknowledged(old_node,
+                                           [this, pid, old_node, &hold](bool /*is_acknowledged*/) {
+                                             hold.is_settling = false;
+                                             schedule_hold(pid);
+                                             record_timeout(pid, hold, old_node);
+                                           });
+}
+
+/// If `node`, for which `hold` has waited, has timed out, the next node does not get a full
+/// timeout.
+void HoldTable::record_timeout(GlobalId pid, const Hold& hold, NodeId node) {
+  Endpoint& endpoint = context_.endpoint;
+  if (endpoint.is_unreachable(node) && !endpoint.has_exited(node) &&
+      timed_out_hold_times_.emplace(pid, hold.creation_time).second)
+    endpoint.start_timer(kMinLookupTimeout, [this, pid] { timed_out_hold_times_.erase(pid); });
 }
 
 void HoldTable::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {

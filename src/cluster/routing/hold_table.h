@@ -65,6 +65,7 @@ class HoldTable {
   void set_watched_node(Hold& hold, NodeId node);
   void start_lookup_timer(GlobalId pid, Hold& hold, Route route);
   bool has_lookup_expired(const Hold& hold, Route route) const;
+  void record_timeout(GlobalId pid, const Hold& hold, NodeId node);
   void inherit_timeout(GlobalId pid, NodeId node);
   void advance_hold(GlobalId pid);
   /// Returns the node that the remaining signals wait for, if any.

@@ -49,6 +49,15 @@ void LossReporter::fail_epoch(NodeId peer) {
   for (const LostSignal& entry : lost) context_.retries.park_signal(entry.signal, peer);
   for (const RoutedSignal& watch : watches)
     fail_watch(watch, peer, SignalFailure::kNodeDownUnknown);
+  for (const LostSignal& entry : lost) {
+    // A watch whose target has since left `peer`, perhaps without it, is not among `watches`.
+    if (!starts_watch(entry.signal.kind) ||
+        context_.routes.get_route(entry.signal.target).node == peer)
+      continue;
+    const std::optional<Route> route = context_.watches.find_confirmed_route(entry.signal);
+    if (route && route->node == peer)
+      fail_watch(entry.signal, peer, SignalFailure::kNodeDownUnknown);
+  }
   abandon_unsent_signals(unsent, peer);
   context_.retries.retry_lost_signals(peer);
   context_.sender.wake_blocked_senders(peer);

@@ -69,6 +69,50 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfItBouncesToACrash
   EXPECT_TRUE(wait_for_report(watcher, 5s));
 }
 
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfBothNodesCrashAfterTheCommit) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(second_client_);
+  network_.run_for(1s);
+  network_.stall_link(third_client_, second_client_, 200ms);
+  prepare_migration(target, third_client_);
+  start_monitor(watcher, target);
+  network_.run_for(100ms);  // The monitor has bounced, and waits for the decision.
+  network_.block_link(second_client_, first_client_);
+  network_.run_for(200ms);
+  ASSERT_EQ(world_.last_nodes.at(target), third_client_);
+  crash_node(second_client_);
+  crash_node(third_client_);
+  EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
+TEST_F(OverlappingFailures, LostMonitorFailsWithItsEpochAlthoughItsTargetHasMoved) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(second_client_);
+  network_.partition_pair(first_client_, second_client_);
+  start_monitor(watcher, target);
+  network_.run_for(3s);
+  migrate_process(target, third_client_);
+  send_message(target, watcher);  // Carries the new route.
+  EXPECT_TRUE(wait_for_report(watcher, 1900ms));
+  network_.heal_partitions();
+}
+
+TEST_F(OverlappingFailures, UnconfirmedMonitorFailsAlthoughItsWatcherKeepsMigrating) {
+  const GlobalId watcher = create_process(get_server(0));
+  const GlobalId target = create_process(get_server(1));
+  start_monitor(watcher, target);
+  network_.run_for(1s);
+  network_.block_link(get_server(1), get_server(0));  // The notice of the move is lost.
+  migrate_process(target, third_client_);
+  crash_node(get_server(1));
+  send_message(target, watcher);
+  for (size_t index = 0; index < 9; ++index) {
+    network_.run_for(500ms);
+    migrate_process(watcher, get_server(2 + index % 2));
+  }
+  EXPECT_TRUE(get_process(watcher).watches.empty());
+}
+
 TEST_F(OverlappingFailures, ReportDoesNotWaitForTheWatchersCrashedFormerNode) {
   const GlobalId watcher = create_process(second_client_);
   start_monitor(watcher, create_process(third_client_));
