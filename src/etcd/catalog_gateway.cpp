@@ -88,6 +88,7 @@ void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
   if (selected.key != voter_.key || selected.health.term != voter_.health.term)
     catalog_.restart_attempts();
   voter_ = std::move(selected);
+  catalog_.set_quorum(has_quorum());
   catalog_.set_full_disk_machines(std::move(full_disk_machines));
   catalog_.set_space_left(voter_.health.is_full ? SpaceLeft::kNone
                           : voter_.health.database_bytes >= kMaxCatalogBytes

@@ -32,6 +32,7 @@ class EtcdCatalog final : public Catalog {
   void handle_tick();
   /// The voter or the leader has changed, so attempts in flight may never be answered.
   void restart_attempts() { route_.client.close_connections(); }
+  void set_quorum(bool has_quorum) { route_.has_quorum = has_quorum; }
   void set_space_left(SpaceLeft space) { space_left_ = space; }
   /// Whether a checksum has failed since the last call.
   bool take_corruption_flag() { return std::exchange(route_.has_returned_corrupt_record, false); }

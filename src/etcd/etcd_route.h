@@ -10,6 +10,7 @@ struct EtcdRoute {
   EtcdClient client;
   /// Cleared by a failed attempt, and set again at the next tick, which paces retries.
   bool is_usable = false;
+  bool has_quorum = false;  ///< By the latest health check of the voter.
   bool has_returned_corrupt_record = false;
 
   /// Calls `decode` if `response` is a success. Returns the error of either, or an empty string.

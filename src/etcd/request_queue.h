@@ -20,6 +20,7 @@ struct PendingRequest {
   Catalog::Callback callback;      ///< Empty once the request has completed.
   Instant deadline;
   bool may_have_applied = false;
+  bool was_write_refused = false;
   std::string last_error;
 
   bool is_complete() const { return !callback; }

@@ -17,6 +17,8 @@ constexpr size_t kMaxReadBatchCount = 2;
 constexpr size_t kMaxBatchRequestCount = 256;
 /// A batch ends with the transaction that takes it past this size.
 constexpr size_t kBatchBytes = size_t{512} << 10;
+/// A write whose attempt is unanswered at its deadline has an unknown outcome.
+constexpr std::chrono::seconds kRefusalTimeout{1};
 
 /// The keys of the transactions in one batch.
 class BatchKeys {
@@ -83,7 +85,12 @@ void TransactionBatcher::send_batches() {
   }
 }
 
-TransactionBatcher::Batch TransactionBatcher::take_batch(RequestQueue& queue) {
+bool TransactionBatcher::should_await_quorum(const PendingRequest& request) const {
+  return request.was_write_refused && !route_.has_quorum &&
+         request.deadline - Clock::now() < kRefusalTimeout;
+}
+
+TransactionBatcher::Batch TransactionBatcher::take_batch(RequestQueue& queue) const {
   Batch batch;
   Batch conflicts;
   BatchKeys keys;
@@ -93,7 +100,7 @@ TransactionBatcher::Batch TransactionBatcher::take_batch(RequestQueue& queue) {
     PendingRequestPtr request = std::move(queue.front());
     queue.pop_front();
     if (request->is_complete()) continue;
-    const bool is_added = keys.try_add_transaction(request->transaction);
+    const bool is_added = !should_await_quorum(*request) && keys.try_add_transaction(request->transaction);
     if (is_added) byte_count += measure_transaction(request->transaction);
     (is_added ? batch : conflicts).push_back(std::move(request));
   }
@@ -160,7 +167,10 @@ void TransactionBatcher::send_write_batch(WriteLane& lane) {
     const std::string error = route_.decode_response(
         response, [&] { handle_write_response(lane, fence, response.body); });
     record_error(lane.batch, error);
-    if (response.was_refused && is_first_attempt) return_batch(lane.batch, write_queue_);
+    if (response.was_refused && is_first_attempt) {
+      for (const PendingRequestPtr& request : lane.batch) request->was_write_refused = true;
+      return_batch(lane.batch, write_queue_);
+    }
     send_batches();
   };
   route_.client.send_request("KV/Txn", body, kAttemptTimeout, std::move(on_response));

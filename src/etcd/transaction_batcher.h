@@ -40,7 +40,9 @@ class TransactionBatcher {
     bool is_busy = false;
   };
 
-  static Batch take_batch(RequestQueue& queue);
+  /// Whether another attempt would probably be refused too, and might not be answered in time.
+  bool should_await_quorum(const PendingRequest& request) const;
+  Batch take_batch(RequestQueue& queue) const;
   static void return_batch(Batch& batch, RequestQueue& queue);
   void send_read_batch();
   /// Evaluates the conditions of `batch` at `revision`, or at the latest one if that is zero.
