@@ -5,6 +5,7 @@
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
+#include "codec/wire/code_blob.h"
 #include "data/hash_table.h"
 #include "data/lists.h"
 #include "objects/ephemeron_table.h"
@@ -52,6 +53,14 @@ ClosureUses find_closure_uses(BindingTable bindings, Value programs) {
   return uses;
 }
 
+/// Returns the code that `code` becomes if it arrives from another node, unless that is `code`.
+const Code* find_older_copy(const Code& code) {
+  const NodeBlob* blob = find_code_blob(code);
+  const BlobPtr oldest = blob ? NodeBlob::find_published(blob->get_hash()) : nullptr;
+  if (!oldest || oldest.get() == blob) return nullptr;
+  return &static_cast<const Code&>(NodeBlob::from_pointer(oldest).get_owner());
+}
+
 bool have_same_signature(const Code& left_code, const Code& right_code) {
   const CodeDefinition& left = left_code.get_definition();
   const CodeDefinition& right = right_code.get_definition();
@@ -76,7 +85,7 @@ std::optional<size_t> find_counterpart(const std::vector<T>& old_items, size_t i
 
 class ClosureReplacer {
  public:
-  explicit ClosureReplacer(Heap& heap) : heap_(heap) {}
+  ClosureReplacer(Heap& heap, bool has_migrated) : heap_(heap), has_migrated_(has_migrated) {}
 
   struct Lambda {
     const Code* code = nullptr;
@@ -85,6 +94,8 @@ class ClosureReplacer {
 
   void match_lambdas(const Code& old_code, Lambda new_lambda) {
     new_lambdas_[&old_code] = new_lambda;
+    const Code* copy = has_migrated_ ? find_older_copy(old_code) : nullptr;
+    if (copy && !new_lambdas_.contains(copy)) match_lambdas(*copy, new_lambda);
     const std::vector<const Code*>& children = old_code.get_definition().children;
     for (size_t index = 0; index < children.size(); ++index)
       match_lambdas(*children[index], find_new_child(children, index, new_lambda));
@@ -184,6 +195,7 @@ class ClosureReplacer {
   }
 
   Heap& heap_;
+  bool has_migrated_;
   boost::unordered_flat_map<const Code*, Lambda> new_lambdas_;
   boost::unordered_flat_map<Value, Value> new_closures_;
   std::vector<Value> stale_names_;
@@ -199,14 +211,14 @@ std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) 
 }
 
 bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
-  return codes.contains(&code) ||
+  return codes.contains(&code) || codes.contains(find_older_copy(code)) ||
          std::ranges::any_of(code.get_definition().children,
                              [&](const Code* child) { return contains_any_code(*child, codes); });
 }
 
 Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
-                       Value weak_entries) {
-  ClosureReplacer replacer(heap);
+                       Value weak_entries, bool has_migrated) {
+  ClosureReplacer replacer(heap, has_migrated);
   for (const Value replacement : ListElements(replacements)) {
     ClosureReplacer::Lambda lambda;
     if (const Value thunk = get_cdr(replacement); thunk.is_closure())

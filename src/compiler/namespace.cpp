@@ -20,6 +20,7 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
     }
     variables_.push_back(variable);
   }
+  has_migrated_ = !variables_.empty();
 }
 
 void Namespace::bind_variable_names(size_t count) {

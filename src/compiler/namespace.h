@@ -48,6 +48,7 @@ class Namespace {
   /// An upper bound of the syntax and scopes that it keeps outside the heap.
   size_t get_retained_bytes() const { return retained_bytes_; }
 
+  bool has_migrated() const { return has_migrated_; }
   bool needs_replay() const { return needs_replay_; }
   void finish_replay();
 
@@ -87,6 +88,7 @@ class Namespace {
   std::vector<const GlobalVariable*> variables_;
   size_t unnamed_variable_count_ = 0;
   std::optional<Replay> replay_;  ///< The search for the next null variable starts at its index.
+  bool has_migrated_ = false;
   bool needs_replay_ = true;
   bool is_program_complete_ = false;
   /// Its code can compile more code, or repeat a definition by calling a continuation.

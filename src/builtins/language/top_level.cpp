@@ -27,7 +27,8 @@
 namespace alate {
 namespace {
 
-constexpr size_t kLogPruneInterval = 32;
+constexpr size_t kLogEntryBytes = 1024;
+constexpr size_t kMinPrunedBytes = size_t{256} << 10;
 
 /// A heap holds only the id of its namespace, so the process can migrate.
 class NamespaceTable {
@@ -139,7 +140,8 @@ Value replace_top_level_closures(CallContext& call, Value replacements) {
   const ProcessTopLevel top_level(call);
   return replace_closures(call.get_heap(), top_level.get_bindings(),
                           top_level.get_execution_state().programs, replacements,
-                          call.get_process_local(get_process_symbols().weak_entries));
+                          call.get_process_local(get_process_symbols().weak_entries),
+                          top_level.get_namespace().has_migrated());
 }
 
 constexpr Builtin kTopLevelBuiltins[] = {
@@ -166,7 +168,7 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   state_ = call.ensure_process_local(get_top_level_key(), [&] {
     return heap_.make_object(ObjectType::kVector,
                              {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
-                              kFalse, kFalse, kNull});
+                              kFalse, kFalse, kNull, Value::from_fixnum(0)});
   });
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
@@ -234,9 +236,17 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
   // one that made a library.
   if (!compiled.has_library && log.is_pair() && is_equal(load_slot(get_car(log), kSource), fields))
     log = get_cdr(log);
-  if (compiled.has_only_procedures && log.is_pair() &&
-      get_list_length(log) % kLogPruneInterval == 0)
-    log = prune_log(log);
+  if (compiled.has_only_procedures) {
+    // Pruning searches the heap, so the log first grows in proportion to that.
+    auto added_bytes = convert_argument<size_t>(load_slot(state_, kUnprunedBytes)) + kLogEntryBytes;
+    for (const Value file : ListElements(source.files))
+      added_bytes += convert_argument<std::string>(get_cdr(file)).size();
+    if (added_bytes > std::max(kMinPrunedBytes, heap_.get_size() / 8)) {
+      log = prune_log(log);
+      added_bytes = 0;
+    }
+    heap_.store_slot(state_, kUnprunedBytes, convert_result(heap_, added_bytes));
+  }
   const Value entry = heap_.make_object(
       ObjectType::kVector, {convert_result(heap_, *compiled.replay_index), fields,
                             heap_.make_object(ObjectType::kVector, compiled.tracked_codes),

@@ -49,6 +49,7 @@ class ProcessTopLevel {
     kLatestEvaluation,
     kLatestLoadedFile,
     kReplayLog,  ///< The compilations that rebuild the namespace after a migration, newest first.
+    kUnprunedBytes,  ///< Added to the replay log since prune_log last ran.
   };
 
   /// The slots of an entry of the replay log.
