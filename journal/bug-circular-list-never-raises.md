@@ -6,5 +6,8 @@
 - **Fix:** `take-right` tests the list first; the case `take_right_of_circular_list` shows it. Open, with an expected
   failure, for the procedures that call an argument. A test in `fold` passed the case, but moved the instructions that
   stored continuations refer to, so those of version 0.2.0 no longer opened. It was undone.
+  A second attempt gave `member` a loop of its own that tests for a cycle after a million elements. It broke them too, because
+  `find-tail` is inlined into the clause that their frames name. Old and new files have the same version, so the reader
+  cannot map that name to a retained copy of the old code.
 - **Cost:** `take-right` traverses the list twice.
 - **Test:** `tests/cases/language/circular_list_never_raises.scm`.
