@@ -66,6 +66,11 @@ struct PutAnswer {
 
 void start_put(PutRequest request, RequestToken token) {
   const auto handle_completion = [request, token](const Completion& completion) mutable {
+    if (completion && try_await_catalog_client(&*completion, [request, token] {
+          if (token.is_pending()) start_put(request, token);
+        })) {
+      return;
+    }
     if (!completion || completion->kind != FailureKind::kInvalidName ||
         !request.digest.is_ambiguous) {
       token.complete({.data = PutAnswer{completion}});
@@ -157,13 +162,32 @@ Value get_dataset(CallContext& call, Value name) {
   return value;
 }
 
+/// A drop cannot be repeated, so a read first finds out whether a catalog in a client answers.
+void start_drop(const std::string& name, const std::string& user, RequestToken token) {
+  const auto drop = [=] {
+    get_datasets().drop_dataset(name, user, [token](const Completion& completion) {
+      token.complete({.data = completion});
+    });
+  };
+  if (!is_catalog_in_client()) return drop();
+  get_storage_component().get_service().get_locator().read_record(
+      name, [=](const DatasetLocator::LookupResult& result) {
+        const auto retry = [=] {
+          if (token.is_pending()) start_drop(name, user, token);
+        };
+        if (!try_await_catalog_client(find_failure(result), retry)) drop();
+      });
+}
+
 Value drop_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   if (!acquire_effect_permission()) return call.suspend();
-  return return_completion(call, await_result<Completion>([&](auto on_done) {
-                             get_datasets().drop_dataset(
-                                 written_name, get_current_owner().get_id().user, on_done);
-                           }));
+  const std::optional<Answer> answer = await_request([&](RequestToken token) {
+    const NodeLock lock;
+    start_drop(written_name, get_current_owner().get_id().user, token);
+  });
+  if (!answer) return call.suspend();
+  return return_completion(call, std::any_cast<Completion>(answer->data));
 }
 
 Value list_holders(CallContext& call, Value name) {

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "builtins/processes/process_support.h"
+#include "builtins/tasks/catalog_retry.h"
 #include "node/components/task_component.h"
 
 // Shared by the builtins for tasks, datasets, jobs and process groups.
@@ -49,7 +50,9 @@ template <typename Result, typename Start>
 std::optional<Result> await_query_result(const Start& start) {
   const auto start_attempt = [&](auto on_done) {
     start([on_done](const Result& result) {
-      if (!try_schedule_retry(find_failure(result), [on_done] { on_done(std::nullopt); }))
+      const auto retry = [on_done] { on_done(std::nullopt); };
+      const Failure* failure = find_failure(result);
+      if (!try_schedule_retry(failure, retry) && !try_await_catalog_client(failure, retry))
         on_done(result);
     });
   };
