@@ -100,7 +100,8 @@ TransactionBatcher::Batch TransactionBatcher::take_batch(RequestQueue& queue) co
     PendingRequestPtr request = std::move(queue.front());
     queue.pop_front();
     if (request->is_complete()) continue;
-    const bool is_added = !should_await_quorum(*request) && keys.try_add_transaction(request->transaction);
+    const bool is_added =
+        !should_await_quorum(*request) && keys.try_add_transaction(request->transaction);
     if (is_added) byte_count += measure_transaction(request->transaction);
     (is_added ? batch : conflicts).push_back(std::move(request));
   }

@@ -9,10 +9,10 @@ TEST(TransactionBatcherTest, RefusedWriteAwaitsAQuorumNearItsDeadline) {
   Reactor reactor;
   EtcdRoute route{{reactor, [](const StreamConnectionPtr& connection) { connection->close(); }}};
   TransactionBatcher batcher(route, "lane/", 1);
-  const auto request = std::make_shared<PendingRequest>(
-      PendingRequest{.transaction = {.writes = {{"key", "1"}}},
-                     .callback = [](const CatalogResult&) {},
-                     .deadline = Clock::now()});
+  const auto request =
+      std::make_shared<PendingRequest>(PendingRequest{.transaction = {.writes = {{"key", "1"}}},
+                                                      .callback = [](const CatalogResult&) {},
+                                                      .deadline = Clock::now()});
   batcher.add_request(request);
   // Returns whether the request was sent, once any attempt has been refused.
   const auto attempt_write = [&] {
