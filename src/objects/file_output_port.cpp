@@ -9,17 +9,28 @@
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <set>
 #include <thread>
 
 #include "base/log.h"
 #include "base/standard_streams.h"
+#include "base/time.h"
 
 namespace alate {
 namespace {
 
 constexpr size_t kBufferSize = 4096;
 constexpr std::chrono::milliseconds kFlushDelay{5};
+/// After a flush has taken this long, another thread starts the next one.
+constexpr std::chrono::milliseconds kTakeoverDelay{20};
+constexpr std::chrono::seconds kForeignFlushTimeout{1};
+constexpr size_t kMaxFlushThreadCount = 64;
+
+struct ScheduledFlush {
+  FileOutputPort* port;
+  Instant schedule_time;
+};
 
 /// The open ports, held weakly, and what collected ones have left behind.
 struct FileRegistry {
@@ -33,19 +44,31 @@ struct FileRegistry {
     if (losses.size() > kMaxLossCount) losses.pop_front();
   }
 
+  /// The first entry of `scheduled_flushes` that no thread has started.
+  auto find_next_flush() { return scheduled_flushes.upper_bound(last_started_sequence); }
+
+  void remove_flush(uint64_t sequence) {
+    scheduled_flushes.erase(sequence);
+    has_scheduled_flushes = !scheduled_flushes.empty();
+    flush_ended.notify_all();
+  }
+
   std::mutex mutex;
   std::set<std::pair<FileOutputPort::FileId, FileOutputPort*>> ports;
-  std::set<FileOutputPort*> unflushed_ports;
-  std::condition_variable port_written;
-  bool has_flush_thread = false;
+  std::map<uint64_t, ScheduledFlush> scheduled_flushes;  ///< By sequence, until they have ended.
+  std::atomic<bool> has_scheduled_flushes = false;
+  uint64_t last_sequence = 0;
+  uint64_t last_started_sequence = 0;
+  uint64_t last_urgent_sequence = 0;
+  Instant takeover_time;  ///< No flush starts earlier.
+  std::condition_variable flush_due;
+  size_t flush_thread_count = 0;
+  size_t idle_thread_count = 0;
   std::multiset<FileOutputPort*> flushing_ports;  ///< Their destructors wait.
   std::deque<std::pair<PayerId, std::string>> losses;
   size_t closing_file_count = 0;
   std::condition_variable flush_ended;
 };
-
-/// Whether the flush thread has work. Changed under the lock of the registry.
-std::atomic<bool> has_recent_writes = false;
 
 FileRegistry& get_registry() {
   static auto* const registry = new FileRegistry;
@@ -75,7 +98,7 @@ int write_and_close(int descriptor, std::string_view bytes) {
 
 }  // namespace
 
-FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary) {
+FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary, GlobalId opener) {
   empty_buffers(path);
   const int descriptor =
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NONBLOCK, 0666);
@@ -86,13 +109,15 @@ FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary
     throw_file_error("create", path, error);
   }
   count_external_allocation(kFileDescriptorCost);
-  return new FileOutputPort(descriptor, path, is_binary);
+  return new FileOutputPort(descriptor, path, is_binary, opener);
 }
 
-FileOutputPort::FileOutputPort(int descriptor, std::string_view path, bool is_binary)
+FileOutputPort::FileOutputPort(int descriptor, std::string_view path, bool is_binary,
+                               GlobalId opener)
     : OutputPort(kOutput | (is_binary ? kBinary : 0), path),
       descriptor_(descriptor),
-      file_id_(read_file_id(descriptor)) {
+      file_id_(read_file_id(descriptor)),
+      opener_(opener) {
   const std::lock_guard lock(get_registry().mutex);
   get_registry().ports.emplace(file_id_, this);
 }
@@ -102,7 +127,7 @@ FileOutputPort::~FileOutputPort() {
   std::unique_lock lock(registry.mutex);
   registry.flush_ended.wait(lock, [&] { return !registry.flushing_ports.contains(this); });
   registry.ports.erase({file_id_, this});
-  registry.unflushed_ports.erase(this);
+  registry.remove_flush(flush_sequence_);
   if (descriptor_ < 0) return;
   ++registry.closing_file_count;
   lock.unlock();
@@ -151,44 +176,101 @@ void FileOutputPort::empty_buffers(const std::string& path) {
 void FileOutputPort::schedule_flush() {
   FileRegistry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
-  if (!registry.has_flush_thread) std::thread(run_flush_thread).detach();
-  registry.has_flush_thread = is_flush_scheduled_ = true;
-  registry.unflushed_ports.insert(this);
-  has_recent_writes = true;
-  registry.port_written.notify_one();
+  is_flush_scheduled_ = true;
+  flush_sequence_ = ++registry.last_sequence;
+  registry.scheduled_flushes[flush_sequence_] = {this, Clock::now()};
+  registry.has_scheduled_flushes = true;
+  start_spare_flush_thread();
+  if (registry.find_next_flush()->first == flush_sequence_) registry.flush_due.notify_all();
 }
 
-void FileOutputPort::run_flush_thread() {
+void FileOutputPort::start_spare_flush_thread() {
   FileRegistry& registry = get_registry();
-  const auto select = [&](std::vector<FileOutputPort*>& ports) {
-    std::ranges::copy(std::exchange(registry.unflushed_ports, {}), std::back_inserter(ports));
-  };
-  for (;;) {
-    {
-      std::unique_lock lock(registry.mutex);
-      has_recent_writes = !registry.unflushed_ports.empty();
-      registry.port_written.wait(lock, [&] { return !registry.unflushed_ports.empty(); });
-    }
-    std::this_thread::sleep_for(kFlushDelay);
-    // After any other error the next flush by the program tries again, and raises.
-    visit_ports(select, [](FileOutputPort& port) {
-      port.is_flush_scheduled_ = false;
-      if (port.write_buffer() == EAGAIN) port.schedule_flush();
-    });
+  if (registry.idle_thread_count > 0 || registry.flush_thread_count == kMaxFlushThreadCount) return;
+  try {
+    std::thread(run_flush_thread).detach();
+    ++registry.flush_thread_count;
+    ++registry.idle_thread_count;
+  } catch (const std::system_error&) {
+    return;  // The next write or flush tries again.
   }
 }
 
-void FileOutputPort::flush_recent_writes() {
-  if (!has_recent_writes) return;
-  const auto select = [](std::vector<FileOutputPort*>& ports) {
-    const auto is_selected = [](const FileOutputPort* port) {
-      return port->file_id_ != FileId() && has_payer(current_payer, *port);
-    };
-    std::ranges::copy_if(get_registry().unflushed_ports, std::back_inserter(ports), is_selected);
-    std::ranges::copy_if(get_registry().flushing_ports, std::back_inserter(ports), is_selected);
-    ports.erase(std::unique(ports.begin(), ports.end()), ports.end());
+void FileOutputPort::run_flush_thread() {
+  constexpr size_t kMaxIdleThreadCount = 2;
+  FileRegistry& registry = get_registry();
+  std::unique_lock lock(registry.mutex);
+  while (registry.idle_thread_count <= kMaxIdleThreadCount) {
+    const auto next = registry.find_next_flush();
+    if (next == registry.scheduled_flushes.end()) {
+      registry.flush_due.wait(lock);
+      continue;
+    }
+    const auto [sequence, flush] = *next;
+    const Instant due_time =
+        std::max<Instant>(registry.takeover_time, sequence <= registry.last_urgent_sequence
+                                                      ? flush.schedule_time
+                                                      : flush.schedule_time + kFlushDelay);
+    if (Clock::now() < due_time) {
+      registry.flush_due.wait_until(lock, due_time);
+      continue;
+    }
+    registry.last_started_sequence = sequence;
+    registry.takeover_time = Clock::now() + kTakeoverDelay;
+    --registry.idle_thread_count;
+    start_spare_flush_thread();
+    const auto pin = registry.flushing_ports.insert(flush.port);
+    lock.unlock();
+    flush.port->run_scheduled_flush();
+    lock.lock();
+    registry.flushing_ports.erase(pin);
+    registry.remove_flush(sequence);
+    registry.takeover_time = {};
+    ++registry.idle_thread_count;
+  }
+  --registry.idle_thread_count;
+  --registry.flush_thread_count;
+  registry.flush_due.notify_all();
+}
+
+void FileOutputPort::run_scheduled_flush() {
+  const std::lock_guard lock(mutex_);
+  is_flush_scheduled_ = false;
+  // After any other error the next flush by the program tries again, and raises.
+  if (is_open() && write_buffer() == EAGAIN) schedule_flush();
+}
+
+void FileOutputPort::flush_buffer() {
+  if (const std::lock_guard lock(mutex_); is_open()) write_buffer();
+}
+
+bool FileOutputPort::has_recent_writes() { return get_registry().has_scheduled_flushes; }
+
+void FileOutputPort::flush_recent_writes(GlobalId caller) {
+  FileRegistry& registry = get_registry();
+  std::vector<std::pair<uint64_t, Instant>> foreign_flushes;  // With their deadlines.
+  const auto select = [&](std::vector<FileOutputPort*>& own_ports) {
+    for (const auto& [sequence, flush] : registry.scheduled_flushes) {
+      if (flush.port->file_id_ == FileId() || !has_payer(current_payer, *flush.port)) continue;
+      if (flush.port->opener_ == caller) {
+        own_ports.push_back(flush.port);
+      } else {
+        foreign_flushes.emplace_back(sequence, flush.schedule_time + kForeignFlushTimeout);
+      }
+    }
   };
   visit_ports(select, [](FileOutputPort& port) { port.write_buffer(); });
+  if (foreign_flushes.empty()) return;
+  std::unique_lock lock(registry.mutex);
+  if (const uint64_t last = foreign_flushes.back().first; last > registry.last_urgent_sequence) {
+    registry.last_urgent_sequence = last;
+    registry.flush_due.notify_all();
+  }
+  for (const auto& flush : foreign_flushes) {
+    if (Clock::now() >= flush.second) continue;
+    registry.flush_ended.wait_until(
+        lock, flush.second, [&] { return !registry.scheduled_flushes.contains(flush.first); });
+  }
 }
 
 bool FileOutputPort::has_files(std::optional<PayerId> payer) {
@@ -262,6 +344,8 @@ bool FileOutputPort::prepare_close() { return write_buffer() != EAGAIN; }
 void FileOutputPort::close() {
   int error = write_buffer();
   if (::close(std::exchange(descriptor_, -1)) != 0 && error == 0) error = errno;
+  if (const std::lock_guard lock(get_registry().mutex); is_flush_scheduled_)
+    get_registry().remove_flush(flush_sequence_);
   Bytes().swap(buffer_);
   set_buffer_size(0);
   if (error != 0) throw_file_error("write to", get_name(), error);

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "objects/output_port.h"
 
 namespace alate {
@@ -17,7 +18,7 @@ class FileOutputPort final : public OutputPort {
 
   /// Creates or truncates `path`. Returns null if that is a named pipe without a reader. Throws a
   /// file error.
-  static FileOutputPort* try_open(const std::string& path, bool is_binary);
+  static FileOutputPort* try_open(const std::string& path, bool is_binary, GlobalId opener);
   ~FileOutputPort() override;
 
   /// Whether flush_all_files has any work for `payer`. It waits for no file.
@@ -26,16 +27,21 @@ class FileOutputPort final : public OutputPort {
   /// Returns a message for each of them that fails, and for each that failed when it was collected.
   static std::vector<std::string> flush_all_files(bool may_wait,
                                                   std::optional<PayerId> payer = std::nullopt);
-  /// Writes now what the flush thread would write to the regular files of the current payer. Call
-  /// it before contacting another node, because a process there may rewrite such a file in
-  /// response.
-  static void flush_recent_writes();
+  /// Whether flush_recent_writes() may have any work.
+  static bool has_recent_writes();
+  /// Makes the recent writes reach the regular files of the current payer. It flushes the files
+  /// that `caller` has opened on this thread. For the others it waits for a flush thread, but only
+  /// until their write is a second old, so that a file system that hangs blocks only its users.
+  static void flush_recent_writes(GlobalId caller);
+
+  /// Writes the buffer. After an error the next flush by the program tries again, and raises.
+  void flush_buffer();
 
   bool append_single_byte(char byte) override;
   void call_when_ready(std::function<void()>&& callback) override;
 
  private:
-  FileOutputPort(int descriptor, std::string_view path, bool is_binary);
+  FileOutputPort(int descriptor, std::string_view path, bool is_binary, GlobalId opener);
 
   bool prepare_append() override;
   void append(const Heap& heap, ByteView bytes) override;
@@ -50,14 +56,20 @@ class FileOutputPort final : public OutputPort {
   /// Flushes or discards what other ports have buffered for `path`, which is about to be truncated.
   static void empty_buffers(const std::string& path);
   static void run_flush_thread();
+  /// Needs the lock of the registry.
+  static void start_spare_flush_thread();
   void schedule_flush();
+  void run_scheduled_flush();
   /// Returns zero, or the errno that leaves bytes in `buffer_`.
   int write_buffer(bool may_wait = false);
 
   int descriptor_;
   const FileId file_id_;
+  const GlobalId opener_;
   Bytes buffer_;
   bool is_flush_scheduled_ = false;
+  uint64_t flush_sequence_ =
+      0;  // Of the last scheduled flush. Guarded by the lock of the registry.
 };
 
 }  // namespace alate

@@ -3,8 +3,8 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
-#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
+#include "process/file_flush.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
@@ -30,7 +30,7 @@ class ExitNotifier {
                          format_process_error("a forced exit ends supervisor", process_.get_pid(),
                                               worker_.rooted_value));
     }
-    FileOutputPort::flush_recent_writes();  // The exit may be reported to another node.
+    flush_recent_writes();  // The exit may be reported to another node.
     share_large_reason();
     process_.watches.visit_watches(
         [this](Value key, const Watch& watch) { notify_peer(key, watch); });

@@ -99,7 +99,8 @@ template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
-  if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary)) {
+  if (Port* port =
+          FileOutputPort::try_open(check_path(path), kIsBinary, get_global_id(get_current_pid()))) {
     port->set_reservation(std::move(reservation));
     if (const NodeId client = get_current_owner().get_id().client;
         client != kNoNode && client != get_local_node_id())

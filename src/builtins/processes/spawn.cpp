@@ -6,8 +6,8 @@
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/node.h"
-#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
+#include "process/file_flush.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
@@ -61,7 +61,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
                      const Signal* watch) {
   Process& parent = get_process(call);
   parent.flags.has_used_transport = true;
-  FileOutputPort::flush_recent_writes();
+  flush_recent_writes();
   // The child may exit before spawn_remote has returned its pid.
   const EarlySignalBuffer buffer(parent, watch != nullptr);
   const auto [status, pid] =

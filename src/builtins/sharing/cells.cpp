@@ -12,8 +12,8 @@
 #include "node/proxy/stored_continuations.h"
 #include "objects/cell_activity.h"
 #include "objects/combination.h"
-#include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
+#include "process/file_flush.h"
 #include "process/scheduler.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
@@ -254,7 +254,7 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
   CellAccessLog log(call, get_shared_cell(box));  // A cell that has moved has another id.
   const Value original = std::exchange(content, freeze_content(call.get_heap(), content, cell));
   record_stored_continuations(call, original, content);
-  FileOutputPort::flush_recent_writes();  // Another node may read the change at any time.
+  flush_recent_writes();  // Another node may read the change at any time.
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});
   count_cell_operations(cell, 1);

@@ -19,9 +19,9 @@
 #include "node/storage/storage_component.h"
 #include "node/task_indexes.h"
 #include "objects/bound_object.h"
-#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
+#include "process/file_flush.h"
 #include "process/migration.h"
 #include "process/symbols.h"
 #include "value/identity.h"
@@ -183,7 +183,7 @@ void add_task(CallContext& call, TaskHandle& handle, Value arguments,
 }
 
 void submit_group(TaskHandle& handle) {
-  FileOutputPort::flush_recent_writes();
+  flush_recent_writes();
   post_to_node([group = handle.group, caller = get_current_owner().shared_from_this()] {
     get_task_component().submit_group(group, caller);
   });

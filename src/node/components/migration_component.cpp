@@ -13,8 +13,8 @@
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/proxy_component.h"
-#include "objects/file_output_port.h"
 #include "process/accounting/memory_charge.h"
+#include "process/file_flush.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -82,7 +82,7 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
         // After an abort the process has a route to withdraw when it exits.
         Worker::get_current().get_process().flags.has_used_transport = true;
         if (!admit_snapshot(pid, snapshot.memory_size + snapshot.overlay_size)) return;
-        FileOutputPort::flush_recent_writes();
+        flush_recent_writes();
         OwnerId owner = snapshot.owner;
         if (is_draining) startup_.mark_eviction(owner);
         std::optional<Payload> payload = try_encode_snapshot(snapshot, owner, registrations);

@@ -160,7 +160,7 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   const std::optional<Results> results =
       is_cell ? apply_to_cell(request, heap, static_cast<SharedCell&>(object), operations)
               : apply_to_object(request, heap, object, operations[0]);
-  if (!must_be_brief) FileOutputPort::flush_recent_writes();  // No write to a file is brief.
+  if (auto* file = dynamic_cast<FileOutputPort*>(&object)) file->flush_buffer();
   heap.set_allocation_limit(SIZE_MAX);  // What has been applied must be reported.
   if (results)
     return send_results(request, heap, *results, operations.size() + combined_read_count);

@@ -15,9 +15,9 @@
 #include "node/proxy/update_combiner.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
-#include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_charge.h"
+#include "process/file_flush.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -211,7 +211,7 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   if (operation.has_effect() && !may_change(object)) return call.suspend();
   if (object.get_type() != ObjectType::kPort && !has_started_request()) {
     // Another node may read the change at any time.
-    if (operation.has_effect()) FileOutputPort::flush_recent_writes();
+    if (operation.has_effect()) flush_recent_writes();
     for (Value* operand : {&operation.first, &operation.second}) {
       move_repeated_graph(heap, *operand);
       const Value original = std::exchange(*operand, freeze_content(heap, *operand, object));

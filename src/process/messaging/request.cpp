@@ -1,6 +1,6 @@
 #include "process/messaging/request.h"
 
-#include "objects/file_output_port.h"
+#include "process/file_flush.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -58,7 +58,7 @@ bool has_started_request() { return Worker::get_current().get_process().request 
 RequestToken begin_request(const RequestOptions& options) {
   using enum Request::Mobility;
   if (!options.is_allowed_in_update) check_blocking_allowed(Worker::get_current().get_process());
-  FileOutputPort::flush_recent_writes();  // The request may contact another node.
+  flush_recent_writes();  // The request may contact another node.
   return install_request(options.is_restartable ? kRestartable : kFixed, options.timeout, kFalse);
 }
 

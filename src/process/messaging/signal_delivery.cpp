@@ -1,7 +1,7 @@
 #include "process/messaging/signal_delivery.h"
 
 #include "codec/wire/deferred_message.h"
-#include "objects/file_output_port.h"
+#include "process/file_flush.h"
 #include "process/messaging/flow_control.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
@@ -248,7 +248,7 @@ SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, H
   }
   if (heap != nullptr) {
     Worker::get_current().get_process().flags.has_used_transport = true;
-    FileOutputPort::flush_recent_writes();
+    flush_recent_writes();
   }
   const SendStatus status = runtime.transport->send_signal(signal, payload);
   if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
