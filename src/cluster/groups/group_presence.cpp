@@ -70,7 +70,7 @@ bool GroupPresence::may_be_alive(NodeId node) const {
   if (endpoint_.is_abandoned(node)) return false;
   const Member* member = membership_.find_member(node);
   if (member != nullptr && !member->is_client &&
-      (member->state >= MemberState::kLeaving || membership_.find_member(member->name) != member)) {
+      (member->state >= MemberState::kLeaving || membership_.is_replaced(node))) {
     return false;
   }
   const auto failure = failure_times_.find(node);

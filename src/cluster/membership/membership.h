@@ -68,6 +68,11 @@ class Membership final : public Service {
     return member != nullptr && member->is_draining && member->state == MemberState::kLeaving &&
            !endpoint_.is_unreachable(node) && !endpoint_.has_exited(node);
   }
+  /// Whether `node` is a server whose name now belongs to another one.
+  bool is_replaced(NodeId node) const {
+    const Member* server = servers_.find_member(node);
+    return server != nullptr && find_member(server->name) != server;
+  }
   bool is_draining(NodeId node) const { return servers_.is_draining(node); }
   /// The clients that have sent a frame here and are not known to have exited.
   const std::map<NodeId, Member>& get_clients() const { return clients_; }

@@ -300,7 +300,9 @@ bool LossReporter::is_own_process(GlobalId pid) const {
 std::map<LossReporter::UnreportedLoss, NodeId> LossReporter::list_unreported_losses() const {
   auto losses = unreported_losses_;
   std::erase_if(losses, [this](const auto& entry) {
-    return entry.first.kind != SignalKind::kMessage && context_.endpoint.has_exited(entry.second);
+    return entry.first.kind != SignalKind::kMessage &&
+           (context_.endpoint.has_exited(entry.second) ||
+            context_.membership.is_replaced(entry.second));
   });
   return losses;
 }
