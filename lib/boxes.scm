@@ -12,8 +12,9 @@
 (define (%update-box-without-read! box procedure update!)
   (if (or (%shared-cell? box) (%has-read-flag? box))
       (let ((content (%update-box! box procedure update!)))
-        ;; The result is `update!` if the box has moved to this node meanwhile.
-        (if (eq? content update!) (%update-box-without-read! box procedure update!) content))
+        ;; The result is `update!` during or just after a move; see src/node/proxy/drain_wait.h.
+        (cond ((eq? content update!) (sleep 0.01) (%update-box-without-read! box procedure update!))
+              (else content)))
       (let ((content (%update-box! box procedure update!)))
         (%clear-box-read-flag box)
         content)))

@@ -7,6 +7,7 @@
 #include "heap/unlimited_allocation.h"
 #include "node/carried_reads.h"
 #include "node/cell_access_log.h"
+#include "node/proxy/drain_wait.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
 #include "node/proxy/stored_continuations.h"
@@ -186,9 +187,13 @@ bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).resolve_moves().is_proxy();
 }
 
-/// Returns `update`, having done nothing, if `box` has moved to this node.
+/// Returns `update`, having done nothing, if `box` has moved to this node, or if a drain may
+/// reunite it with the running process.
 Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
                        ProcedureRef update) {
+  if (should_wait_for_drain(call, get_shared_cell(box).resolve_moves(),
+                            [&] { return may_mutate_data(call.get_heap(), procedure); }))
+    return update;
   CellAccessLog::prepare_import(call);
   CellAccessLog log(call, get_shared_cell(box));
   static const Value kEntryPoint = find_named_procedure("%report-box-update").value();
