@@ -16,6 +16,7 @@
 #include "base/log.h"
 #include "base/standard_streams.h"
 #include "base/time.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -32,15 +33,21 @@ struct ScheduledFlush {
   Instant schedule_time;
 };
 
+struct FileLoss {
+  PayerId payer;
+  GlobalId opener;
+  std::string message;
+};
+
 /// The open ports, held weakly, and what collected ones have left behind.
 struct FileRegistry {
   static constexpr size_t kMaxLossCount = 64;
 
-  void record_loss(PayerId payer, std::string_view path, int error) {
+  void record_loss(PayerId payer, GlobalId opener, std::string_view path, int error) {
     const std::string message = describe_file_error("write to", path, error);
     log_warning("file_output_lost", {{"reason", message}});
     const std::lock_guard lock(mutex);
-    losses.emplace_back(payer, message);
+    losses.push_back({payer, opener, message});
     if (losses.size() > kMaxLossCount) losses.pop_front();
   }
 
@@ -65,7 +72,7 @@ struct FileRegistry {
   size_t flush_thread_count = 0;
   size_t idle_thread_count = 0;
   std::multiset<FileOutputPort*> flushing_ports;  ///< Their destructors wait.
-  std::deque<std::pair<PayerId, std::string>> losses;
+  std::deque<FileLoss> losses;
   size_t closing_file_count = 0;
   std::condition_variable flush_ended;
 };
@@ -133,9 +140,10 @@ FileOutputPort::~FileOutputPort() {
   lock.unlock();
   const bool is_blocked = write_buffer() == EAGAIN;
   auto finish = [&registry, descriptor = descriptor_, bytes = std::move(buffer_),
-                 path = std::string(get_name()), payer = get_payer()] {
+                 path = std::string(get_name()), payer = get_payer(),
+                 opener = has_raised_ ? GlobalId() : opener_] {
     if (const int error = write_and_close(descriptor, bytes); error != 0)
-      registry.record_loss(payer, path, error);
+      registry.record_loss(payer, opener, path, error);
     const std::lock_guard count_lock(registry.mutex);
     --registry.closing_file_count;
     registry.flush_ended.notify_all();
@@ -297,11 +305,29 @@ std::vector<std::string> FileOutputPort::flush_all_files(bool may_wait,
   std::unique_lock lock(registry.mutex);
   if (may_wait) registry.flush_ended.wait(lock, [&] { return registry.closing_file_count == 0; });
   std::erase_if(registry.losses, [&](const auto& loss) {
-    if (payer.value_or(loss.first) != loss.first) return false;
-    messages.push_back(loss.second);
+    if (payer.value_or(loss.payer) != loss.payer) return false;
+    messages.push_back(loss.message);
     return true;
   });
   return messages;
+}
+
+void FileOutputPort::flush_opened_files(GlobalId opener) {
+  FileRegistry& registry = get_registry();
+  const auto select = [&](std::vector<FileOutputPort*>& ports) {
+    for (const auto& [file_id, port] : registry.ports) {
+      if (port->opener_ == opener) ports.push_back(port);
+    }
+  };
+  std::string message;
+  visit_ports(select, [&](FileOutputPort& port) {
+    if (const int error = port.write_buffer(); error != 0 && error != EAGAIN && !port.has_raised_)
+      message = describe_file_error("write to", port.get_name(), error);
+  });
+  const std::lock_guard lock(registry.mutex);
+  const auto loss = std::ranges::find(registry.losses, opener, &FileLoss::opener);
+  if (loss != registry.losses.end()) message = loss->message;
+  if (!message.empty()) throw SchemeError(ErrorKind::kFile, message);
 }
 
 int FileOutputPort::write_buffer(bool may_wait) {
@@ -318,6 +344,7 @@ int FileOutputPort::write_buffer(bool may_wait) {
 bool FileOutputPort::append_single_byte(char byte) {
   if (!is_open() || !is_flush_scheduled_ || buffer_.size() >= kBufferSize) return false;
   buffer_.push_back(byte);
+  has_raised_ = false;
   return true;
 }
 
@@ -330,12 +357,14 @@ void FileOutputPort::append(const Heap&, ByteView bytes) {
   }
   if (!is_flush_scheduled_) schedule_flush();
   buffer_ += bytes;
+  has_raised_ = false;
   if (buffer_.size() > 2 * kBufferSize) set_buffer_size(buffer_.capacity());
 }
 
 bool FileOutputPort::try_flush() {
   const int error = write_buffer();
-  if (error != 0 && error != EAGAIN) throw_file_error("write to", get_name(), error);
+  has_raised_ = error != 0 && error != EAGAIN;
+  if (has_raised_) throw_file_error("write to", get_name(), error);
   return error == 0;
 }
 

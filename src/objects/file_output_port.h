@@ -27,6 +27,9 @@ class FileOutputPort final : public OutputPort {
   /// Returns a message for each of them that fails, and for each that failed when it was collected.
   static std::vector<std::string> flush_all_files(bool may_wait,
                                                   std::optional<PayerId> payer = std::nullopt);
+  /// Flushes the files that `opener` has left open. Throws a file error if one of them fails, or
+  /// failed when it was collected, unless a write or flush has already raised for those bytes.
+  static void flush_opened_files(GlobalId opener);
   /// Whether flush_recent_writes() may have any work.
   static bool has_recent_writes();
   /// Makes the recent writes reach the regular files of the current payer. It flushes the files
@@ -68,6 +71,7 @@ class FileOutputPort final : public OutputPort {
   const GlobalId opener_;
   Bytes buffer_;
   bool is_flush_scheduled_ = false;
+  bool has_raised_ = false;  // For the present content of `buffer_`.
   uint64_t flush_sequence_ =
       0;  // Of the last scheduled flush. Guarded by the lock of the registry.
 };

@@ -159,3 +159,20 @@ def test_top_shows_the_state_progress_and_failure_of_jobs(alate, tmp_path):
     assert [(row["job"], row["state"], row["tasks_completed"], row["failure"]) for row in rows] == [
         ("pricing", "running", 4, ""), ("broken", "failed", 0, "no price: ibm")]
     assert "no price: ibm" in server.run_client("top", "--by", "job").stdout
+
+
+def test_job_raises_if_an_unclosed_file_cannot_be_flushed(alate):
+    repl = alate.start_cluster(2).start_repl()
+    assert repl.evaluate("""
+        (define (write-unclosed path) (let ((port (open-output-file path))) (write 1 port) port))
+        (define (run-job name thunk)
+          (job-submit name thunk)
+          (guard (raised ((file-error? raised) 'file-error)) (job-result name)))
+        (define (write-to-full-disk) (write-unclosed "/dev/full") 'returned)
+        (list (run-job 'thunk write-to-full-disk)
+              (run-job 'task (lambda () (await (async write-to-full-disk))))
+              (run-job 'handled (lambda ()
+                                  (guard (raised (#t 'handled))
+                                    (flush-output-port (write-unclosed "/dev/full")))))
+              (run-job 'written (lambda () (write-unclosed "/dev/null") 'returned)))""") == (
+        "(file-error file-error handled returned)"), repl.get_errors()

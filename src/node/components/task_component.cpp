@@ -14,6 +14,7 @@
 #include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
 #include "node/task_indexes.h"
+#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
@@ -248,6 +249,9 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
                                         std::optional<size_t> summand_index,
                                         bool has_read_trailer) {
   Worker& worker = Worker::get_current();
+  // No client flushes a job's files at its exit. An error repeats this call with kRaised.
+  if (kind == ExitKind::kReturned && !owner.get_id().job.empty())
+    FileOutputPort::flush_opened_files(get_global_id(worker.get_process().get_pid()));
   auto [result_kind, result] =
       encode_result(worker.get_heap(), kind, value, summand_index,
                     has_read_trailer ? std::optional(find_task_index(worker.get_machine(), value))
