@@ -9,10 +9,6 @@
 namespace alate {
 namespace {
 
-bool has_lower_case(std::string_view text) {
-  return std::ranges::any_of(text, [](char byte) { return byte >= 'a' && byte <= 'z'; });
-}
-
 /// Whether `text` is what a report generator appends, such as "End of report" or "3 rows selected".
 bool is_report_trailer(std::string_view text) {
   constexpr std::string_view kPrefixes[] = {"end of ",      "generated ", "exported ", "printed ",
@@ -41,21 +37,18 @@ void FootnoteFinder::observe_row(std::span<const CsvField> fields, CsvCursor row
   if (std::any_of(first + 1, fields.end(), is_filled)) {
     footnote_.reset();
     max_key_size_ = std::max(max_key_size_, first->text.size());
-    has_lower_case_key_ = has_lower_case_key_ || has_lower_case(first->text);
     was_preceded_by_blank_row_ = is_separate;
   } else if (!footnote_ && max_key_size_ > 0 && (classify_cell(first->text) & kCellText) != 0 &&
              !is_date(first->text) &&
-             ((is_separate && !was_preceded_by_blank_row_) || is_note(first->text))) {
+             ((is_separate && !was_preceded_by_blank_row_) || is_note(first->text) ||
+              (first == fields.begin() && is_report_trailer(first->text)))) {
     footnote_ = row;
   }
 }
 
 bool FootnoteFinder::is_note(std::string_view text) const {
   const bool is_sentence = text.size() > max_key_size_ && std::ranges::count(text, ' ') >= 3;
-  const bool is_phrase_among_codes =
-      !has_lower_case_key_ && text.find(' ') != std::string_view::npos && has_lower_case(text);
-  return is_sentence || is_phrase_among_codes || text.starts_with('*') ||
-         text.find(": ") != std::string_view::npos || is_report_trailer(text);
+  return is_sentence || text.starts_with('*') || text.find(": ") != std::string_view::npos;
 }
 
 }  // namespace alate

@@ -29,7 +29,6 @@ class FootnoteFinder {
   std::optional<CsvCursor> footnote_;
   size_t previous_end_offset_ = 0;
   size_t max_key_size_ = 0;                 // Of the first cells of the rows with several cells.
-  bool has_lower_case_key_ = false;         // Among those cells.
   bool was_preceded_by_blank_row_ = false;  // The last such row, as in a double-spaced file.
 };
 

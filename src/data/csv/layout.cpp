@@ -81,9 +81,13 @@ bool is_common_column_name(std::string_view text) {
       "rating",  "region",   "role",    "sector",  "sedol",    "security",     "side",
       "state",   "status",   "symbol",  "team",    "ticker",   "strategy",     "title",
       "trader",  "type",     "user",    "value",   "venue"};
-  const std::string_view last_word = text.substr(text.find_last_of(" _-") + 1);
+  // Other last words also end values, as in "Ford Motor Company".
+  constexpr std::string_view kSuffixes[] = {" id", " name", " code", " type"};
+  const std::string_view last_part = text.substr(text.find_last_of('_') + 1);
   return std::ranges::any_of(
-      kNouns, [&](std::string_view noun) { return boost::algorithm::iequals(last_word, noun); });
+             kNouns, [&](auto noun) { return boost::algorithm::iequals(last_part, noun); }) ||
+         std::ranges::any_of(
+             kSuffixes, [&](auto suffix) { return boost::algorithm::iends_with(text, suffix); });
 }
 
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
@@ -299,10 +303,16 @@ size_t find_unlabelled_header(std::span<const SampleRow> rows, size_t index) {
   const bool is_narrower = rows[0].width < row.width;
   const bool is_separate = row.follows_blank_row && !rows[index + 1].follows_blank_row;
   const bool has_corner = starts_cross_table(rows.subspan(index));
-  if (has_corner && std::ranges::all_of(rows.first(index), is_marked) &&
+  // A row with a date may instead be a header, above a data row without a key.
+  const auto is_certain_title = [&](const SampleRow& title) {
+    return title.is_comment || title.has_colon ||
+           (is_marked(title) && title.width == 2 && row.width > 3);
+  };
+  if (has_corner && std::ranges::all_of(rows.first(index), is_certain_title) &&
       (is_narrower || is_separate)) {
     return index;
   }
+  if (!is_narrower && !is_separate && row.year_count == 0) return 0;
   const bool continues_header = row.has_only_names() && leads_to_numbers(rows, index + 1);
   if ((is_narrower || has_corner) &&
       (is_marked(rows[0]) || is_separate || (has_corner && !continues_header))) {

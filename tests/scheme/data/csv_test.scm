@@ -281,10 +281,11 @@
                 (check-error-message (parse-csv text) "(footer-rows . 1)")
                 (check-equal (parse-csv text '() '((footer-rows . 1))) (parse-csv positions))))
             '("Source: vendor,,\n" ",,\nUnaudited,,\n" "* estimated,,\n" "All figures in dollars,,\n"
-              "End of report,,\n" "(2 rows),,\n" "END OF FILE,,\n" "Fin du rapport,,\n"))
+              "End of report,,\n" "(2 rows),,\n" "END OF FILE,,\n"))
   (check-error-message (parse-csv "key,size\nApple Inc,1\nExxon Mobil,5\n2 rows selected,\n") "footnote")
   (check-equal (last (parse-csv "key,size\nApple,1\nBank of America,\n")) '("Bank of America" #f))
-  (check-equal (last (parse-csv (string-append positions "BRK B,,\n"))) '("BRK B" #f #f))
+  (check-equal (last (parse-csv (string-append positions "Accrued interest,,\n")))
+               '("Accrued interest" #f #f))
   (check-equal (last (parse-csv (string-append positions "BP,,\n"))) '("BP" #f #f)))
 (let* ((rows "2027-01-04,1.5\n2027-01-05,2.0\n") (expected (parse-csv (string-append "date,fund\n" rows))))
   (check-equal (parse-csv (string-append "date,fund\ndd/mm/yyyy,\n" rows "-,-\n")) expected)
@@ -302,3 +303,7 @@
                            table)))
           '(((ids "101,102" "1,5") (size 1 2)) ((ids "101,102" "103")) ((ids "101,102") (key "7"))))
 (check-equal (parse-csv "\"key\",\"value\"\nA,\"1,250.5\"\n") '((key value) ("A" 1250.5)))
+
+;; A header with a date, above a row without a key
+(check-equal (length (parse-csv "sector,2027-01-04\n,1.5\nEnergy,2.5\nBanks,3.5\n")) 4)
+(check-error-message (parse-csv "sector,2027-01-04,\n,1.5,2\nEnergy,2.5,3\nBanks,3.5,4\n") "skip-rows")
