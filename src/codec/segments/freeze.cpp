@@ -139,6 +139,19 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   return freeze_with_copy(heap, copy, value, kind, subject);
 }
 
+Value freeze_task_procedure(Heap& heap, Value procedure) {
+  // A larger capture is named by its content, so that equal ones are transferred once.
+  constexpr size_t kMaxDistinctSize = 4096;
+  const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
+  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
+  // Such a segment is new: the capture of the running task is copied, never referenced.
+  if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&
+      segment->get_size() <= kMaxDistinctSize && &segment->get_primary() == segment) {
+    const_cast<SegmentInstance*>(segment)->has_identity = true;
+  }
+  return frozen;
+}
+
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {
   const SegmentInstance* capture = SegmentInstance::find_containing(procedure);
   if (!value.is_pointer() || capture == nullptr || capture->get_kind() != SegmentKind::kTaskCapture)

@@ -23,6 +23,10 @@ class SegmentInstance;
 ///                           `value` reaches a node-bound value.
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
 
+/// As freeze_value for kTaskCapture, but a small capture stays distinct from an equal one, since
+/// tasks may store parts of both in a cell.
+Value freeze_task_procedure(Heap& heap, Value procedure);
+
 /// For the result `value` of the `procedure` of a remote `box-update!`. Returns a value whose
 /// freezing as kCellContent keeps no large capture of `procedure` alive for a small part of it.
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject);
