@@ -3,7 +3,7 @@
 - **Found by:** An independent model tester.
 - **Symptom:** About one kill in four left the job `failed`, or `done` with the value of its error handler.
 - **Cause:** The command killed the tasks first, and cancelled the jobs afterwards.
-- **Fix:** It counts the processes, cancels the jobs, kills, and cancels any that were submitted meanwhile.
-- **Cost:** One more round trip. Without a quorum, the kill begins up to 5 s later.
-- **Failed attempts:** None.
-- **Test:** `tests/cases/tasks/killed_job_ends_as_done.py`.
+- **Fix:** In a first round, all servers at once cancel the matching jobs that they run.
+- **Cost:** One more round trip, or 0.5 s if a server is paused. A server that takes longer can still see the tasks die first.
+- **Failed attempts:** Cancelling the jobs one at a time through the catalog before the kill. A second model tester showed that a parent job then saw its children cancelled and stored a partial total, and that 1,500 jobs delayed the kill by 21 s.
+- **Test:** `killed_job_ends_as_done.py`, `killed_parent_job_ends_as_done.py` and `kill_waits_for_each_job.py` in `tests/cases/tasks`.

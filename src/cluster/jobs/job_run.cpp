@@ -206,10 +206,13 @@ JobRecord JobRun::get_status() const {
   return status;
 }
 
-void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {
+void JobRun::cancel_job() {
   const bool is_unfinished = phase_ >= Phase::kRunning && phase_ <= Phase::kHandingOver;
-  if (query == RunQuery::kCancel && (is_unfinished || !space_failure_.empty()))
-    finish_job(JobState::kCancelled);
+  if (is_unfinished || !space_failure_.empty()) finish_job(JobState::kCancelled);
+}
+
+void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {
+  if (query == RunQuery::kCancel) cancel_job();
   const auto timer = std::make_shared<TimerId>();
   *timer = services_.endpoint.start_timer(max_wait, [=, this] {
     waiters_.erase(*timer);

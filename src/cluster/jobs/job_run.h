@@ -42,6 +42,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void verify_record();
   /// Replies when the run ends, or after `max_wait`.
   void answer_query(ReplyAddress address, RunQuery query, Duration max_wait);
+  /// Has no effect before the thunk has started, or once the outcome is decided.
+  void cancel_job();
   /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
   void hand_over_job();
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.

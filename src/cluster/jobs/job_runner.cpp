@@ -133,6 +133,12 @@ void JobRunner::handle_query(ReplyAddress address, ByteView request) {
   entry->second->answer_query(address, query, reader.read_fixed<Duration>());
 }
 
+void JobRunner::cancel_jobs(const std::function<bool(const JobRecord&)>& matches) {
+  for (const auto& [serial, run] : std::map(runs_)) {
+    if (matches(run->get_status())) run->cancel_job();
+  }
+}
+
 void JobRunner::report_unrepeatable_jobs(ReplyAddress address, ByteView /*request*/) {
   Bytes reply;
   ByteWriter writer(reply);

@@ -3,6 +3,7 @@
 #include "base/completion_barrier.h"
 #include "cluster/wire_format.h"
 #include "node/components/fence_component.h"
+#include "node/components/job_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
 #include "process/runtime.h"
@@ -39,9 +40,12 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
     return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
   };
   size_t process_count = 0;
-  if (round == KillRound::kCount) {
+  if (round == KillRound::kCancelJobs) {
     for (const OwnerPtr& owner : get_runtime().owners.list_owners())
       process_count += matches(owner->get_id()) ? owner->get_process_count() : 0;
+    get_job_protocol().get_runner().cancel_jobs([&](const JobRecord& job) {
+      return (kind == Fence::Kind::kJob ? job.name : job.user) == name;
+    });
     return node_.get_requests().send_reply(address, std::to_string(process_count));
   }
   process_count = get_scheduler().kill_owners(matches);

@@ -19,9 +19,9 @@ class AdminComponent final : private ClientTracker::Host {
   /// spawns and migrations that had left this node have arrived.
   static constexpr std::string_view kKillMethod = "kill";
   enum class KillRound : uint8_t {
-    kCount,    ///< Kills nothing.
-    kFence,    ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
-    kRelease,  ///< The last round.
+    kCancelJobs,  ///< Counts the processes, but only cancels the jobs that run on this node.
+    kFence,       ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
+    kRelease,     ///< The last round.
   };
   static constexpr std::chrono::seconds kMaxKillDuration{30};
 
