@@ -259,7 +259,7 @@ void FileOutputPort::flush_recent_writes(GlobalId caller) {
   std::vector<std::pair<uint64_t, Instant>> foreign_flushes;  // With their deadlines.
   const auto select = [&](std::vector<FileOutputPort*>& own_ports) {
     for (const auto& [sequence, flush] : registry.scheduled_flushes) {
-      if (flush.port->file_id_ == FileId() || !has_payer(current_payer, *flush.port)) continue;
+      if (flush.port->file_id_ == FileId() || flush.port->writer_payer_ != current_payer) continue;
       if (flush.port->opener_ == caller) {
         own_ports.push_back(flush.port);
       } else {
@@ -342,7 +342,9 @@ int FileOutputPort::write_buffer(bool may_wait) {
 }
 
 bool FileOutputPort::append_single_byte(char byte) {
-  if (!is_open() || !is_flush_scheduled_ || buffer_.size() >= kBufferSize) return false;
+  if (!is_open() || !is_flush_scheduled_ || buffer_.size() >= kBufferSize ||
+      writer_payer_ != current_payer)
+    return false;
   buffer_.push_back(byte);
   has_raised_ = false;
   return true;
@@ -351,6 +353,10 @@ bool FileOutputPort::append_single_byte(char byte) {
 bool FileOutputPort::prepare_append() { return buffer_.size() < kBufferSize || try_flush(); }
 
 void FileOutputPort::append(const Heap&, ByteView bytes) {
+  if (writer_payer_ != current_payer) {
+    write_buffer();
+    writer_payer_ = current_payer;
+  }
   if (bytes.size() >= kBufferSize && try_flush()) {
     const int error = write_to_descriptor(descriptor_, bytes, /*may_wait=*/false);
     if (error != 0 && error != EAGAIN) throw_file_error("write to", get_name(), error);

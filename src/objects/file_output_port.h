@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ class FileOutputPort final : public OutputPort {
   static void flush_opened_files(GlobalId opener);
   /// Whether flush_recent_writes() may have any work.
   static bool has_recent_writes();
-  /// Makes the recent writes reach the regular files of the current payer. It flushes the files
+  /// Makes the current payer's recent writes reach their regular files. It flushes the files
   /// that `caller` has opened on this thread. For the others it waits for a flush thread, but only
   /// until their write is a second old, so that a file system that hangs blocks only its users.
   static void flush_recent_writes(GlobalId caller);
@@ -70,6 +71,7 @@ class FileOutputPort final : public OutputPort {
   const FileId file_id_;
   const GlobalId opener_;
   Bytes buffer_;
+  std::atomic<PayerId> writer_payer_ = kNoPayer;  // Of the writes in `buffer_`.
   bool is_flush_scheduled_ = false;
   bool has_raised_ = false;  // For the present content of `buffer_`.
   uint64_t flush_sequence_ =

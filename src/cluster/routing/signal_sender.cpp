@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/reconnection.h"
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
@@ -133,7 +134,9 @@ void SignalSender::update_gate(NodeId node, size_t expansion_factor) {
 
 SendResult SignalSender::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
                                     const Dependencies& dependencies) {
-  if (context_.membership.is_down(node)) return SendResult::kNodeDown;
+  const bool may_wait = signal.kind == SignalKind::kSpawn &&
+                        may_reconnect(context_.endpoint, context_.membership, node);
+  if (context_.membership.is_down(node) && !may_wait) return SendResult::kNodeDown;
   if (context_.endpoint.is_congested(node)) return block_sender(signal.sender, node);
   const std::optional<GlobalId> pid = context_.leases.take_pid(node, signal.sender);
   if (!pid) return SendResult::kBlocked;

@@ -50,14 +50,26 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
   resolver_.sweep_routes();
 }
 
-void SignalService::query_client_exit(NodeId client) {
+void SignalService::query_client_exit(NodeId client, const std::function<void()>& on_no_exit) {
+  if (context_.endpoint.has_exited(client)) return;
   const NodeId server = context_.membership.select_random_server();
-  if (server == kNoNode || context_.endpoint.has_exited(client)) return;
+  if (server == kNoNode) return on_no_exit();
   requests_.send_request(server, kHasExitedMethod, encode_fields(client),
-                         [this, client](std::optional<ByteView> reply) {
-                           if (reply == encode_fields(true))
-                             context_.endpoint.report_peer_exit(client);
+                         [this, client, on_no_exit](std::optional<ByteView> reply) {
+                           reply == encode_fields(true) ? context_.endpoint.report_peer_exit(client)
+                                                        : on_no_exit();
                          });
+}
+
+bool SignalService::check_unreachable_clients() {
+  bool is_known = true;
+  for (const auto& [loss, node] : reporter_.list_unreported_losses()) {
+    if (loss.kind == SignalKind::kMessage || !is_client_node(context_.membership, node)) continue;
+    const auto [query, is_new] = exit_queries_.try_emplace(node, false);
+    if (is_new) query_client_exit(node, [&has_no_exit = query->second] { has_no_exit = true; });
+    is_known &= query->second;
+  }
+  return is_known;
 }
 
 void SignalService::fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node) {
@@ -100,7 +112,8 @@ void SignalService::handle_flush() {
 bool SignalService::continue_exit() {
   context_.host.drain_outboxes();
   return retained_.count_unsettled_signals(must_precede_exit) == 0 &&
-         context_.undelivered.count_reachable_backlogs() == 0 && !reporter_.is_reconnecting();
+         context_.undelivered.count_reachable_backlogs() == 0 && !reporter_.is_reconnecting() &&
+         check_unreachable_clients();
 }
 
 void SignalService::withdraw_monitors() {

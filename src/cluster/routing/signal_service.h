@@ -40,7 +40,8 @@ class SignalService final : public Service {
   void withdraw_monitors();
   /// Only servers are told of every exit of a client. Asks one, and reports an exit to the
   /// endpoint.
-  void query_client_exit(NodeId client);
+  void query_client_exit(
+      NodeId client, const std::function<void()>& on_no_exit = [] {});
 
   void handle_frame(NodeId source, ByteView payload) override {
     receiver_.handle_signal_frame(source, payload);
@@ -61,9 +62,12 @@ class SignalService final : public Service {
   void fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node);
   void abandon_early_signal(const RoutedSignal& signal);
   void handle_lookup_end();
+  /// Returns whether each client at which a reply or kill was lost is known not to have exited.
+  bool check_unreachable_clients();
   void report_missed_message(const MissedMessages::Notice& notice);
 
   RequestService& requests_;
+  std::map<NodeId, bool> exit_queries_;  // By client: whether the query has found no exit.
   RoutingContext context_;
   RouteResolver resolver_{context_};
   SignalSender sender_{context_};
