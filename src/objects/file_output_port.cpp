@@ -227,11 +227,11 @@ void FileOutputPort::run_flush_thread() {
     registry.takeover_time = Clock::now() + kTakeoverDelay;
     --registry.idle_thread_count;
     start_spare_flush_thread();
-    const auto pin = registry.flushing_ports.insert(flush.port);
+    registry.flushing_ports.insert(flush.port);
     lock.unlock();
     flush.port->run_scheduled_flush();
     lock.lock();
-    registry.flushing_ports.erase(pin);
+    registry.flushing_ports.erase(registry.flushing_ports.find(flush.port));
     registry.remove_flush(sequence);
     registry.takeover_time = {};
     ++registry.idle_thread_count;
