@@ -128,6 +128,7 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     if (own_status.records.contains(member.store_id)) {
       const PeerRecord& record = own_status.records.at(member.store_id);
       entry.machine = record.machine;
+      if (record.is_inactive) entry.contact = CatalogStatus::Contact::kInactive;
       if (peers_.is_refusing(record.address)) entry.contact = CatalogStatus::Contact::kRefused;
     }
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
@@ -135,6 +136,7 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
     entry.contact = CatalogStatus::Contact::kLive;
+    entry.learner_revision = store.learner_revision;
     // Without a quorum no member serves, so a hung one cannot be told from the others.
     entry.is_up =
         store.key == member.key && store.phase == MemberPhase::kRunning &&

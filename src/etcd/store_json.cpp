@@ -9,7 +9,7 @@ namespace alate {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogMember, etcd_id, store_id, key, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run, is_inactive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
                                                 previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
@@ -21,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
                                                 machine, address, key, phase, is_disk_full,
                                                 is_draining, is_joining, health, runs, member_list,
-                                                records, settled_tokens)
+                                                records, settled_tokens, learner_revision)
 
 namespace {
 
@@ -42,6 +42,11 @@ void remove_unused_fields(json& content) {
     if (content.value(name, json()).empty()) content.erase(name);
   }
   if (content.value("address", "").empty()) content.erase("address");
+  if (content.value("learner_revision", uint64_t{0}) == 0) content.erase("learner_revision");
+  if (!content.contains("records")) return;
+  for (json& entry : content["records"]) {  // Pairs of a store id and a PeerRecord.
+    if (!entry[1].value("is_inactive", false)) entry[1].erase("is_inactive");
+  }
   if (!content.value("is_copy", false)) content.erase("is_copy");
 }
 

@@ -112,6 +112,9 @@ class Supervisor final : public CatalogSupervisor {
     save_state();
 
     SupervisorStatus status = member_.make_status();
+    if (const CatalogMember* self = status.member_list.find_member(status.key);
+        self != nullptr && self->is_learner)
+      status.learner_revision = observation_.revision;
     status.is_disk_full = !status.health.is_serving && directory_.is_disk_full();
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
     if (member_.is_verified() && change.kind == ChangeKind::kNone)

@@ -128,6 +128,7 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
     writer.write_fixed(member.role);
     writer.write_byte(member.is_up);
     writer.write_fixed(member.contact);
+    writer.write_varint(member.learner_revision);
   }
   write_store_usage(writer, status.usage);
 }
@@ -142,7 +143,8 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     status.members.push_back({reader.read_varint(), read_string(reader),
                               read_enum(reader, CatalogStatus::Role::kLeader), read_flag(reader),
-                              read_enum(reader, CatalogStatus::Contact::kLive)});
+                              read_enum(reader, CatalogStatus::Contact::kLive),
+                              reader.read_varint()});
   }
   status.usage = read_store_usage(reader);
   return status;

@@ -87,8 +87,11 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
     }
     if (status.health.is_leader && record.address.empty()) forget_address(store_id);
   }
-  if (!status.runs.empty())
-    records[status.identity.store_id] = {status.machine, status.address, status.runs.back()};
+  if (!status.runs.empty()) {
+    records[status.identity.store_id] = {
+        status.machine, status.address, status.runs.back(),
+        status.is_draining || status.phase != MemberPhase::kRunning};
+  }
 
   std::erase_if(records, [&](const auto& entry) {
     return records.size() > kMaxRecordCount && !state_.member.member_list.has_store(entry.first);

@@ -50,8 +50,6 @@ class Placement {
 
   /// The stores that have a reachable server. Valid until the endpoint is next driven.
   const StoreMap& get_stores() const;
-  /// Whether the store of `member` is unreachable, and may be running behind a partition.
-  bool is_silent(const CatalogStatus::Member& member) const;
   /// The stores with a server that is reachable, or is not known to have exited.
   size_t count_running_stores() const;
   /// Whether enough of `store_count` running stores are unreachable to have a quorum of their own.
@@ -75,6 +73,9 @@ class Placement {
     NodeId id;
     const Store* store;
   };
+
+  /// Whether the store of `member` is unreachable, and may be running behind a partition.
+  bool is_silent(const CatalogStatus::Member& member) const;
 
   Endpoint& endpoint_;
   Membership& membership_;

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSyncTimeout = 20s;
 
-/// Returns the member that must get a copy, or null. Valid until the endpoint is next driven.
-const CatalogStatus::Member* find_second_member(const StorageContext& context) {
+/// Returns the member that must get a copy of the commit at `revision`, or null. The result is
+/// valid until the endpoint is next driven.
+const CatalogStatus::Member* find_second_member(const StorageContext& context, Revision revision) {
   const auto members = context.host.get_catalog_members();
   const auto is_outvoted = [&](const CatalogStatus::Member& candidate) {
     return std::ranges::any_of(members, [&](const CatalogStatus::Member& other) {
@@ -30,11 +31,12 @@ const CatalogStatus::Member* find_second_member(const StorageContext& context) {
   if (member == members.end()) return nullptr;
   const Placement::StoreMap& stores = context.placement.get_stores();
   const auto store = stores.find(member->store_id);
-  const bool is_needed = store != stores.end()
-                             ? !store->second.available_servers.empty()
-                             : member->contact == CatalogStatus::Contact::kSilent &&
-                                   context.placement.is_silent(*member);
-  return is_needed ? &*member : nullptr;
+  if (store != stores.end()) return store->second.available_servers.empty() ? nullptr : &*member;
+  // Without a server to write a marker, the machine can still have the commit in its etcd.
+  const bool is_lagging = member->contact == CatalogStatus::Contact::kLive &&
+                          member->role == CatalogStatus::Role::kLearner &&
+                          member->learner_revision < revision;
+  return is_lagging || member->contact == CatalogStatus::Contact::kSilent ? &*member : nullptr;
 }
 
 Failure make_copy_failure(const StorageContext& context, FailureKind kind,
@@ -44,27 +46,28 @@ Failure make_copy_failure(const StorageContext& context, FailureKind kind,
 }
 
 void request_sync(const StorageContext& context, const std::string& action, const Bytes& request,
-                  Instant deadline, const CompletionCallback& on_done) {
+                  Revision revision, Instant deadline, const CompletionCallback& on_done) {
   if (std::optional<Failure> failure = check_second_copy(context, action)) {
     failure->kind = FailureKind::kNodeDownUnknown;
     return on_done(failure);
   }
-  const CatalogStatus::Member* const member = find_second_member(context);
+  const CatalogStatus::Member* const member = find_second_member(context, revision);
   if (member == nullptr) return on_done(std::nullopt);
-  context.requests.send_request(context.placement.find_leader(member->store_id), kSyncMarkerMethod,
-                                request, [=](std::optional<ByteView> reply) {
-                                  if (reply == encode_fields(true)) return on_done(std::nullopt);
-                                  if (context.endpoint.get_now() >= deadline) return;
-                                  context.endpoint.start_timer(kRetryDelay, [=] {
-                                    request_sync(context, action, request, deadline, on_done);
-                                  });
-                                });
+  const auto handle_reply = [=](std::optional<ByteView> reply) {
+    if (reply == encode_fields(true)) return on_done(std::nullopt);
+    if (context.endpoint.get_now() >= deadline) return;
+    context.endpoint.start_timer(
+        kRetryDelay, [=] { request_sync(context, action, request, revision, deadline, on_done); });
+  };
+  const NodeId leader = context.placement.find_leader(member->store_id);
+  if (leader == kNoNode) return handle_reply(std::nullopt);
+  context.requests.send_request(leader, kSyncMarkerMethod, request, handle_reply);
 }
 
 }  // namespace
 
 std::optional<Failure> check_second_copy(const StorageContext& context, const std::string& action) {
-  const CatalogStatus::Member* const member = find_second_member(context);
+  const CatalogStatus::Member* const member = find_second_member(context, kAbsentRevision);
   if (member == nullptr || context.placement.find_leader(member->store_id) != kNoNode)
     return std::nullopt;
   return make_copy_failure(context, FailureKind::kNodeDownNotApplied, action,
@@ -77,7 +80,7 @@ std::optional<Failure> check_second_copy(const StorageContext& context, const st
 void sync_second_copy(const StorageContext& context, const std::string& action,
                       const std::string& key, const FileRecord& record,
                       const CompletionCallback& on_done) {
-  const CatalogStatus::Member* const member = find_second_member(context);
+  const CatalogStatus::Member* const member = find_second_member(context, record.revision);
   if (member == nullptr) return on_done(std::nullopt);
   Bytes request;
   ByteWriter writer(request);
@@ -90,7 +93,7 @@ void sync_second_copy(const StorageContext& context, const std::string& action,
       std::bind_front(finish, make_copy_failure(context, FailureKind::kNodeDownUnknown, action,
                                                 "machine " + member->machine +
                                                     " has not written the second copy to disk")));
-  request_sync(context, action, request, endpoint.get_now() + kSyncTimeout,
+  request_sync(context, action, request, record.revision, endpoint.get_now() + kSyncTimeout,
                [=, &endpoint](const std::optional<Failure>& failure) {
                  endpoint.cancel_timer(timer);
                  finish(failure);

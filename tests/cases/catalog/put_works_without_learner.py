@@ -12,6 +12,11 @@ def put_dataset(name: str) -> str:
 
 
 if not IS_CONTROL:
+    cluster.kill_node("b0")
+    wait_until(lambda: client.evaluate_source("(nodes)") == "(a0)", 30)
+check_equal("put after the crash of a node", "stored", put_dataset("node"))
+if not IS_CONTROL:
+    cluster.restart_node("b0")
     cluster.kill_machines("b")
     wait_until(lambda: client.evaluate_source("(nodes)") == "(a0)", 30)
 check_equal("put after a crash", "stored", put_dataset("first"))
