@@ -84,6 +84,8 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
     const Value time =
         definition_times.find_value(heap, Value::from_fixnum(static_cast<int64_t>(binding_index)));
     if (time == kAbsent || time.get_fixnum() < count_microseconds(copy_time)) continue;
+    // A variable that was unbound gives no outdated result: its use raises.
+    if (get_sent_slots(environment)[index] == kUnbound) continue;
     const ProcessTopLevel top_level(call);
     if (linkage->namespace_id != top_level.get_id()) break;
     const BindingRef binding = top_level.get_bindings().get_binding(heap, binding_index);
