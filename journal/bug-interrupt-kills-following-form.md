@@ -3,7 +3,7 @@
 - **Found by:** An independent model tester.
 - **Symptom:** After Ctrl-C of an evaluation that had used `spawn-link` on servers, up to one later form per link ended with `killed`.
 - **Cause:** The main process recovers with its links. The exit signals of the killed processes arrived after the next evaluation had begun.
-- **Fix:** A link of the main process records its evaluation. The reason `killed` over a link of the interrupted evaluation ends nothing.
-- **Cost:** None; the field fits in padding.
-- **Failed attempts:** None.
+- **Fix:** An exit signal names the evaluation of its sender. The reason `killed` from a process of the interrupted evaluation ends nothing.
+- **Cost:** Two bytes per exit signal.
+- **Failed attempts:** Recording the evaluation in the link [hid later kills](bug-interrupt-hides-later-kill-of-link.md).
 - **Test:** `tests/cases/language/interrupt_kills_following_form.py`.

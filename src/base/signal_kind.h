@@ -55,10 +55,12 @@ constexpr bool is_flow_control(SignalKind kind) {
 using WatchTag = uint16_t;
 /// The tag of a kMonitor that does not keep an uncaught error from being reported.
 inline constexpr WatchTag kPassiveMonitorTag = 1;
+/// The tag of a kExit from a process of `scope` to a process of its client.
+constexpr WatchTag make_scope_tag(uint64_t scope) { return 1 + scope % UINT16_MAX; }
 
 constexpr bool has_tag(SignalKind kind) {
   using enum SignalKind;
-  return kind == kLink || kind == kUnlink || kind == kMonitor;
+  return kind == kLink || kind == kUnlink || kind == kMonitor || kind == kExit;
 }
 
 constexpr bool has_ref(SignalKind kind) {

@@ -13,7 +13,6 @@ ProcessExtension& Process::get_extension() {
 
 void Process::add_watch(Value key, Watch watch) {
   mark_if_collecting(watch.peer);
-  if (can_recover()) watch.scope = static_cast<uint16_t>(owner->get_id().scope);
   if (watches.insert_watch(key, watch))
     watch_count_.store(watches.get_size(), std::memory_order_relaxed);
 }

@@ -73,8 +73,8 @@ struct ProcessExtension {
   FlowState flow;
   Instant last_limit_error;
   bool was_far_over_limit = false;  ///< When a memory review last stopped it.
-  /// The Watch::scope of the latest scope that was killed, and from which it has recovered.
-  std::optional<uint16_t> killed_scope;
+  /// The kExit tag of the latest scope that was killed, and from which it has recovered.
+  std::optional<WatchTag> killed_scope;
 
   // These need the claim instead.
   ExitCallback on_exit;

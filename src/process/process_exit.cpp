@@ -100,6 +100,9 @@ class ExitNotifier {
       route_signal(runtime_, signal, kFalse, &worker_.get_heap());
     } else {
       signal.kind = watch.kind == Watch::Kind::kLink ? SignalKind::kExit : SignalKind::kDown;
+      const OwnerId& owner = process_.owner->get_id();
+      if (signal.kind == SignalKind::kExit && get_global_id(watch.peer).node == owner.client)
+        signal.tag = make_scope_tag(owner.scope);
       if (shared_reason_ && !is_result_watch(key))
         return route_encoded_signal(runtime_, signal, *shared_reason_);
       use_exit_value([&] { route_signal(runtime_, signal, get_reason(key), &worker_.get_heap()); });
@@ -157,7 +160,7 @@ bool try_recover_process(Worker& worker, Value reason) {
   OwnerId owner = process.owner->get_id();
   if (process.owner->is_killed()) {
     const std::lock_guard guard(process.lock);
-    extension->killed_scope = static_cast<uint16_t>(owner.scope);
+    extension->killed_scope = make_scope_tag(owner.scope);
   }
   owner.scope = 0;
   process.change_owner(*worker.get_runtime().owners.intern_owner(owner));

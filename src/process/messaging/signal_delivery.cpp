@@ -63,21 +63,20 @@ void apply_down(Runtime& runtime, Process& process, const Signal& signal, Messag
 }
 
 /// Whether `reason` only repeats the kill of a scope, from which `process` has recovered.
-bool is_repeated_scope_kill(const Process& process, const Watch& link, const Message& reason) {
-  return process.can_recover() && process.find_extension()->killed_scope == link.scope &&
+bool is_repeated_scope_kill(const Process& process, const Signal& signal, const Message& reason) {
+  return process.can_recover() && process.find_extension()->killed_scope == signal.tag &&
          reason.is_atom(get_process_symbols().killed);
 }
 
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
-  const std::optional<Watch> link = process.remove_watch(signal.sender);
-  if (!link) return;
+  if (!process.remove_watch(signal.sender)) return;
   remove_reported_losses(process, signal, signal.sender);
   MessagePtr reason = get_reason(signal, std::move(payload));
   if (process.flags.traps_exits) {
     const Value prefix[] = {get_process_symbols().exit, signal.sender};
     push_exit_notice(process, prefix, std::move(reason));
   } else if (!reason->is_atom(get_process_symbols().normal) &&
-             !is_repeated_scope_kill(process, *link, *reason)) {
+             !is_repeated_scope_kill(process, signal, *reason)) {
     runtime.request_exit(process, ExitKind::kExited, std::move(reason));
   }
 }

@@ -26,8 +26,6 @@ struct Watch {
   Kind kind = Kind::kLink;
   WatchTag own_tag = 0;   ///< Of the last kLink that this process has sent.
   WatchTag peer_tag = 0;  ///< Of the last kLink or kMonitor that it has received.
-  /// In a process that can recover: the low bits of its OwnerId::scope when the watch was added.
-  uint16_t scope = 0;
   Value peer;
 };
 
