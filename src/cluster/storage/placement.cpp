@@ -65,6 +65,8 @@ const Placement::StoreMap& Placement::get_stores() const {
 bool Placement::is_silent(const CatalogStatus::Member& member) const {
   if (get_stores().contains(member.store_id) || member.contact == CatalogStatus::Contact::kRefused)
     return false;
+  // A machine whose servers have exited may have started others behind a partition.
+  if (member.contact != CatalogStatus::Contact::kLive) return true;
   // After a restart in a partition, membership has no record of the other side.
   return silent_stores_.contains(member.store_id) || !known_stores_.contains(member.store_id);
 }

@@ -29,14 +29,14 @@ const CatalogStatus::Member* find_second_member(const StorageContext& context, R
   };
   const auto member = std::ranges::find_if(members, is_outvoted);
   if (member == members.end()) return nullptr;
+  // A machine that has no server or no space for a marker can still have the commit in its etcd.
+  const bool is_live_learner = member->contact == CatalogStatus::Contact::kLive &&
+                               member->role == CatalogStatus::Role::kLearner;
+  if (is_live_learner && member->learner_revision >= revision) return nullptr;
   const Placement::StoreMap& stores = context.placement.get_stores();
   const auto store = stores.find(member->store_id);
   if (store != stores.end()) return store->second.available_servers.empty() ? nullptr : &*member;
-  // Without a server to write a marker, the machine can still have the commit in its etcd.
-  const bool is_lagging = member->contact == CatalogStatus::Contact::kLive &&
-                          member->role == CatalogStatus::Role::kLearner &&
-                          member->learner_revision < revision;
-  return is_lagging || member->contact == CatalogStatus::Contact::kSilent ? &*member : nullptr;
+  return is_live_learner || member->contact == CatalogStatus::Contact::kSilent ? &*member : nullptr;
 }
 
 Failure make_copy_failure(const StorageContext& context, FailureKind kind,
