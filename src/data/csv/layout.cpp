@@ -47,8 +47,8 @@ struct SampleRow {
   bool starts_with_label = false;  // Its first cell is text other than a date.
   bool has_colon = false;          // After the first label only, as in "Source: vendor".
   bool starts_with_key = false;    // Its first cell ends with a colon, as in "Account:,ABC".
-
   bool starts_with_empty_cell = false;
+  std::string_view identifier_prefix;  // Its first cell without the final digits: "T" for "T17".
 
   bool has_only_common_names() const {
     return common_name_mask.count() == width && !has_duplicates;
@@ -93,6 +93,8 @@ bool is_common_column_name(std::string_view text) {
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
   SampleRow row{.field_count = fields.size(), .starts_with_empty_cell = fields[0].text.empty()};
   row.is_comment = !fields[0].is_quoted && fields[0].text.starts_with("# ");
+  row.identifier_prefix =
+      fields[0].text.substr(0, fields[0].text.find_last_not_of("0123456789") + 1);
   std::set<std::string_view> texts;
   for (size_t index = 0; index < fields.size(); ++index) {
     if (fields[index].text.empty()) continue;
@@ -338,7 +340,11 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
     // Titles such as "Desk,FX" have the shape of the rows of a table with two columns.
     for (size_t other = 1; data_width == 2 && 2 * other < rows.size() - 1; ++other) {
       if (rows[other].has_dates()) break;
-      if (rows[other].has_only_names() && (is_separate(other) || rows[other + 1].date_mask[1]))
+      const bool labels_dates =
+          rows[other + 1].date_mask[1] &&
+          (!rows[other].starts_with_label ||
+           rows[other].identifier_prefix != rows[other + 1].identifier_prefix);
+      if (rows[other].has_only_names() && (is_separate(other) || labels_dates))
         throw_unclear_header(rows[0], rows[other]);
     }
     reject_lower_column_names(rows);
@@ -351,8 +357,11 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
   const bool is_marked = rows[0].has_colon || rows[0].has_dates();
   if (row.has_only_names()) {
     const bool labels_values = leads_to_numbers(rows, index + 1) || rows[index + 1].has_dates();
-    // Text above the values of the second column alone may be data, as "IBM,halted" is.
-    const bool is_unambiguous = rows[0].starts_with_key || rows[index + 1].date_mask[0];
+    // Text above the values of one column alone may be data, as "IBM,halted" is.
+    const bool labels_second_column = leads_to_numbers(rows, index + 1) || row.common_name_mask[1];
+    const bool is_unambiguous =
+        rows[0].starts_with_key ||
+        (rows[index + 1].date_mask[0] && (rows[0].has_colon || labels_second_column));
     if (is_narrower || rows[0].is_comment
             ? is_separate(index) || is_marked || (rows[0].is_comment && labels_values)
             : data_width == 2 && (is_separate(index) || (labels_values && is_unambiguous))) {
