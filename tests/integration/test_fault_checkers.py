@@ -398,6 +398,12 @@ def build_migration_in_drain(arguments):
     return History(make_actor("", migration), [make_fault("drain", 1, 9, [arguments[0]])])
 
 
+@add_cases(failures.check_false_failures, 2.5, 1.5)
+def build_migration_after_undrain(undrain_time):
+    migration = make_operation("migrate", 2, 3, NOT_APPLIED, target="c/w/0", destination="b")
+    return History(make_actor("", migration), [make_fault("drain", 1, undrain_time, ["b"])])
+
+
 @add_cases(deadlines.check_cancellations, 6, 8)
 def build_heartbeat(time):
     return History(make_actor("", make_operation("task-cancel", 1, 2),

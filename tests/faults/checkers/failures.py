@@ -46,9 +46,8 @@ def reports_earlier_loss(history, operation):
 
 
 def is_failure_justified(history, operation):
-    if operation.name == "migrate" and operation.outcome == "not-applied" and any(
-            operation.arguments["destination"] in drain.nodes
-            for drain in find_recent_faults(history, operation, ["drain"])):
+    if operation.name == "migrate" and operation.outcome == "not-applied" and history.find_faults(
+            operation.start, operation.end, ["drain"], operation.arguments["destination"]):
         return True  # A draining node accepts no process.
     if operation.name == "effect-job":  # A fault of its servers ends it, also before the wait.
         round_start = operation.actor.events[0]["time"]
