@@ -66,6 +66,17 @@ bool is_relocated_file(const SourceHashes& hashes, const std::string& path) {
   });
 }
 
+/// Whether a library that `version` imports has since been loaded from other text than its files
+/// now have. The sources of `version` do not show that if an edit has been undone.
+bool has_outdated_import(const LibraryRegistry& registry, const LibraryVersion& version) {
+  return std::ranges::any_of(version.imports, [&](const auto& entry) {
+    const auto& [key, index] = entry;
+    const std::vector<LibraryVersion>& versions = registry.versions.at(key);
+    return index + 1 < versions.size() && versions.back().has_same_origin(versions[index].path) &&
+           registry.sources.contains(key) && have_sources_changed(registry.sources.at(key));
+  });
+}
+
 /// Whether the library `key` is loaded, and needs no new load from `path`.
 bool is_library_current(const LibraryRegistry& registry, const std::string& key,
                         const std::optional<std::string>& path) {
@@ -75,17 +86,19 @@ bool is_library_current(const LibraryRegistry& registry, const std::string& key,
   return (version.has_same_origin(get_canonical_path(*path)) ||
           is_relocated_file(registry.sources.at(key), *path)) &&
          !have_sources_changed(registry.sources.at(key)) &&
-         registry.is_defined(*version.completion_flag);
+         !has_outdated_import(registry, version) && registry.is_defined(*version.completion_flag);
 }
 
 /// Whether the importers of `name` in `version` can be given `denotation` without a new expansion.
-bool can_redefine_export(const LibraryVersion& version, const std::string& name,
-                         Denotation denotation) {
+bool can_redefine_export(const LibraryRegistry& registry, const LibraryVersion& version,
+                         const std::string& name, Denotation denotation) {
   const auto earlier = version.exports.find(name);
   if (earlier == version.exports.end() || earlier->second.denotation == denotation ||
       is_keyword_denotation(denotation)) {
     return true;
   }
+  const auto alias = registry.aliases.find(get_denoted<GlobalVariable>(earlier->second.denotation));
+  if (alias != registry.aliases.end() && alias->second.source == denotation) return true;
   const auto own = version.exported_variables.find(name);
   return own != version.exported_variables.end() &&
          std::ranges::count(version.exported_variables, own->second,
@@ -102,14 +115,15 @@ void load_library(TopLevelContext& context, const std::string& key, const std::s
   registry.sources[key] = recorder.hashes;
 }
 
-/// The sources of a library include those of its imports.
 void reload_stale_importers(TopLevelContext& context) {
   LibraryRegistry& registry = context.get_libraries();
-  while (std::exchange(registry.has_stale_importers, false)) {
+  while (!registry.incompatible_libraries.empty()) {
+    const std::string imported_key =
+        registry.incompatible_libraries.extract(registry.incompatible_libraries.begin()).value();
     for (const auto& [key, versions] : registry.versions) {
       const std::string path = versions.back().path;
-      if (registry.exports.contains(key) && is_source_file(path) &&
-          !is_library_current(registry, key, path))
+      if (versions.back().imports.contains(imported_key) && registry.exports.contains(key) &&
+          is_source_file(path) && !is_library_current(registry, key, path))
         load_library(context, key, path);
     }
   }
@@ -134,6 +148,12 @@ ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
     if (context.get_library_name()->empty()) reload_stale_importers(context);
   }
   if (!registry.exports.contains(key)) throw_syntax_error(name, "unknown library");
+  if (const std::string& importer = *context.get_library_name(); !importer.empty()) {
+    const std::vector<LibraryVersion>& versions = registry.versions.at(key);
+    VersionIndexes& imports = registry.pending_imports[importer];
+    imports.insert(versions.back().imports.begin(), versions.back().imports.end());
+    imports[key] = versions.size() - 1;
+  }
   return registry.exports[key];
 }
 
@@ -166,6 +186,21 @@ ExportMap resolve_import_set(TopLevelContext& context, const Syntax& import_set)
     throw_syntax_error(import_set, "expected a library name, only, except, prefix or rename");
   }
   return result;
+}
+
+/// Makes each variable in `new_sources`, and each alias of one, an alias of its new source.
+void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& builder,
+                           const std::map<GlobalVariable*, Denotation>& new_sources) {
+  LibraryRegistry& registry = context.get_libraries();
+  for (const auto& [variable, source] : new_sources) registry.aliases[variable] = {variable};
+  for (auto& [variable, alias] : registry.aliases) {
+    const auto found = new_sources.find(get_denoted<GlobalVariable>(alias.source));
+    if (found == new_sources.end() ||
+        (alias.detached_flag != nullptr && registry.is_defined(*alias.detached_flag)))
+      continue;
+    alias.source = found->second;
+    context.add_expanded_forms({make_alias_definition(builder, *variable, alias.source)});
+  }
 }
 
 }  // namespace
@@ -213,22 +248,24 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
   const std::string& key = scope.get_library_name();
   const ExpressionBuilder builder = context.get_expander().get_builder(form);
   LibraryVersion version{get_canonical_path(form.position.file ? *form.position.file : "")};
+  std::map<GlobalVariable*, Denotation> new_sources;
   for (const auto& [name, entry] : exports) {
     auto* variable = get_denoted<GlobalVariable>(entry.denotation);
     if (variable && variable == &scope.get_variable(make_identifier(variable->name)))
       version.exported_variables[name] = variable;
     if (!registry.versions[key].empty() &&
-        registry.versions[key].back().has_same_origin(version.path))
-      registry.has_stale_importers |=
-          !can_redefine_export(registry.versions[key].back(), name, entry.denotation);
+        registry.versions[key].back().has_same_origin(version.path) &&
+        !can_redefine_export(registry, registry.versions[key].back(), name, entry.denotation))
+      registry.incompatible_libraries.insert(key);
     for (const LibraryVersion& earlier : registry.versions[key]) {
       const auto found = earlier.exported_variables.find(name);
-      if (found == earlier.exported_variables.end() || !earlier.has_same_origin(version.path))
-        continue;
-      if (Expression* definition = make_alias_definition(builder, *found->second, entry.denotation))
-        context.add_expanded_forms({definition});
+      if (found != earlier.exported_variables.end() && earlier.has_same_origin(version.path) &&
+          !is_keyword_denotation(entry.denotation))
+        new_sources[found->second] = entry.denotation;
     }
   }
+  add_alias_definitions(context, builder, new_sources);
+  version.imports = std::exchange(registry.pending_imports[key], {});
   GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
   context.add_expanded_forms({make_definition(builder, flag, builder.make_constant(kTrue))});
   version.completion_flag = &flag;

@@ -13,11 +13,15 @@ namespace alate {
 
 class TopLevelContext;
 
+/// An index into LibraryDefinitions::versions, by library name.
+using VersionIndexes = std::map<std::string, size_t>;
+
 /// One evaluation of a `define-library` form.
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
   ExportMap exports;
+  VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.
   bool has_restored_exports = false;                ///< See Namespace::restore_failed_exports.
 
@@ -27,25 +31,35 @@ struct LibraryVersion {
   }
 };
 
+/// A variable that has the value of `source`, and follows its later versions.
+struct VariableAlias {
+  Denotation source;
+  GlobalVariable* detached_flag = nullptr;  ///< Once this is defined, the alias no longer follows.
+};
+
 /// The libraries that one process has defined.
 struct LibraryDefinitions {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
   /// For each library from a file: the files that it and its imports were expanded from.
   std::map<std::string, SourceHashes> sources;
   std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
-  /// A new version has replaced an export that other libraries cannot follow until they are loaded
-  /// again: a built-in, another library's variable, or one of two names of a variable.
-  bool has_stale_importers = false;
+  std::map<GlobalVariable*, VariableAlias> aliases;
+  /// Those whose new version has replaced an export that their importers cannot follow until they
+  /// are loaded again: a built-in, another library's variable, or one of two names of a variable.
+  std::set<std::string> incompatible_libraries;
 };
 
 /// A compilation changes the definitions in one transaction.
 struct LibraryRegistry : LibraryDefinitions {
   /// Importers refer to a scope's variables even after its library has been redefined.
   std::list<TopLevelScope> scopes;
+  std::list<GlobalVariable> detached_flags;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.
   std::set<std::string> loading_names;
+  /// The imports so far of each library that is being expanded.
+  std::map<std::string, VersionIndexes> pending_imports;
 
   /// Precedes each change of the definitions.
   void begin_change() {
@@ -54,6 +68,7 @@ struct LibraryRegistry : LibraryDefinitions {
   void commit_changes() {
     committed_definitions_.reset();
     loading_names.clear();
+    pending_imports.clear();
   }
   /// Forgets the libraries of a compilation that failed. Their bodies have not run, and a replay
   /// will not define them.

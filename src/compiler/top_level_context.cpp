@@ -35,6 +35,7 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
   GlobalVariable* variable = &scope_.get_variable(identifier);
   const ExpressionBuilder builder = get_expander().get_builder(identifier);
   const Denotation previous = scope_.find_denotation(identifier);
+  LibraryRegistry& registry = get_libraries();
   if (auto* builtin = get_denoted<BuiltinDefinition>(previous)) {
     variable->shadowed_builtin = builtin;
   } else if (auto* imported = get_denoted<GlobalVariable>(previous);
@@ -50,9 +51,19 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
         });
     (import == rebindings_.rend() ? initial_steps_.emplace_back() : steps_[import->step_index]) =
         keep_value;
+    if (get_library_name()->empty()) {
+      registry.begin_change();
+      registry.detached_flags.push_back({.name = "%is-import-replaced"});
+      registry.aliases[variable] = {previous, &registry.detached_flags.back()};
+    }
   }
   add_keyword(identifier, variable);
   add_form([=] { return make_definition(builder, *variable, value()); });
+  if (const auto alias = registry.aliases.find(variable);
+      alias != registry.aliases.end() && alias->second.detached_flag != nullptr) {
+    add_expanded_forms(
+        {make_definition(builder, *alias->second.detached_flag, builder.make_constant(kTrue))});
+  }
 }
 
 void TopLevelContext::add_form(DeferredExpression expand_form) {
