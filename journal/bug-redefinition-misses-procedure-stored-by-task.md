@@ -1,9 +1,16 @@
-# A redefinition misses a procedure that a task stored in a cell
+# A redefinition missed a procedure that a task stored in a cell
 
-- **Found by:** A model tester of [an earlier fix](bug-redefinition-misses-shared-cell.md).
-- **Symptom:** After a task had built a pricer in a shared variable, a `define` at the REPL gave the old result with no error.
-- **Cause:** Only a store by the defining process marks the binding. The task's closure has the definitions of its send, as every sent closure does.
-- **Fix:** None yet. Marking every binding that was ever sent would detect it, but then each later send of an ordinary session searches its message for cells.
-- **Cost:** None.
-- **Failed attempts:** None.
-- **Test:** `tests/cases/values/redefinition_misses_procedure_stored_by_task.py`, an expected failure.
+- **Found by:** A model tester.
+- **Symptom:** After a task had built a pricer in a shared variable, a `define` at the REPL gave the old result with no error. A read of a remote box,
+  or after a migration, also returned outdated procedures.
+- **Cause:** Only a store by the defining process marked the binding. The check also relied on the age of a segment and on the linkage of its code,
+  which a transfer loses.
+- **Fix:** A process that has shared a cell records each redefinition of a sent variable, and checks its own cells against that. A younger copy is
+  recognized by the hashes of the last 64 replaced values, and migrated code by the names of its variables.
+- **Cost:** After such a definition, each send traverses the private part of its value once more. A task that would only overwrite the outdated
+  content cannot be sent the cell until the owner has stored another value.
+- **Failed attempts:** None. Checking every cell was rejected: a stateful closure that a task returns must keep its definitions.
+- **Still open:** `redefinition_misses_sent_remote_box`: a send cannot read a remote cell, because it must not wait or fail with that node.
+  `redefinition_misses_reference_to_content`: no cell operation precedes that call, and [a private copy](bug-redefinition-misses-shared-cell.md)
+  failed.
+- **Test:** `tests/cases/values/redefinition_misses_procedure_stored_by_task.py`, and `tests/scheme/cluster/outdated_procedures_test.scm`.

@@ -74,7 +74,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | A program exits with 1 if a message may be lost; `read-csv`, `parse-dates` and `cholesky` raise more | Upgrade step | Cost of a fix |
 | An exit reason may become `memory-limit`; a job that prints waits for its node; a cut terminal line raises | Listed, no step | Cost of a fix |
 | A large `reply` waits for the network; a task that waits for a segment is hedged after 200 ms | Not listed | Cost of a fix |
-| After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. Through other references, after a migration or for a remote box there may be only a warning, and none in `redefinition_misses_procedure_stored_by_task`. |
+| After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. Through other references, or for a send of a remote box, there is only a warning. |
 | A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_repl_procedures` |
 | An inconsistent comparison can evade a sort's check | Not listed | Describes a bug: `sort_inconsistent_comparison_long_input` |
 | A title above a table of text needs `skip-rows` | Not listed | Describes a bug: `csv_title_above_unusual_text_columns` |

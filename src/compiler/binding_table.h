@@ -24,7 +24,6 @@ class BindingRef : public VectorRef {
   /// boolean.
   Value get_storing_cell() const { return load_slot(kIsSent); }
   void set_storing_cell(Heap& heap, Value cell) const { heap.store_slot(*this, kIsSent, cell); }
-  void clear_storing_cell(Heap& heap) const { heap.store_slot(*this, kIsSent, kTrue); }
 
   /// The symbol that names the variable in the main scope, or #f.
   Value get_name() const { return load_slot(kName); }

@@ -22,6 +22,7 @@ struct SegmentUse {
   boost::container::flat_set<const Segment*> segments_to_copy;
   std::optional<SegmentOverlay> overlay;
   std::unique_ptr<ReferrerIndex> referrer_index;
+  bool has_shared_cell = false;  ///< Whether the process has shared a cell on this node.
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};

@@ -70,7 +70,8 @@ SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_nam
   const std::string_view variable_name = is_symbol(name) ? get_symbol_name(name) : "";
   auto* cell = new SharedCell(is_box ? ObjectType::kSharedBox : ObjectType::kSharedVariable,
                               is_box ? box_name : variable_name, is_daemon_running);
-  if (get_header(private_cell).has_flag(Header::kReadFlag)) cell->first_reader_ = running_pid;
+  cell->owner_pid_ = running_pid;
+  cell->was_read_ = has_read_flag(private_cell);
   return *cell;
 }
 

@@ -68,8 +68,9 @@ class SharedCell final : public BoundObject {
 
   bool is_movable() const override { return is_movable_; }
 
+  bool was_shared_by_running_process() const { return owner_pid_ == running_pid; }
   /// Whether the running process shared this cell after it had read it.
-  bool was_read_before_sharing() const { return first_reader_ == running_pid; }
+  bool was_read_before_sharing() const { return was_read_ && was_shared_by_running_process(); }
 
   /// `frozen` is a shared pointer or no pointer.
   void initialize(Value frozen) { store_state({frozen}); }
@@ -97,7 +98,8 @@ class SharedCell final : public BoundObject {
 
  private:
   const bool is_movable_;
-  Value first_reader_ = kAbsent;  ///< A pid. Constant once the cell is shared.
+  Value owner_pid_ = kAbsent;  ///< Constant once the cell is shared, as is was_read_.
+  bool was_read_ = false;
   std::atomic<Value> content_ = kFalse;
   std::atomic<int64_t> version_ = 0;  ///< Negative during store_state, as in a sequence lock.
   std::mutex mutex_;                  ///< Guards stores and the members below.

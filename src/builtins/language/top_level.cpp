@@ -120,6 +120,7 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   const ProcessTopLevel top_level(call);
   if (id != top_level.get_id()) return kUnspecified;
   const BindingRef binding = top_level.get_bindings().get_binding(call.get_heap(), index);
+  binding.ensure_dependents_writable();  // A later retry would repeat the warning.
   if (const Value cell = binding.get_storing_cell(); is_symbol(cell)) {
     const Value name = binding.get_name();
     const std::string warning = fmt::format(
@@ -128,9 +129,8 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
         get_symbol_name(cell), is_symbol(name) ? get_symbol_name(name) : "a library's variable");
     if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
       return kSignal;
-    record_stored_redefinition(call, index);
-    binding.clear_storing_cell(call.get_heap());
   }
+  record_redefinition(call, index);
   top_level.get_namespace().define_variable(call.get_heap(), top_level.get_bindings(), index, value,
                                             is_assigned);
   return kUnspecified;

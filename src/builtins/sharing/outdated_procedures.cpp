@@ -8,10 +8,14 @@
 #include "builtins/language/top_level.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/segments/snapshot.h"
 #include "codec/variable_names.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
+#include "data/hashing.h"
+#include "data/lists.h"
 #include "objects/shared_cell.h"
+#include "value/identity.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -19,11 +23,25 @@ namespace {
 
 constexpr size_t kMaxCachedCellCount = 4096;
 constexpr size_t kMaxKeyCount = 32;
+constexpr size_t kMaxReplacedHashCount = 64;
+/// The search for cells first tries the exits of a segment of this size.
+constexpr size_t kMinSummarizedSize = 4096;
 
 /// The slots of the process-local state, which are hash tables.
 enum Slot : uint8_t {
-  kDefinitionTimes,  ///< From a binding index to the time of its record_stored_redefinition.
+  /// From the binding index, and the name, of a redefined variable to a vector of RecordSlot. Any
+  /// receiver may have stored its copy, so this applies to the cells that the process has shared.
+  kSentDefinitions,
+  /// The same for definitions that the process itself has stored. It applies to other cells.
+  kStoredDefinitions,
   kCurrentContents,  ///< From the key of a cell to list_top_keys of its latest valid content.
+};
+
+enum RecordSlot : uint8_t {
+  kBindingIndex,
+  kClockKey,        ///< See get_clock_key.
+  kDefinitionTime,  ///< Of the latest redefinition.
+  kReplacedHashes,  ///< A list of hash_definition of the previous values, newest first.
 };
 
 Value get_state_key() {
@@ -69,51 +87,133 @@ Value list_top_keys(Heap& heap, Value content) {
   return heap.make_object(ObjectType::kVector, keys);
 }
 
-/// Returns the name of a variable that has got another value since `environment` was copied into
-/// its segment, or #f.
-Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value state,
-                         const BoundObject& cell) {
-  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
-  if (linkage == nullptr) return kFalse;
-  Heap& heap = call.get_heap();
-  const HashTableRef definition_times(load_slot(state, kDefinitionTimes));
+/// The times of different nodes are not comparable.
+Value get_clock_key() { return make_hash_key(get_local_node_id(), 0); }
+
+Value hash_definition(Value value) { return make_hash_key(compute_equal_hash(value), 0); }
+
+Value make_index_key(size_t index) { return Value::from_fixnum(static_cast<int64_t>(index)); }
+
+/// Whether slot `index` of `environment` may be a copy of a definition that `record` has replaced.
+/// Otherwise it differs from `current` only by writes to the data.
+bool may_predate_definition(EnvironmentRef environment, size_t index, Value record, Value current) {
   const Instant copy_time =
       SegmentInstance::find_containing(environment)->get_primary().creation_time;
-  for (size_t index = 0; index < linkage->binding_indexes.size(); ++index) {
-    const size_t binding_index = linkage->binding_indexes[index];
-    const Value time =
-        definition_times.find_value(heap, Value::from_fixnum(static_cast<int64_t>(binding_index)));
-    if (time == kAbsent || time.get_fixnum() < count_microseconds(copy_time)) continue;
+  if (load_slot(record, kClockKey) == get_clock_key() &&
+      load_slot(record, kDefinitionTime).get_fixnum() >= count_microseconds(copy_time))
+    return true;
+  // A later copy may have been fetched from another node, or stored by an older process.
+  const Value copy = get_sent_slots(environment)[index];
+  const Value hash = hash_definition(copy);
+  if (std::ranges::count(get_list_elements(load_slot(record, kReplacedHashes)), hash) == 0)
+    return false;
+  if (hash != hash_definition(current) || is_shared_cell(copy)) return true;
+  return copy.is_closure() && current.is_closure() &&
+         !is_equal(ClosureRef(copy).get_code().get_value(),
+                   ClosureRef(current).get_code().get_value());
+}
+
+/// Returns the name of a variable that has got another value since `environment` was copied from
+/// the running process, or #f.
+Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value state,
+                         BoundObject& cell) {
+  Heap& heap = call.get_heap();
+  const ProcessTopLevel top_level(call);
+  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
+  const bool is_linked = linkage != nullptr && linkage->namespace_id == top_level.get_id();
+  // Code that was compiled before a migration has only the names.
+  if (!is_linked && !top_level.get_namespace().has_migrated()) return kFalse;
+  const BoundObject& target = cell.resolve_moves();
+  const bool is_own_cell =
+      !target.is_proxy() && static_cast<const SharedCell&>(target).was_shared_by_running_process();
+  const HashTableRef records(load_slot(state, is_own_cell ? kSentDefinitions : kStoredDefinitions));
+  const std::vector<Value>& names = environment.get_code().get_definition().global_names;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Value copy = get_sent_slots(environment)[index];
+    const Value record = records.find_value(
+        heap, is_linked ? make_index_key(linkage->binding_indexes[index]) : names[index]);
     // A variable that was unbound gives no outdated result: its use raises.
-    if (get_sent_slots(environment)[index] == kUnbound) continue;
-    const ProcessTopLevel top_level(call);
-    if (linkage->namespace_id != top_level.get_id()) break;
-    const BindingRef binding = top_level.get_bindings().get_binding(heap, binding_index);
-    if (!is_equal(heap, get_sent_slots(environment)[index], binding.get_content()))
-      return environment.get_code().get_definition().global_names[index];
-    // The next definition must be recorded too.
+    if (record == kAbsent || copy == kUnbound) continue;
+    const BindingRef binding =
+        top_level.get_bindings().get_binding(heap, load_slot(record, kBindingIndex).get_fixnum());
+    if (!may_predate_definition(environment, index, record, binding.get_content())) continue;
+    if (!is_equal(heap, copy, binding.get_content())) return names[index];
+    // The next definition must warn too.
     binding.set_storing_cell(heap, intern_symbol(cell.get_subject()));
   }
   return kFalse;
 }
 
-}  // namespace
-
-void record_stored_redefinition(CallContext& call, size_t binding_index) {
-  Heap& heap = call.get_heap();
-  has_stored_redefinition = true;
-  const auto create_table = [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); };
-  const Value state = call.ensure_process_local(get_state_key(), [&] {
-    return heap.make_object(ObjectType::kVector, {create_table(), kFalse});
-  });
-  heap.store_slot(state, kCurrentContents, create_table());
-  HashTableRef(load_slot(state, kDefinitionTimes))
-      .store_value(heap, Value::from_fixnum(static_cast<int64_t>(binding_index)),
-                   Value::from_fixnum(count_microseconds(Clock::now())));
+/// Checks the cells of this node that `value` reaches. If `is_exact` is false, any object of a
+/// large segment counts as reaching all that the segment does.
+void check_reached_cells(CallContext& call, Value value, bool is_exact) {
+  boost::unordered_flat_set<Value> visited;
+  std::vector<Value> pending;
+  const auto add_pending = [&](Value object) {
+    if (!object.is_pointer()) return;
+    if (!is_in_shared_space(object) && (object.is_closure() || EnvironmentRef::matches(object))) {
+      const Value snapshot = find_snapshot(object, get_snapshot_epoch());
+      if (!snapshot.is_false()) object = snapshot;
+    }
+    if (!is_shared_cell(object) && !may_reach_cell(object)) return;
+    const SegmentInstance* segment = is_exact ? nullptr : SegmentInstance::find_containing(object);
+    if (segment != nullptr && !segment->is_writable() && segment->get_size() >= kMinSummarizedSize)
+      object = segment->get_value();
+    if (visited.insert(object).second) pending.push_back(object);
+  };
+  for (add_pending(value); !pending.empty();) {
+    const Value object = pending.back();
+    pending.pop_back();
+    if (has_type(object, ObjectType::kSegment)) {
+      std::ranges::for_each(SegmentInstance::find_containing(object)->get_cell_exits(),
+                            add_pending);
+    } else if (!is_shared_cell(object)) {
+      std::ranges::for_each(get_sent_slots(object), add_pending);
+    } else if (BoundObject& cell = BoundObject::from_value(object).resolve_moves();
+               !cell.is_proxy()) {
+      add_pending(
+          require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_content()));
+    }
+  }
+  call.get_heap().charge_fuel(visited.size());
 }
 
-Value require_current_procedures(CallContext& call, const BoundObject& cell, Value content) {
-  if (!has_stored_redefinition.load(std::memory_order_relaxed)) return content;
+}  // namespace
+
+void record_redefinition(CallContext& call, size_t binding_index) {
+  Heap& heap = call.get_heap();
+  const BindingRef binding = ProcessTopLevel(call).get_bindings().get_binding(heap, binding_index);
+  if (binding.get_content() == kUnbound) return;
+  const bool is_stored = is_symbol(binding.get_storing_cell());
+  const bool is_sent = is_stored || (binding.is_sent() && heap.get_segment_use().has_shared_cell);
+  if (!is_sent && call.get_process_local(get_state_key()).is_false()) return;
+  const auto create_table = [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); };
+  const Value state = call.ensure_process_local(get_state_key(), [&] {
+    return heap.make_object(ObjectType::kVector, {create_table(), create_table(), create_table()});
+  });
+  const Value key = make_index_key(binding_index);
+  for (const auto& [slot, has_copy] :
+       {std::pair(kSentDefinitions, is_sent), std::pair(kStoredDefinitions, is_stored)}) {
+    const HashTableRef records(load_slot(state, slot));
+    // A copy of an earlier definition may be equal to the one that is now replaced.
+    const Value previous = records.find_value(heap, key);
+    if (!has_copy && previous == kAbsent) continue;
+    std::vector<Value> hashes = {hash_definition(binding.get_content())};
+    for (const Value hash :
+         ListElements(previous == kAbsent ? kNull : load_slot(previous, kReplacedHashes))) {
+      if (hash != hashes.front() && hashes.size() < kMaxReplacedHashCount) hashes.push_back(hash);
+    }
+    const Value record =
+        heap.make_object(ObjectType::kVector, {key, get_clock_key(),
+                                               Value::from_fixnum(count_microseconds(Clock::now())),
+                                               heap.make_list(hashes)});
+    records.store_value(heap, key, record);
+    if (is_symbol(binding.get_name())) records.store_value(heap, binding.get_name(), record);
+    heap.store_slot(state, kCurrentContents, create_table());
+  }
+}
+
+Value require_current_procedures(CallContext& call, BoundObject& cell, Value content) {
   const Value state = call.get_process_local(get_state_key());
   if (state.is_false() || !may_reach_outdated_procedure(content)) return content;
   Heap& heap = call.get_heap();
@@ -142,27 +242,13 @@ Value require_current_procedures(CallContext& call, const BoundObject& cell, Val
   return content;
 }
 
-void check_reached_cells(CallContext& call, Value value) {
+void check_sent_cells(CallContext& call, Value value) {
   if (call.get_process_local(get_state_key()).is_false()) return;
-  boost::unordered_flat_set<Value> visited;
-  std::vector<Value> pending;
-  const auto add_pending = [&](Value object) {
-    if (object.is_pointer() && (is_shared_cell(object) || may_reach_cell(object)) &&
-        visited.insert(object).second)
-      pending.push_back(object);
-  };
-  for (add_pending(value); !pending.empty();) {
-    const Value object = pending.back();
-    pending.pop_back();
-    if (!is_shared_cell(object)) {
-      std::ranges::for_each(get_sent_slots(object), add_pending);
-    } else if (BoundObject& cell = BoundObject::from_value(object).resolve_moves();
-               !cell.is_proxy()) {
-      add_pending(
-          require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_content()));
-    }
+  try {
+    check_reached_cells(call, value, /*is_exact=*/false);
+  } catch (const SchemeError&) {
+    check_reached_cells(call, value, /*is_exact=*/true);
   }
-  call.get_heap().charge_fuel(visited.size());
 }
 
 }  // namespace alate

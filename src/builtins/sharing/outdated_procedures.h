@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "objects/bound_object.h"
 #include "vm/call_context.h"
 
@@ -11,23 +9,14 @@
 
 namespace alate {
 
-/// Whether any process on this node has called record_stored_redefinition.
-inline std::atomic<bool> has_stored_redefinition = false;
-
-/// The running process is about to redefine a variable that a procedure in a shared cell uses.
-void record_stored_redefinition(CallContext& call, size_t binding_index);
+/// Call it before the running process redefines a variable.
+void record_redefinition(CallContext& call, size_t binding_index);
 
 /// Returns `content`, which was read from `cell`. Throws SchemeError if it has an outdated
 /// procedure.
-Value require_current_procedures(CallContext& call, const BoundObject& cell, Value content);
-
-/// The general case of check_sent_cells.
-void check_reached_cells(CallContext& call, Value value);
+Value require_current_procedures(CallContext& call, BoundObject& cell, Value content);
 
 /// Throws SchemeError if `value` reaches a cell of this node that has an outdated procedure.
-inline void check_sent_cells(CallContext& call, Value value) {
-  if (has_stored_redefinition.load(std::memory_order_relaxed)) [[unlikely]]
-    check_reached_cells(call, value);
-}
+void check_sent_cells(CallContext& call, Value value);
 
 }  // namespace alate

@@ -29,6 +29,7 @@ std::vector<Value> list_contents(Value cell) {
 }
 
 BoundObject& create_shared_object(Heap& heap, Value cell, std::string_view box_name) {
+  heap.get_segment_use().has_shared_cell |= is_private_cell(cell);
   if (is_private_cell(cell)) return SharedCell::create_from(cell, box_name);
   if (PrivatePort::matches(cell)) return PrivatePort(cell).obtain_port(heap);
   return *new WeakTable(PrivateWeakTable(cell).get_creator_pid());

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <mutex>
 #include <set>
 
@@ -88,6 +89,7 @@ SegmentInstance& SegmentInstance::create_incomplete(size_t word_count, SegmentKi
 SegmentInstance::~SegmentInstance() {
   delete blob_.load();
   delete closed_.load();
+  delete cell_exits_.load();
   if (primary_ == this) return;
   SecondaryTable& table = get_secondary_table();
   const std::lock_guard lock(table.mutex);
@@ -153,6 +155,21 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
     pending.pop_back();
   }
   return primary_->reach_;
+}
+
+const std::vector<Value>& SegmentInstance::get_cell_exits() const {
+  const std::vector<Value>* existing = primary_->cell_exits_;
+  if (existing != nullptr) return *existing;
+  boost::unordered_flat_set<Value> objects;
+  scan_slots(primary_->get_words(), [&](Value slot) {
+    const SegmentInstance* other = find_containing(slot);
+    if (is_shared_cell(slot) ||
+        (other != nullptr && other != primary_ && other->get_reach().has_shared_cell))
+      objects.insert(slot);
+  });
+  auto exits = std::make_unique<const std::vector<Value>>(objects.begin(), objects.end());
+  return primary_->cell_exits_.compare_exchange_strong(existing, exits.get()) ? *exits.release()
+                                                                              : *existing;
 }
 
 std::string_view SegmentInstance::get_subject() const {

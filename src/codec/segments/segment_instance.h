@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 #include "codec/segments/segment_kind.h"
@@ -79,6 +80,9 @@ class alignas(16) SegmentInstance final : public Segment {
   };
   /// What it may reach, also through other segments. The first call scans them.
   Reach get_reach() const;
+  /// The shared cells that it points to, and the objects of other segments that may reach one. The
+  /// first call scans it. Not for a writable instance.
+  const std::vector<Value>& get_cell_exits() const;
 
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
   /// For the primary: whether any instance of this content has had the kind kCellContent.
@@ -151,6 +155,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.
   mutable std::atomic<SegmentBlob*> blob_ = nullptr;
   mutable std::atomic<ClosedSegment*> closed_ = nullptr;
+  mutable std::atomic<const std::vector<Value>*> cell_exits_ = nullptr;
 };
 
 }  // namespace alate

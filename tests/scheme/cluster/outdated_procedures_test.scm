@@ -58,3 +58,60 @@
 (set-box! hooks (freeze compute-fee))
 (define (get-rate) 3)
 (check-equal ((unbox hooks) 1) 2)
+
+;; A procedure that a task has stored is outdated too, and so is one that an older process stores.
+(define spreads (vector 1))
+(define model (box #f))
+(define (build-model!) (set-box! model (lambda () (vector-ref spreads 0))))
+(define builder
+  (spawn (get-server 1) (lambda () (recv (('call from _) (reply from (build-model!)))))))
+(run-on (get-server 1) build-model!)
+(define spreads (vector 2))
+(check-outdated (unbox model))
+(check-outdated (async (lambda () (unbox model))))
+(call builder 'build)
+(check-outdated (unbox model))
+
+;; Only a part of a large value that reaches the cell raises.
+(define portfolio (freeze (cons (make-vector 10000 0) model)))
+(check-outdated (async (lambda () (pair? portfolio))))
+(check-equal (let ((sizes (car portfolio))) (await (async (lambda () (vector-length sizes))))) 10000)
+(set-box! model #f)
+(run-on (get-server 1) build-model!)
+(vector-set! spreads 0 3)
+(check-equal ((unbox model)) 2)
+
+;; A cell that a task has made is a part of its result, which keeps its definitions.
+(define (get-margin) 1)
+(define task-model (run-on (get-server 1) (lambda () (box (lambda () (get-margin))))))
+(define (get-margin) 2)
+(check-equal ((unbox task-model)) 1)
+
+;; A read of a box on another node raises if this process has stored the procedure.
+(define limits (vector 1))
+(define (get-limit) (* (get-margin) (vector-ref limits 0)))
+(set-box! task-model get-limit)
+(define limits (vector 2))
+(collect-garbage)
+(check-outdated (unbox task-model))
+(set-box! task-model get-limit)
+(define (get-margin) 3)
+(collect-garbage)
+(check-outdated (unbox task-model))
+(set-box! task-model get-limit)
+(check-equal ((unbox task-model)) 6)
+
+;; A migration before or after the definition makes no difference.
+(define (evaluate-with-migration forms)
+  (run-on (get-server 0)
+          (lambda ()
+            (for-each (lambda (form) (eval form (interaction-environment)))
+                      `((define rates (vector 1))
+                        (define model (box (lambda () (vector-ref rates 0))))
+                        (send (self) model)
+                        ,@forms
+                        (unbox model))))))
+(define migration-form `(migrate! (self) ',(get-server 1)))
+(check-outdated (evaluate-with-migration `(,migration-form (define rates (vector 2)))))
+(check-outdated (evaluate-with-migration `((define rates (vector 2)) ,migration-form)))
+(evaluate-with-migration `(,migration-form (define rates (vector 1))))
