@@ -327,6 +327,10 @@ size_t find_unlabelled_header(std::span<const SampleRow> rows, size_t index) {
 /// numeric names. `rows` start with the first that has several cells.
 size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
   if (rows.size() < 2) return 0;
+  if (rows[0].starts_with_key && rows[0].width >= data_width && !rows[1].follows_blank_row &&
+      starts_cross_table(rows.subspan(1))) {
+    throw_unclear_header(rows[0], rows[1]);
+  }
   const auto is_title = [&](const SampleRow& row) {
     return row.is_comment || row.width < data_width ||
            (&row == rows.data() && row.is_marked_title() &&
