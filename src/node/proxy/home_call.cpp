@@ -27,17 +27,20 @@ void send_call(Heap& heap, BoundObject& proxy, Value thunk, RequestToken token) 
 
 /// The reply is (returned? . value).
 Payload encode_outcome(Heap& heap, ExitKind kind, Value value) {
-  if (kind == ExitKind::kKilled) {
-    value = make_condition(heap, SchemeError("the request was killed at its home node"));
-  } else if (kind == ExitKind::kMemoryLimit) {
-    value = make_condition(
-        heap, {ErrorKind::kLimit, "the request exceeded a share of --max-memory at its home node"});
-  }
+  value = convert_exit_value(heap, kind, value);
   return encode_value(heap, heap.make_pair(Value::from_boolean(kind == ExitKind::kReturned), value),
                       {.moves_large_graphs = false});
 }
 
 }  // namespace
+
+Value convert_exit_value(Heap& heap, ExitKind kind, Value value) {
+  if (kind == ExitKind::kKilled)
+    return make_condition(heap, SchemeError("the request was killed at its home node"));
+  if (kind != ExitKind::kMemoryLimit) return value;
+  return make_condition(
+      heap, {ErrorKind::kLimit, "the request exceeded a share of --max-memory at its home node"});
+}
 
 Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
   Heap& heap = call.get_heap();

@@ -2,6 +2,7 @@
 
 #include "cluster/proxy/proxy_service.h"
 #include "objects/bound_object.h"
+#include "process/scheduler.h"
 #include "vm/call_context.h"
 
 // Calls a thunk at the home of a node-bound object, as one proxy request. Unlike a remote spawn, it
@@ -12,6 +13,9 @@ namespace alate {
 /// Returns the result of `thunk`, or kSignal. A migration repeats the call, so `thunk` must be
 /// idempotent. Every node-down error has the outcome `unknown`.
 Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk);
+
+/// Returns what the caller gets from a process at the home: `value`, or an error if it was killed.
+Value convert_exit_value(Heap& heap, ExitKind kind, Value value);
 
 /// The home's half. `details` is at the OwnerId.
 void start_home_call(ProxyService& service, const ProxyRequest& request, ByteReader& details);

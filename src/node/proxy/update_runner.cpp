@@ -2,6 +2,7 @@
 
 #include "codec/wire/wire.h"
 #include "node/node.h"
+#include "node/proxy/home_call.h"
 #include "node/proxy/messages.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
@@ -33,7 +34,8 @@ void UpdateRunner::start_updates(const ProxyRequest& request, ByteReader& detail
   Scheduler& scheduler = get_scheduler();
   for (size_t index = 0; index < operations.size(); ++index) {
     const auto on_exit = [this, batch, index](ExitKind kind, Value value) {
-      finish_update(*batch, index, kind != ExitKind::kReturned, value);
+      finish_update(*batch, index, kind != ExitKind::kReturned,
+                    convert_exit_value(Worker::get_current().get_heap(), kind, value));
     };
     pids_[batch->updates[index].id] = scheduler.spawn_process(
         make_message(operations[index].first),
