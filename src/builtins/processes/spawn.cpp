@@ -142,6 +142,12 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   return get_scheduler().spawn_process(std::move(message), {.owner = local_owner});
 }
 
+Value spawn_helper(CallContext& call, ProcedureRef thunk) {
+  return get_scheduler().spawn_process(
+      copy_to_message(call.get_heap(), thunk, kSpawnOptions),
+      {.owner = get_scheduler().intern_owner(get_current_owner().get_id())});
+}
+
 Value get_own_pid(CallContext& call) { return get_process(call).get_pid(); }
 bool is_pid(Value value) { return value.is_pid(); }
 bool is_ref(Value value) { return value.is_ref(); }
@@ -176,6 +182,8 @@ constexpr Builtin kSpawnBuiltins[] = {
      "As `spawn`, and monitors the process before it runs. Returns its pid and the ref.",
      invoke_builtin<spawn_monitored>},
     {"(%spawn-daemon node thunk)", "As `spawn`, with no client.", invoke_builtin<spawn_daemon>},
+    {"(%spawn-helper thunk)", "As a local `spawn`, but the seeds of later children do not change.",
+     invoke_builtin<spawn_helper>},
     {"(self)", "Returns the pid of the calling process.", invoke_builtin<get_own_pid>},
     {"(pid? value)", "Returns whether `value` is a pid.", invoke_builtin<is_pid>},
     {"(make-ref)", "Returns a ref that differs from every other in the cluster.",
