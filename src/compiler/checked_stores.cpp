@@ -28,9 +28,11 @@ Variable* append_binding(Expression& binding, Variable* variable, Expression* va
 
 class StoreChecker {
  public:
-  StoreChecker(Arena& arena, const ReadDependence& graph, Expression& root, CodeOrigin origin)
+  StoreChecker(Arena& arena, const ReadDependence& graph,
+               const ParameterUseAnalysis& parameter_uses, Expression& root, CodeOrigin origin)
       : arena_(arena),
         graph_(graph),
+        parameter_uses_(parameter_uses),
         named_reads_(root),
         is_program_(origin == CodeOrigin::kProgram) {}
 
@@ -46,6 +48,7 @@ class StoreChecker {
       return rewrite_shadowed_assignment(*expression, tests);
     if (const Expression* callee = graph_.find_local_callee(*expression))
       return rewrite_local_call(*expression, *callee, tests);
+    if (graph_.calls_setter(*expression)) return rewrite_setter_call(*expression, tests);
     if (expression->kind == kCall && !graph_.is_store(*expression) && graph_.find_node(expression))
       return rewrite_higher_order_call(*expression, tests);
     return rewrite_operation(*expression, tests);
@@ -265,7 +268,14 @@ class StoreChecker {
     if (!graph_.starts_procedure(lambda)) return rewrite_lambda_body(lambda, tests);
     auto outer_scope = std::exchange(scope_, {});
     Variable* outer_clock = std::exchange(entry_clock_, get_builder(lambda).make_variable("clock"));
+    Procedure outer_procedure = std::exchange(procedure_, {.lambda = &lambda});
     rewrite_lambda_body(lambda, {});
+    const ExpressionBuilder builder = get_builder(lambda);
+    for (const auto& [index, reads] : procedure_.argument_reads) {
+      const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForStore};
+      lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
+    }
+    procedure_ = std::move(outer_procedure);
     lambda.get_body() =
         bind_clock_if_used(std::exchange(entry_clock_, outer_clock), lambda.get_body());
     scope_ = std::move(outer_scope);
@@ -351,9 +361,87 @@ class StoreChecker {
     return finish_let(binding, &call);
   }
 
+  /// Returns the variables with the caller's reads for the parameters that `value` depends on.
+  std::vector<Variable*> list_argument_reads(Expression& value) {
+    if (!procedure_.lambda) return {};
+    const std::vector<Variable*>& parameters = procedure_.lambda->variables;
+    if (std::ranges::none_of(parameters, [&](const Variable* parameter) {
+          return parameter_uses_.accepts_reads(parameter);
+        }))
+      return {};
+    const VariableSet used_parameters = parameter_uses_.find_parameters(value);
+    std::vector<Variable*> result;
+    for (size_t index = 0; index < parameters.size(); ++index) {
+      if (!used_parameters.contains(parameters[index])) continue;
+      Variable*& reads = procedure_.argument_reads[index];
+      if (!reads) reads = get_builder(value).make_variable("reads");
+      result.push_back(reads);
+    }
+    return result;
+  }
+
+  /// The same for the value of `store`, if the caller may have read its cell.
+  std::vector<Variable*> list_stored_argument_reads(const Expression& store) {
+    if (!is_overwriting_store(store)) return {};
+    if (store.variable && !graph_.is_outer_variable(store.variable, procedure_.lambda)) return {};
+    return list_argument_reads(*store.operands.back());
+  }
+
+  Expression* rewrite_setter_call(Expression& call, const ReadSet& tests) {
+    ParameterSummary summary = parameter_uses_.summarize_call(call);
+    const ExpressionBuilder builder = get_builder(call);
+    Expression* binding = builder.make_expression(kLet);
+    std::vector<Expression*> statements;
+    for (size_t index = 0; index < call.get_arguments().size(); ++index) {
+      Expression*& argument = call.operands[index + 1];
+      const std::set<CellName>& cells = summary.uses[index].stored_cells;
+      const auto forwarded =
+          cells.empty() ? std::vector<Variable*>() : list_argument_reads(*argument);
+      Variable* variable = builder.make_variable("argument");
+      ReadSet reads;
+      if (graph_.find_node(&argument)) {
+        reads = append_tracked_binding(*binding, variable, argument, tests);
+      } else {
+        append_binding(*binding, variable, rewrite_expression(argument, tests));
+      }
+      argument = builder.make_reference(variable);
+      if (reads.is_empty() && forwarded.empty()) continue;
+      // The callee checks the reads against each of its `cells`.
+      std::erase_if(reads.named_reads,
+                    [&](const auto& read) { return !cells.contains(read.second); });
+      for (auto& [start, cell] : std::exchange(reads.named_reads, {}))
+        reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
+      const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
+                                ArgumentReadKind::kForStore};
+      statements.push_back(make_conditional_put(builder, key, reads, forwarded));
+    }
+    statements.push_back(&call);
+    return finish_let(binding, builder.make_sequence(std::move(statements)));
+  }
+
+  /// Passes `reads` and `forwarded`, unless no cell has been read or shared for either.
+  static Expression* make_conditional_put(const ExpressionBuilder& builder,
+                                          const ArgumentReadKey& key, const ReadSet& reads,
+                                          const std::vector<Variable*>& forwarded) {
+    ReadSet extended_reads = reads;
+    for (const auto& [start, cell] : reads.named_reads)
+      extended_reads.add_reads({.intervals = {{start, nullptr}}});
+    Expression* is_empty = extended_reads.make_emptiness_test(builder);
+    std::vector<Expression*> arguments;
+    if (!reads.is_empty()) arguments.push_back(reads.make_store_argument(builder, kUnnamedBox));
+    for (Variable* variable : forwarded) {
+      arguments.push_back(builder.make_reference(variable));
+      is_empty = builder.make_if(builder.make_reference(variable), builder.make_constant(kFalse),
+                                 is_empty);
+    }
+    return builder.make_if(is_empty, builder.make_constant(kFalse),
+                           key.make_put(builder, std::move(arguments)));
+  }
+
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
     if (graph_.is_store(expression) &&
-        (graph_.find_node(&expression) || stores_literal(expression)))
+        (graph_.find_node(&expression) || stores_literal(expression) ||
+         !list_stored_argument_reads(expression).empty()))
       return rewrite_store(expression, tests);
     for (Expression*& operand : expression.operands) operand = rewrite_expression(operand, tests);
     return &expression;
@@ -387,6 +475,7 @@ class StoreChecker {
     }
 
     Expression*& value = store.operands.back();
+    const std::vector<Variable*> argument_reads = list_stored_argument_reads(store);
     ReadSet operand_reads = collect_variable_reads(*value);
     ReadSet value_reads = operand_reads;
     if (graph_.may_read_cell(*value)) {
@@ -421,13 +510,22 @@ class StoreChecker {
     bind_operand(value);
     if (recomputation.lambda) pass_empty_shadows(*recomputation.lambda);
     if (!recomputation.lambda) operand_reads = {};
+    std::vector<Expression*> checks;
+    checks.reserve(argument_reads.size());
+    for (Variable* reads : argument_reads) {
+      checks.push_back(builder.make_builtin_call("%check-argument-reads",
+                                                 {make_target(store), builder.make_reference(reads),
+                                                  value_reads.make_store_argument(builder, name),
+                                                  tests.make_store_argument(builder, name)}));
+    }
     std::vector<Expression*> arguments = {
         value_reads.make_store_argument(builder, name), tests.make_store_argument(builder, name),
         recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
         operand_reads.make_store_argument(builder, name)};
     arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
-    return finish_bindings(make_checked_store(
-        store, snapshots.empty() ? kDependentStoreName : kSnapshotStoreName, std::move(arguments)));
+    return finish_bindings(
+        make_checked_store(store, snapshots.empty() ? kDependentStoreName : kSnapshotStoreName,
+                           std::move(arguments), std::move(checks)));
   }
 
   void pass_empty_shadows(Expression& lambda) const {
@@ -438,19 +536,21 @@ class StoreChecker {
     });
   }
 
-  /// The operands of `store` are variable references or literals.
+  /// The operands of `store` are variable references or literals. `statements` precede it if its
+  /// cell is shared.
   Expression* make_checked_store(Expression& store, std::string_view procedure,
-                                 std::vector<Expression*> arguments) const {
+                                 std::vector<Expression*> arguments,
+                                 std::vector<Expression*> statements = {}) const {
     const ExpressionBuilder builder = get_builder(store);
     Expression* binding = builder.make_expression(kLet);
     Variable* cell = append_binding(*binding, builder.make_variable("cell"), make_target(store));
     const auto make_cell = [&] { return builder.make_reference(cell); };
     const auto make_value = [&] { return arena_.create(*store.operands.back()); };
     arguments.insert(arguments.begin(), {make_cell(), make_value()});
+    statements.push_back(builder.make_builtin_call(procedure, std::move(arguments)));
     // It is no tail call, so that a backtrace shows the store.
-    Expression* shared_store =
-        builder.make_sequence({builder.make_builtin_call(procedure, std::move(arguments)),
-                               builder.make_constant(kUnspecified)});
+    statements.push_back(builder.make_constant(kUnspecified));
+    Expression* shared_store = builder.make_sequence(std::move(statements));
     const bool is_box = store.kind == kCall;
     Expression* plain_store = builder.make_builtin_call(is_box ? "set-box!" : "%variable-set!",
                                                         {make_cell(), make_value()});
@@ -481,8 +581,15 @@ class StoreChecker {
     return cell;
   }
 
+  struct Procedure {
+    const Expression* lambda = nullptr;
+    std::map<size_t, Variable*> argument_reads;  ///< By the index of a parameter.
+  };
+
   Arena& arena_;
   const ReadDependence& graph_;
+  const ParameterUseAnalysis& parameter_uses_;
+  Procedure procedure_;  ///< The one that is being rewritten.
   NamedReadAnalysis named_reads_;
   const bool is_program_;
   Variable* last_clock_ = nullptr;   ///< Of append_clock_load, which merges consecutive loads.
@@ -498,9 +605,11 @@ class StoreChecker {
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells,
                       CodeOrigin origin) {
   rebind_mutated_variables(arena, *root, cells);
-  const ReadDependence graph(*root, cells);
+  const auto parameter_uses =
+      origin == CodeOrigin::kProgram ? ParameterUseAnalysis(*root) : ParameterUseAnalysis();
+  const ReadDependence graph(*root, cells, parameter_uses);
   if (!graph.has_stores()) return false;
-  root = StoreChecker(arena, graph, *root, origin).rewrite_expression(root, {});
+  root = StoreChecker(arena, graph, parameter_uses, *root, origin).rewrite_expression(root, {});
   return true;
 }
 

@@ -203,26 +203,9 @@ ExitSummary ExitGuardAnalysis::summarize_call(Expression& procedure,
 }
 
 void summarize_exits(const std::vector<Expression*>& forms) {
-  std::unordered_map<const GlobalVariable*, const Expression*> definitions;
-  for (const Expression* form : forms) {
-    if (form->kind == kGlobalDefinition) definitions[form->global] = form;
-  }
-  // A depth-first search, so that callees precede their callers.
-  std::vector<const Expression*> stack;
-  const auto try_push_definition = [&](const GlobalVariable* global) {
-    const auto entry = definitions.extract(global);
-    if (entry) stack.push_back(entry.mapped());
-    return !entry.empty();
-  };
-  for (const Expression* form : forms) {
-    try_push_definition(form->global);
-    while (!stack.empty()) {
-      GlobalVariable& global = *stack.back()->global;
-      if (std::ranges::any_of(global.call_reads.callees, try_push_definition)) continue;
-      Expression& value = *stack.back()->operands[0];
-      global.call_exits = ExitGuardAnalysis(value).summarize_call(value, global);
-      stack.pop_back();
-    }
+  for (const Expression* form : sort_definitions(forms)) {
+    Expression& value = *form->operands[0];
+    form->global->call_exits = ExitGuardAnalysis(value).summarize_call(value, *form->global);
   }
 }
 

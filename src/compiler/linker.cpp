@@ -8,6 +8,7 @@
 #include "compiler/named_reads.h"
 #include "compiler/namespace.h"
 #include "compiler/optimizer.h"
+#include "compiler/parameter_uses.h"
 #include "compiler/top_level_context.h"
 #include "data/equality.h"
 #include "value/symbol.h"
@@ -87,6 +88,7 @@ class Namespace::Linker {
       });
     }
     summarize_exits(forms);
+    summarize_parameter_uses(forms);
     recompile_dependents(context.get_replaced_variables(), list_changed_summaries(old_summaries),
                          state.programs);
     std::vector<Value> thunks;

@@ -26,14 +26,22 @@ size_t find_procedure_index(const Expression& expression) {
   return is_map && expression.operands.size() > 1 ? 1 : 0;
 }
 
-bool sends_value(const Expression& expression) {
-  return find_message_index(expression) != 0 || find_procedure_index(expression) != 0;
+bool sends_argument(const ParameterSummary& summary) {
+  return std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
 }
 
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
-      : arena_(arena), root_(root), named_reads_(root), cells_(cells) {}
+      : arena_(arena), root_(root), named_reads_(root), parameter_uses_(root), cells_(cells) {}
+
+  /// Whether `expression` sends a value, or passes one to a procedure that does.
+  bool contains_send(const Expression& expression) const {
+    return contains_expression(expression, [&](const Expression& part) {
+      return find_sent_operand_index(part) != 0 ||
+             sends_argument(parameter_uses_.summarize_call(part));
+    });
+  }
 
   void rewrite_procedure(Expression& procedure) {
     // Naming any other variable would add it to the closure, and share it when that is sent.
@@ -47,7 +55,7 @@ class MessageRewriter {
  private:
   struct Initializer {
     Expression* value = nullptr;  ///< Null for a parameter or a free variable.
-    Variable* reads = nullptr;    ///< Holds the reads of `value`, once a message needs them.
+    Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
   };
   /// The visible variables of one procedure.
   using Scope = std::unordered_map<const Variable*, Initializer>;
@@ -69,18 +77,58 @@ class MessageRewriter {
       }
       if (!operand->is_lambda() || has_inner_lambdas) {
         rewrite_expression(*operand, scope);
-      } else if (contains_expression(*operand, sends_value)) {
+      } else if (contains_send(*operand)) {
         rewrite_procedure(*operand);
       }
     }
     for (size_t index = expression.variables.size(); index-- > 0;) {
       const Initializer initializer = scope.extract(expression.variables[index]).mapped();
-      if (initializer.reads) bind_reads(expression, index, initializer.reads);
+      if (!initializer.reads) continue;
+      expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
+                             : bind_reads(expression, index, initializer.reads);
     }
     if (const size_t index = find_message_index(expression))
       rewrite_operand(expression.operands[index], scope, "%attach-last-reads");
     if (const size_t index = find_procedure_index(expression))
       rewrite_operand(expression.operands[index], scope, "%attach-captured-reads");
+    if (const auto summary = parameter_uses_.summarize_call(expression); sends_argument(summary))
+      rewrite_sender_call(expression, summary, scope);
+  }
+
+  /// Binds `reads` to the sources that the caller has passed for parameter `index` of `lambda`.
+  void bind_argument_reads(Expression& lambda, size_t index, Variable* reads) const {
+    const ExpressionBuilder builder(arena_, lambda.position);
+    const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForMessage};
+    lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
+  }
+
+  /// Passes the sources of each argument that the callee of `call` sends.
+  void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) const {
+    const ExpressionBuilder builder(arena_, call.position);
+    Expression* inner_call = arena_.create(call);
+    Expression* binding = builder.make_expression(kLet);
+    std::vector<Expression*> statements;
+    std::vector<Variable*> argument_reads(call.get_arguments().size());
+    for (size_t index = 0; index < argument_reads.size(); ++index) {
+      Initializer argument{binding->operands.emplace_back(call.get_arguments()[index])};
+      inner_call->operands[index + 1] = builder.make_reference(
+          binding->variables.emplace_back(builder.make_variable("argument")));
+      if (!summary.uses.contains(index) || !summary.uses.at(index).is_sent) continue;
+      const std::vector<Expression*> sources = list_sources(argument, scope);
+      if (sources.empty()) continue;
+      argument_reads[index] = argument.reads;
+      const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
+                                ArgumentReadKind::kForMessage};
+      statements.push_back(make_attachment(builder, key.make_put(builder, {}), sources,
+                                           builder.make_constant(kFalse)));
+    }
+    if (statements.empty()) return;
+    statements.push_back(inner_call);
+    binding->operands.push_back(builder.make_sequence(std::move(statements)));
+    for (size_t index = argument_reads.size(); index-- > 0;) {
+      if (argument_reads[index]) bind_reads(*binding, index, argument_reads[index]);
+    }
+    call = *binding;
   }
 
   /// Binds `reads` to the reads of shared cells by initializer `index` of the kLet `binding`.
@@ -126,6 +174,12 @@ class MessageRewriter {
     return builder.make_builtin_call("%filter-cell", {load});
   }
 
+  static void add_reads(const ExpressionBuilder& builder, Initializer& initializer,
+                        Sources& sources) {
+    if (!initializer.reads) initializer.reads = builder.make_variable("reads");
+    sources.arguments.push_back(builder.make_reference(initializer.reads));
+  }
+
   /// The cells that `initializer` reads itself are named, because the read of an unshared cell is
   /// not logged.
   void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) const {
@@ -135,8 +189,7 @@ class MessageRewriter {
     if (std::ranges::any_of(summary.cells, [&](const CellName& cell) {
           return may_be_cell(cell) || (cell.global && !summary.callees.contains(cell.global));
         })) {
-      if (!initializer.reads) initializer.reads = builder.make_variable("reads");
-      sources.arguments.push_back(builder.make_reference(initializer.reads));
+      add_reads(builder, initializer, sources);
     }
     visit_expressions(*initializer.value, [&](const Expression& part) {
       if (part.global) sources.globals.insert(part.global);
@@ -160,59 +213,76 @@ class MessageRewriter {
     }
   }
 
+  /// Returns an expression for each source that `sent_value` depends on.
+  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope) const {
+    const ExpressionBuilder builder(arena_, sent_value.value->position);
+    Sources sources;
+    add_initializer(sent_value, scope, sources);
+    VariableSet visited;
+    for (auto pending = list_free_variables(*sent_value.value); !pending.empty();) {
+      const auto entry = scope.find(pending.back());
+      pending.pop_back();
+      if (entry == scope.end() || !visited.insert(entry->first).second) continue;
+      auto& [variable, initializer] = *entry;
+      if (initializer.value) {
+        add_initializer(initializer, scope, sources);
+        std::ranges::copy(list_free_variables(*initializer.value), std::back_inserter(pending));
+      } else if (parameter_uses_.accepts_reads(variable) &&
+                 std::ranges::count(procedure_->variables, variable) > 0) {
+        add_reads(builder, initializer, sources);
+      }
+    }
+    add_definitions(builder, sources);
+    return std::move(sources.arguments);
+  }
+
   /// Passes `operand` through the built-in `attach_name`, if it may depend on a read.
   void rewrite_operand(Expression*& operand, Scope& scope, std::string_view attach_name) const {
     const ExpressionBuilder builder(arena_, operand->position);
+    Initializer message{operand};
+    const std::vector<Expression*> sources = list_sources(message, scope);
+    if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
-    scope[variable].value = operand;
-    Sources sources;
-    VariableSet visited;
-    for (std::vector<const Variable*> pending{variable}; !pending.empty();) {
-      const auto entry = scope.find(pending.back());
-      pending.pop_back();
-      if (entry == scope.end() || !entry->second.value || !visited.insert(entry->first).second)
-        continue;
-      add_initializer(entry->second, scope, sources);
-      std::ranges::copy(list_free_variables(*entry->second.value), std::back_inserter(pending));
-    }
-    add_definitions(builder, sources);
-    Variable* reads = scope.extract(variable).mapped().reads;
-    if (sources.arguments.empty()) return;
-    Expression* result = make_attachment(builder, attach_name, variable, sources.arguments);
-    operand = builder.make_let({variable}, {operand}, result);
-    if (reads) bind_reads(*operand, 0, reads);
+    Expression* call = builder.make_builtin_call(attach_name, {builder.make_reference(variable)});
+    operand =
+        builder.make_let({variable}, {operand},
+                         make_attachment(builder, call, sources, builder.make_reference(variable)));
+    if (message.reads) bind_reads(*operand, 0, message.reads);
   }
 
-  /// Each of `sources` is #f if it has no read, and the built-in `name` is not called if all are.
-  Expression* make_attachment(const ExpressionBuilder& builder, std::string_view name,
-                              Variable* value, const std::vector<Expression*>& sources) const {
-    std::vector<Expression*> arguments{builder.make_reference(value)};
+  /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`
+  /// replaces the call if all are.
+  static Expression* make_attachment(const ExpressionBuilder& builder, Expression* call,
+                                     const std::vector<Expression*>& sources,
+                                     Expression* alternative) {
     std::vector<Variable*> variables;
     Expression* has_source = builder.make_constant(kFalse);
     for (size_t index = 0; index < sources.size(); ++index) {
       Variable* variable = variables.emplace_back(builder.make_variable("source"));
-      arguments.push_back(builder.make_reference(variable));
+      call->operands.push_back(builder.make_reference(variable));
       has_source = builder.make_if(builder.make_reference(variable), builder.make_constant(kTrue),
                                    has_source);
     }
-    return builder.make_let(
-        variables, sources,
-        builder.make_if(has_source, builder.make_builtin_call(name, std::move(arguments)),
-                        builder.make_reference(value)));
+    return builder.make_let(variables, sources, builder.make_if(has_source, call, alternative));
   }
 
   Arena& arena_;
   const Expression& root_;
   const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
   NamedReadAnalysis named_reads_;
+  ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;
 };
 
 }  // namespace
 
+size_t find_sent_operand_index(const Expression& expression) {
+  return std::max(find_message_index(expression), find_procedure_index(expression));
+}
+
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {
-  if (contains_expression(root, sends_value))
-    MessageRewriter(arena, root, cells).rewrite_procedure(root);
+  MessageRewriter rewriter(arena, root, cells);
+  if (rewriter.contains_send(root)) rewriter.rewrite_procedure(root);
 }
 
 }  // namespace alate

@@ -141,6 +141,30 @@ ReadSummary NamedReadAnalysis::summarize_call(const Expression& procedure) const
   return search.finish_summary();
 }
 
+std::vector<Expression*> sort_definitions(const std::vector<Expression*>& forms) {
+  std::unordered_map<const GlobalVariable*, Expression*> definitions;
+  for (Expression* form : forms) {
+    if (form->kind == kGlobalDefinition) definitions[form->global] = form;
+  }
+  std::vector<Expression*> stack;
+  const auto try_push_definition = [&](const GlobalVariable* global) {
+    const auto entry = definitions.extract(global);
+    if (entry) stack.push_back(entry.mapped());
+    return !entry.empty();
+  };
+  std::vector<Expression*> result;
+  for (const Expression* form : forms) {
+    try_push_definition(form->global);
+    while (!stack.empty()) {
+      if (std::ranges::any_of(stack.back()->global->call_reads.callees, try_push_definition))
+        continue;
+      result.push_back(stack.back());
+      stack.pop_back();
+    }
+  }
+  return result;
+}
+
 DefinitionReads find_definition_reads(const std::set<const GlobalVariable*>& globals) {
   DefinitionReads result{.reached_globals = globals};
   std::vector<const ReadSummary*> summaries;

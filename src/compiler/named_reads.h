@@ -31,6 +31,10 @@ class NamedReadAnalysis {
   std::unordered_map<const Variable*, const Expression*> local_procedures_;
 };
 
+/// Returns the last definition of each variable in `forms`, with callees before their callers.
+/// Needs their GlobalVariable::call_reads.
+std::vector<Expression*> sort_definitions(const std::vector<Expression*>& forms);
+
 /// What code that uses some top-level variables depends on, by their latest definitions.
 struct DefinitionReads {
   /// Those variables, and the ones that their procedures name.

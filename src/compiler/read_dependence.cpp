@@ -40,6 +40,8 @@ std::optional<CellName> find_box_name(const Expression& call) {
   return is_reference(box) ? std::optional(CellName{box.variable, box.global, true}) : std::nullopt;
 }
 
+}  // namespace
+
 const Variable* find_called_variable(const Expression& call) {
   if (call.kind == kJump) return call.variable;
   const bool is_local_call = call.kind == kCall && call.operands[0]->kind == kLocalReference;
@@ -49,8 +51,6 @@ const Variable* find_called_variable(const Expression& call) {
 std::span<Expression* const> get_call_arguments(const Expression& call) {
   return call.kind == kJump ? call.operands : call.get_arguments();
 }
-
-}  // namespace
 
 std::optional<CellName> find_read_cell(const Expression& expression) {
   if (is_reference(expression)) return CellName{expression.variable, expression.global, false};
@@ -92,10 +92,17 @@ Variable* find_updated_variable(const Expression& expression) {
   return pair && pair->is_holder ? pair : nullptr;
 }
 
-ReadDependence::ReadDependence(Expression& root, const VariableSet& cells) : cells_(cells) {
-  if (!contains_expression(root, [&](const Expression& part) { return is_store(part); })) return;
+ReadDependence::ReadDependence(Expression& root, const VariableSet& cells,
+                               const ParameterUseAnalysis& parameter_uses)
+    : cells_(cells), parameter_uses_(parameter_uses) {
+  if (!contains_expression(
+          root, [&](const Expression& part) { return is_store(part) || calls_setter(part); }))
+    return;
   scan_expression(root, nullptr, nullptr);
   exclude_escaping_lambdas();
+  for (const Use& call : setter_calls_) {
+    if (!find_local_callee(*call.expression)) add_stored_arguments(call);
+  }
   for (const Variable* variable : variables_) {
     // Other procedures, and so other processes, can assign such a variable: it is not local.
     if (variable->is_assigned && is_used_elsewhere(variable)) {
@@ -110,6 +117,27 @@ ReadDependence::ReadDependence(Expression& root, const VariableSet& cells) : cel
 bool ReadDependence::is_store(const Expression& expression) const {
   return is_non_atomic_store(expression) &&
          (!expression.variable || cells_.contains(expression.variable));
+}
+
+bool ReadDependence::calls_setter(const Expression& expression) const {
+  return std::ranges::any_of(parameter_uses_.summarize_call(expression).uses,
+                             [](const auto& entry) { return !entry.second.stored_cells.empty(); });
+}
+
+void ReadDependence::add_stored_cell(const CellName& cell) {
+  if (std::ranges::count(stored_cells_, cell) == 0) stored_cells_.push_back(cell);
+  has_box_store_ |= cell.is_box;
+  if (!cell.is_box)
+    stored_variables_.insert(cell.global ? static_cast<const void*>(cell.global) : cell.variable);
+}
+
+void ReadDependence::add_stored_arguments(const Use& call) {
+  for (const auto& [index, use] : parameter_uses_.summarize_call(*call.expression).uses) {
+    if (use.stored_cells.empty()) continue;
+    Expression* const& argument = call.expression->get_arguments()[index];
+    stores_.push_back(&(nodes_[&argument] = {.values = {argument}, .lambda = call.lambda}));
+    for (const CellName& cell : use.stored_cells) add_stored_cell(cell);
+  }
 }
 
 bool ReadDependence::may_read_cell(const Expression& expression) const {
@@ -149,10 +177,9 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
   if (is_store(expression)) {
     stores_.push_back(add_node({expression.operands.back()}));
     stores_.back()->stored_variable = expression.variable;
-    stored_variables_.insert(get_variable_key(expression));
-    const CellName cell = find_stored_cell(expression).value_or(kUnnamedBox);
-    if (std::ranges::count(stored_cells_, cell) == 0) stored_cells_.push_back(cell);
-    has_box_store_ |= !is_assignment(expression);
+    add_stored_cell(find_stored_cell(expression).value_or(kUnnamedBox));
+  } else if (calls_setter(expression)) {
+    setter_calls_.push_back({&expression, lambda, test});
   } else if (expression.is_lambda()) {
     lambda = &expression;
     test = add_node({});

@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "compiler/named_reads.h"
+#include "compiler/parameter_uses.h"
 
 // Finds the local variables and tests through which a read of a cell may reach a store to a cell.
 
@@ -19,6 +20,11 @@ std::optional<CellName> find_stored_cell(const Expression& store);
 
 /// Returns the local variables that `expression` uses but does not bind.
 std::vector<const Variable*> list_free_variables(Expression& expression);
+
+/// Returns the local variable that `call` calls or jumps to, or nullptr.
+const Variable* find_called_variable(const Expression& call);
+/// For a kCall or a kJump.
+std::span<Expression* const> get_call_arguments(const Expression& call);
 
 /// Whether `call` is of a built-in that calls its arguments before it returns, in the same process.
 bool calls_arguments_synchronously(const Expression& call);
@@ -47,17 +53,24 @@ class ReadDependence {
   };
 
   /// `cells` are the local variables that may become shared.
-  ReadDependence(Expression& root, const VariableSet& cells);
+  ReadDependence(Expression& root, const VariableSet& cells,
+                 const ParameterUseAnalysis& parameter_uses);
 
   bool has_stores() const { return !stores_.empty(); }
-  /// In source order, and with kUnnamedBox for any other target.
+  /// With kUnnamedBox for any other target.
   const std::vector<CellName>& get_stored_cells() const { return stored_cells_; }
   /// Whether `expression` is a store to a cell, other than an atomic form.
   bool is_store(const Expression& expression) const;
+  /// Whether `expression` calls a procedure that stores an argument.
+  bool calls_setter(const Expression& expression) const;
   /// Whether evaluating `expression` may read a shared cell that the form stores to.
   bool may_read_cell(const Expression& expression) const;
   bool starts_procedure(const Expression& lambda) const {
     return !inner_lambdas_.contains(&lambda);
+  }
+  /// Whether `variable` is bound outside the procedure that `lambda` starts.
+  bool is_outer_variable(const Variable* variable, const Expression* lambda) const {
+    return get_procedure(nodes_.at(variable).lambda) != lambda;
   }
   /// Whether all calls of `lambda` are known, and are in its own procedure.
   bool is_local_procedure(const Expression& lambda) const {
@@ -66,8 +79,8 @@ class ReadDependence {
   /// Returns the lambda of the same procedure that `call` calls or jumps to, or nullptr.
   const Expression* find_local_callee(const Expression& call) const;
 
-  /// `key` is a Variable, a store, a call, a kIf or a lambda. Returns nullptr unless the node is
-  /// tracked.
+  /// `key` is a Variable, a store, a call, a kIf, a lambda, or the address of an operand that a
+  /// setter stores. Returns nullptr unless the node is tracked.
   const Node* find_node(const void* key) const;
 
  private:
@@ -85,6 +98,8 @@ class ReadDependence {
   void scan_expression(Expression& expression, const Expression* lambda, Node* test);
   /// The parameters of a lambda that is passed to a built-in depend on the other arguments.
   void add_argument(Node& arguments, Expression& argument);
+  void add_stored_cell(const CellName& cell);
+  void add_stored_arguments(const Use& call);
   void scan_bindings(Expression& binding, const Expression* lambda);
   const Expression* get_procedure(const Expression* lambda) const;
   bool is_used_elsewhere(const Variable* variable) const;
@@ -93,6 +108,7 @@ class ReadDependence {
   void mark_tracked_nodes();
 
   const VariableSet& cells_;
+  const ParameterUseAnalysis& parameter_uses_;
   std::unordered_map<const void*, Node> nodes_;
   std::unordered_map<const Variable*, Binding> bindings_;
   std::vector<const Variable*> variables_;  ///< In source order, so that the code is deterministic.
@@ -100,6 +116,7 @@ class ReadDependence {
   std::unordered_map<const Expression*, const Expression*> inner_lambdas_;
   std::unordered_set<const Expression*> bound_lambdas_;
   std::vector<Node*> stores_;
+  std::vector<Use> setter_calls_;
   std::vector<CellName> stored_cells_;
   std::unordered_set<const void*> stored_variables_;
   bool has_box_store_ = false;

@@ -46,8 +46,7 @@ void ReadSet::add_reads(const ReadSet& other) {
   append_distinct(named_reads, other.named_reads);
 }
 
-Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
-  if (intervals.empty() && shadows.size() <= 1) return make_union(builder, *this);
+Expression* ReadSet::make_emptiness_test(const ExpressionBuilder& builder) const {
   Expression* has_no_read = builder.make_constant(kTrue);
   const auto require = [&](std::string_view predicate, ExpressionBuilder::Operands arguments) {
     has_no_read = builder.make_if(builder.make_builtin_call(predicate, std::move(arguments)),
@@ -55,7 +54,13 @@ Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
   };
   for (const Interval& interval : intervals) require("eq?", make_bounds(builder, interval));
   for (Variable* shadow : shadows) require("null?", {builder.make_reference(shadow)});
-  return builder.make_if(has_no_read, builder.make_constant(kNull), make_union(builder, *this));
+  return has_no_read;
+}
+
+Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
+  if (intervals.empty() && shadows.size() <= 1) return make_union(builder, *this);
+  return builder.make_if(make_emptiness_test(builder), builder.make_constant(kNull),
+                         make_union(builder, *this));
 }
 
 Expression* ReadSet::make_store_argument(const ExpressionBuilder& builder, CellName cell) const {

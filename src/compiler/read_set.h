@@ -16,6 +16,8 @@ struct ReadSet {
   bool is_mutable() const { return std::ranges::any_of(shadows, &Variable::is_assigned); }
   void add_reads(const ReadSet& other);
 
+  /// Returns a test that is true if the set is empty.
+  Expression* make_emptiness_test(const ExpressionBuilder& builder) const;
   /// Returns code that allocates nothing if no shared cell was read.
   Expression* make_shadow_value(const ExpressionBuilder& builder) const;
   /// Returns shorter code, for a store to the shared cell `cell`.

@@ -47,6 +47,17 @@ struct ExitSummary {
   bool operator==(const ExitSummary&) const = default;
 };
 
+/// What a procedure does with values that depend on one parameter; see compiler/parameter_uses.h.
+struct ParameterUse {
+  std::set<CellName> stored_cells;
+  bool is_sent = false;
+};
+
+struct ParameterSummary {
+  std::string procedure_name;
+  std::map<size_t, ParameterUse> uses;  ///< By the index of the parameter.
+};
+
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
 struct GlobalVariable {
   std::string name;
@@ -56,6 +67,7 @@ struct GlobalVariable {
   BuiltinDefinition* shadowed_builtin = nullptr;
   ReadSummary call_reads{.has_unknown_callee = true};  ///< Of its latest definition.
   ExitSummary call_exits;                              ///< Likewise.
+  ParameterSummary parameter_uses;                     ///< Likewise.
   ReadSummary value_reads;                             ///< Likewise, to compute its value.
   bool is_assigned = false;                            ///< By code that has been compiled.
 };

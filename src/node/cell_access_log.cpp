@@ -39,10 +39,6 @@ uint64_t& get_recent_hash(std::span<uint64_t> hashes, int64_t time) {
 
 uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
 
-bool was_read_before_sharing(const BoundObject& cell) {
-  return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();
-}
-
 using Interval = std::pair<int64_t, int64_t>;
 
 Interval convert_interval(Value interval) {
@@ -51,6 +47,10 @@ Interval convert_interval(Value interval) {
 }
 
 }  // namespace
+
+bool was_read_before_sharing(const BoundObject& cell) {
+  return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();
+}
 
 /// A view of a process-local vector of the fields below.
 class CellAccessLog::Table {
@@ -418,13 +418,15 @@ void CellAccessLog::import_read(int64_t version) {
       entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));
 }
 
-std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {
+std::optional<int64_t> CellAccessLog::find_expected_version(Value reads,
+                                                            bool may_have_unshared_read) const {
   bool has_unshared_read = false;
   bool is_read_logged = false;
   for (const Value element : ListElements(reads)) {
     if (!element.is_pair()) {
       if (has_unshared_read) break;
-      has_unshared_read = convert_time(element) < std::min(sharing_time_, entry_->creation_time);
+      has_unshared_read = may_have_unshared_read &&
+                          convert_time(element) < std::min(sharing_time_, entry_->creation_time);
       continue;
     }
     const auto [start, end] = convert_interval(element);

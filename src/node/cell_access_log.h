@@ -35,6 +35,9 @@
 
 namespace alate {
 
+/// Whether the running process read `cell` before it shared it.
+bool was_read_before_sharing(const BoundObject& cell);
+
 /// The running process's record of one shared cell, for one call of a built-in procedure.
 class CellAccessLog {
  public:
@@ -82,7 +85,8 @@ class CellAccessLog {
 
   /// Returns the version that the cell has unless another process wrote it after a read in the read
   /// set `reads`; a negative one if that is known. Returns nothing if there was no such read.
-  std::optional<int64_t> find_expected_version(Value reads) const;
+  std::optional<int64_t> find_expected_version(Value reads,
+                                               bool may_have_unshared_read = true) const;
 
  private:
   /// A slot of an open-addressing hash table. Times are values of the read clock.

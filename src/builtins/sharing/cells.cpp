@@ -175,6 +175,20 @@ bool has_read_cell(CallContext& call, Value cell, Value reads) {
   return CellAccessLog(call, get_shared_cell(cell)).find_expected_version(reads).has_value();
 }
 
+/// A store with reads of its own is checked against those, and any other against the last read.
+void check_argument_reads(CallContext& call, Value cell, Value argument_reads, Value value_reads,
+                          Value test_reads) {
+  if (argument_reads.is_false()) return;
+  const CellAccessLog log(call, get_shared_cell(cell));
+  if (log.find_expected_version(value_reads) || log.find_expected_version(test_reads)) return;
+  const std::optional<int64_t> last_version = log.find_last_read_version();
+  for (const Value reads : convert_argument<VectorRef>(argument_reads).get_slots()) {
+    const auto version =
+        log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell)));
+    if (version && last_version && *version < *last_version) throw_lost_update_error(cell);
+  }
+}
+
 bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
@@ -325,6 +339,9 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<may_mutate_data>},
     {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
      invoke_builtin<has_read_cell>},
+    {"(%check-argument-reads cell argument-reads value-reads test-reads)",
+     "Raises if a result of `%take-argument-reads` has a read of `cell` that is known to be stale.",
+     invoke_builtin<check_argument_reads>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",

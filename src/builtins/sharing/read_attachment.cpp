@@ -1,6 +1,6 @@
 // The built-ins that make a message, a procedure or a result carry reads of shared cells; see
-// compiler/message_reads.h. A *source* is #f, a result of %encode-reads, or a cell, which stands
-// for its last read.
+// compiler/message_reads.h. A *source* is #f, a result of %encode-reads, a cell, which stands for
+// its last read, or a vector of those.
 
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
@@ -38,8 +38,16 @@ void share_reached_cells(Heap& heap, Value value) {
 }
 
 /// Ignores each source whose encoding exceeds `max_source_bytes`.
-TaskReads export_source_reads(CallContext& call, Value value, RestArguments sources,
+TaskReads export_source_reads(CallContext& call, Value value, RestArguments arguments,
                               size_t max_source_bytes) {
+  std::vector<Value> sources;
+  for (const Value argument : arguments) {
+    if (VectorRef::matches(argument)) {
+      std::ranges::copy(VectorRef(argument).get_slots(), std::back_inserter(sources));
+    } else {
+      sources.push_back(argument);
+    }
+  }
   if (std::ranges::any_of(sources, has_read_flag)) share_reached_cells(call.get_heap(), value);
   TaskReads reads;
   for (const Value source : sources) {

@@ -1,0 +1,195 @@
+#include "compiler/parameter_uses.h"
+
+#include "bytecode/instruction.h"
+#include "compiler/message_reads.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+
+/// Returns the lambda that is the value of `expression`, or nullptr.
+Expression* find_result_lambda(Expression* expression) {
+  while (expression->kind == kLet || expression->kind == kFix) expression = expression->get_body();
+  return expression->is_lambda() ? expression : nullptr;
+}
+
+std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
+                                            const ArgumentReadKey& key) {
+  return {builder.make_symbol(key.procedure_name),
+          builder.make_integer(2 * key.parameter_index + static_cast<size_t>(key.kind))};
+}
+
+}  // namespace
+
+Expression* ArgumentReadKey::make_put(const ExpressionBuilder& builder,
+                                      std::vector<Expression*> reads) const {
+  std::vector<Expression*> arguments = make_key_arguments(builder, *this);
+  std::ranges::move(reads, std::back_inserter(arguments));
+  return builder.make_builtin_call("%put-argument-reads", std::move(arguments));
+}
+
+Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
+  const auto load_locals = [&] {
+    return builder.make_builtin_call(
+        "%get-dynamic",
+        {builder.make_integer(static_cast<size_t>(DynamicRegister::kProcessLocals))});
+  };
+  Expression* first_key =
+      builder.make_builtin_call("car", {builder.make_builtin_call("car", {load_locals()})});
+  Expression* has_reads = builder.make_if(
+      builder.make_builtin_call("pair?", {load_locals()}),
+      builder.make_builtin_call("eq?", {first_key, builder.make_symbol(kArgumentReadsName)}),
+      builder.make_constant(kFalse));
+  return builder.make_if(
+      has_reads,
+      builder.make_builtin_call("%take-argument-reads", make_key_arguments(builder, *this)),
+      builder.make_constant(kFalse));
+}
+
+bool is_overwriting_store(const Expression& expression) {
+  if (!is_non_atomic_store(expression)) return false;
+  const std::optional<CellName> cell = find_stored_cell(expression);
+  return !cell || !contains_expression(*expression.operands.back(), [&](const Expression& part) {
+    return find_read_cell(part) == cell;
+  });
+}
+
+ParameterUseAnalysis::ParameterUseAnalysis(Expression& root) {
+  visit_expressions(root, [&](Expression& part) { add_bindings(part); });
+  if (parameters_.empty()) return;
+  visit_expressions(root, [&](Expression& part) { add_flows(part); });
+  visit_expressions(root, [&](Expression& part) { add_uses(part); });
+}
+
+void ParameterUseAnalysis::add_bindings(Expression& expression) {
+  if (expression.kind == kGlobalDefinition || get_called_builtin_name(expression) == "%define!") {
+    for (Expression* operand : expression.operands) add_procedure(find_result_lambda(operand));
+  }
+  for (size_t index = 0; !expression.is_lambda() && index < expression.variables.size(); ++index) {
+    const Variable* variable = expression.variables[index];
+    Expression* value = values_[variable].emplace_back(expression.operands[index]);
+    if (variable->is_assigned || !value->is_lambda()) continue;
+    procedures_[variable] = value;
+    if (expression.kind != kLabels) add_procedure(value);
+  }
+}
+
+void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
+  for (size_t index = 0; lambda && index + lambda->has_rest < lambda->variables.size(); ++index) {
+    if (!lambda->variables[index]->is_assigned) parameters_.insert(lambda->variables[index]);
+  }
+}
+
+void ParameterUseAnalysis::add_flows(Expression& expression) {
+  if (const Variable* variable = find_updated_variable(expression))
+    std::ranges::copy(expression.operands, std::back_inserter(values_[variable]));
+  const auto callee = procedures_.find(find_called_variable(expression));
+  if (callee == procedures_.end()) return;
+  const std::vector<Variable*>& parameters = callee->second->variables;
+  const auto arguments = get_call_arguments(expression);
+  for (size_t index = 0; index < std::min(parameters.size(), arguments.size()); ++index)
+    values_[parameters[index]].push_back(arguments[index]);
+}
+
+void ParameterUseAnalysis::add_uses(Expression& expression) {
+  if (is_overwriting_store(expression)) {
+    propagate_use(*expression.operands.back(),
+                  {.stored_cells = {find_stored_cell(expression).value_or(kUnnamedBox)}});
+  } else if (const size_t sent_index = find_sent_operand_index(expression)) {
+    propagate_use(*expression.operands[sent_index], {.is_sent = true});
+  } else if (!find_called_variable(expression)) {
+    for (const auto& [index, use] : summarize_call(expression).uses)
+      propagate_use(*expression.get_arguments()[index], use);
+  }
+}
+
+void ParameterUseAnalysis::propagate_use(Expression& value, const ParameterUse& use) {
+  for (std::vector pending{&value}; !pending.empty();) {
+    Expression& expression = *pending.back();
+    pending.pop_back();
+    for (const Variable* variable : list_free_variables(expression)) {
+      ParameterUse& known_use = uses_[variable];
+      bool is_new = use.is_sent && !std::exchange(known_use.is_sent, true);
+      for (const CellName& cell : use.stored_cells)
+        is_new |= known_use.stored_cells.insert(cell).second;
+      if (is_new) std::ranges::copy(values_[variable], std::back_inserter(pending));
+    }
+  }
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
+  ParameterSummary summary{.procedure_name = std::string(lambda.name)};
+  std::optional<std::vector<const Variable*>> free_variables;
+  const auto is_visible = [&](const Variable* variable) {
+    if (!free_variables) free_variables = list_free_variables(lambda);
+    return std::ranges::count(*free_variables, variable) > 0;
+  };
+  for (size_t index = 0; index < lambda.variables.size(); ++index) {
+    const auto use = uses_.find(lambda.variables[index]);
+    if (use == uses_.end() || !accepts_reads(use->first)) continue;
+    if (use->second.is_sent) summary.uses[index].is_sent = true;
+    for (const CellName& cell : use->second.stored_cells) {
+      if (!cell.variable || is_visible(cell.variable)) {
+        summary.uses[index].stored_cells.insert(cell);
+      } else if (cell.is_box) {
+        summary.uses[index].stored_cells.insert(kUnnamedBox);
+      }
+    }
+  }
+  return summary;
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) const {
+  if (call.kind != kCall) return {};
+  const Expression& callee = *call.operands[0];
+  ParameterSummary summary;
+  if (callee.kind == kGlobalReference && !callee.global->is_assigned) {
+    summary = callee.global->parameter_uses;
+  } else if (const auto local = procedures_.find(find_called_variable(call));
+             local != procedures_.end()) {
+    summary = summarize_lambda(*local->second);
+  }
+  summary.uses.erase(summary.uses.lower_bound(call.get_arguments().size()), summary.uses.end());
+  for (auto& [index, use] : summary.uses) {
+    if (!use.stored_cells.contains(kUnnamedBox)) continue;
+    for (const Expression* argument : call.get_arguments()) {
+      if (const std::optional<CellName> name = find_read_cell(*argument); name && !name->is_box)
+        use.stored_cells.insert({name->variable, name->global, true});
+    }
+  }
+  return summary;
+}
+
+std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
+    Expression& expression) const {
+  VariableSet visited;
+  for (std::vector pending{&expression}; !pending.empty();) {
+    Expression& value = *pending.back();
+    pending.pop_back();
+    for (const Variable* variable : list_free_variables(value)) {
+      const auto values = values_.find(variable);
+      if (visited.insert(variable).second && values != values_.end())
+        std::ranges::copy(values->second, std::back_inserter(pending));
+    }
+  }
+  std::erase_if(visited, [&](const Variable* variable) { return !accepts_reads(variable); });
+  return visited;
+}
+
+void summarize_parameter_uses(const std::vector<Expression*>& forms) {
+  for (Expression* form : sort_definitions(forms)) {
+    Expression* lambda = find_result_lambda(form->operands[0]);
+    form->global->parameter_uses = {};
+    if (!lambda) continue;
+    ParameterSummary summary = ParameterUseAnalysis(*form).summarize_lambda(*lambda);
+    // The summary outlives the local variables of `form`.
+    for (auto& [index, use] : summary.uses) {
+      if (std::erase_if(use.stored_cells, [](const CellName& cell) { return cell.variable; }) > 0)
+        use.stored_cells.insert(kUnnamedBox);
+    }
+    form->global->parameter_uses = std::move(summary);
+  }
+}
+
+}  // namespace alate
