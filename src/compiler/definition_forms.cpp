@@ -29,7 +29,9 @@ class BodyContext final : public DefinitionContext {
   void add_definition(const Syntax& identifier, DeferredExpression value) override {
     // An expression before a definition initializes an unused variable.
     for (const Syntax* form : std::exchange(trailing_forms_, {})) {
-      group_.add_variable(*get_expander().get_builder(*form).make_variable("_"));
+      Variable* variable = get_expander().get_builder(*form).make_variable("_");
+      variable->is_discarded = true;
+      group_.add_variable(*variable);
       initializers_.emplace_back([this, form] { return get_expander().expand_expression(*form); });
     }
     group_.add_variable(*get_expander().bind_variable(identifier));

@@ -14,7 +14,8 @@ struct RecursiveGroup;
 struct Variable {
   std::string_view name;
   uint32_t reference_count = 0;
-  bool is_assigned = false;  ///< By `set!`, which makes it a cell.
+  bool is_assigned = false;   ///< By `set!`, which makes it a cell.
+  bool is_discarded = false;  ///< It is bound to a statement that precedes a definition.
 
   /// Set while the initializers of its letrec* are expanded.
   RecursiveGroup* group = nullptr;

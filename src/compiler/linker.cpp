@@ -80,7 +80,9 @@ class Namespace::Linker {
       Expression& value = *form->operands[0];
       const NamedReadAnalysis named_reads(value);
       form->global->call_reads = named_reads.summarize_call(value);
-      form->global->value_reads = named_reads.summarize_direct_reads(value);
+      form->global->result_reads = named_reads.summarize_call(value, ReadFilter::kResultOnly);
+      form->global->value_reads =
+          named_reads.summarize_direct_reads(value, ReadFilter::kResultOnly);
     }
     for (Expression* form : forms) {
       visit_expressions(*form, [](const Expression& part) {

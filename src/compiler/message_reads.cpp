@@ -180,16 +180,37 @@ class MessageRewriter {
     sources.arguments.push_back(builder.make_reference(initializer.reads));
   }
 
+  /// Removes from `reads`, which are those of `value`, the cells that are not in `result_reads`.
+  void omit_unused_reads(const Expression& value, const ReadSummary& result_reads,
+                         const Scope& scope, Expression*& reads) const {
+    if (result_reads.has_unknown_callee) return;
+    const ExpressionBuilder builder(arena_, value.position);
+    // A box may have several names.
+    const bool uses_box = std::ranges::any_of(result_reads.cells, &CellName::is_box);
+    Expression* call = builder.make_builtin_call("%omit-reads", {arena_.create(*reads)});
+    for (const CellName& cell : named_reads_.summarize_evaluation(value).cells) {
+      if (result_reads.cells.contains(cell) || (cell.is_box && uses_box)) continue;
+      if (Expression* load = make_cell_load(builder, cell, scope)) call->operands.push_back(load);
+    }
+    if (call->operands.size() == 2) return;
+    // In the order of names, so that the code is deterministic.
+    std::ranges::stable_sort(std::span(call->operands).subspan(2), {},
+                             [](const Expression* load) { return format_expression(*load); });
+    reads = builder.make_if(reads, call, builder.make_constant(kFalse));
+  }
+
   /// The cells that `initializer` reads itself are named, because the read of an unshared cell is
   /// not logged.
   void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) const {
     const ExpressionBuilder builder(arena_, initializer.value->position);
-    ReadSummary summary = named_reads_.summarize_evaluation(*initializer.value);
+    ReadSummary summary =
+        named_reads_.summarize_evaluation(*initializer.value, ReadFilter::kResultOnly);
     // The REPL may compile the first `set!` of a top-level variable later.
     if (std::ranges::any_of(summary.cells, [&](const CellName& cell) {
           return may_be_cell(cell) || (cell.global && !summary.callees.contains(cell.global));
         })) {
       add_reads(builder, initializer, sources);
+      omit_unused_reads(*initializer.value, summary, scope, sources.arguments.back());
     }
     visit_expressions(*initializer.value, [&](const Expression& part) {
       if (part.global) sources.globals.insert(part.global);

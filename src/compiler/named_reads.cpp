@@ -29,11 +29,71 @@ bool is_procedure_operand(const Expression& call, size_t index) {
   });
 }
 
+/// Each writes to the current output port if it has no more than that number of arguments.
+constexpr std::pair<std::string_view, size_t> kOutputProcedures[] = {
+    {"display", 1},    {"write", 1},   {"write-string", 1},
+    {"write-char", 1}, {"newline", 0}, {"flush-output-port", 0}};
+
+/// Whether `expression` is a call that formats or prints, and is given no port but the error port.
+bool is_printing_call(const Expression& expression) {
+  const std::string_view name = get_called_builtin_name(expression);
+  const auto is_default_port = [&](size_t index) {
+    const auto arguments = expression.get_arguments();
+    return index >= arguments.size() || arguments[index]->kind == kLiteral ||
+           get_called_builtin_name(*arguments[index]) == "current-error-port";
+  };
+  if (name == "format") return is_default_port(0);
+  return name == "current-error-port" ||
+         std::ranges::any_of(kOutputProcedures, [&](const auto& procedure) {
+           return procedure.first == name && is_default_port(procedure.second);
+         });
+}
+
+/// Whether the value of operand `index` of `parent` is discarded.
+bool is_statement(const Expression& parent, size_t index) {
+  if (index + 1 == parent.operands.size()) return false;
+  return parent.kind == kSequence || (parent.kind == kLet && parent.variables[index]->is_discarded);
+}
+
+bool is_pure_builtin(const BuiltinDefinition& builtin) {
+  if (builtin.name.find('!') != std::string::npos) return false;
+  if (builtin.native) return builtin.native->entry.traits->is_computation;
+  if (!builtin.form) return builtin.instruction == Opcode::kRecordRef;
+  const std::string& file = *builtin.form->position.file;
+  return file.starts_with("lib/data/") ||
+         (file.starts_with("lib/srfi/") && file != "lib/srfi/format.scm");
+}
+
+bool may_redirect_output(std::string_view builtin_name) {
+  return builtin_name.starts_with("with-output-to-") || builtin_name == "current-output-port" ||
+         builtin_name == "current-error-port";
+}
+
+/// Returns the summary to follow for a call of `callee` from code with the summary `caller`.
+const ReadSummary& get_callee_summary(const ReadSummary& caller, const GlobalVariable& callee) {
+  return caller.is_result_only && !callee.is_assigned ? callee.result_reads : callee.call_reads;
+}
+
+/// Whether the code of `root` or of its callees may do more than compute a result and print.
+bool may_have_effect(const ReadSummary& root) {
+  std::unordered_set<const GlobalVariable*> visited;
+  for (std::vector pending{&root}; !pending.empty();) {
+    const ReadSummary& summary = *pending.back();
+    pending.pop_back();
+    if (summary.has_effect || summary.has_unknown_callee) return true;
+    for (const GlobalVariable* callee : summary.callees) {
+      if (visited.insert(callee).second) pending.push_back(&callee->call_reads);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 class NamedReadAnalysis::Search {
  public:
-  explicit Search(const NamedReadAnalysis& analysis) : analysis_(analysis) {}
+  Search(const NamedReadAnalysis& analysis, ReadFilter filter)
+      : analysis_(analysis), summary_{.is_result_only = filter == ReadFilter::kResultOnly} {}
 
   void add_evaluation(const Expression& expression) {
     check_stack_depth(expression.position);
@@ -44,11 +104,21 @@ class NamedReadAnalysis::Search {
       summary_.cells.insert(*cell);
     }
     bound_variables_.insert(expression.variables.begin(), expression.variables.end());
+    if (expression.kind == kBuiltin) {
+      summary_.has_effect |= !is_pure_builtin(*expression.builtin);
+      summary_.redirects_output |= may_redirect_output(expression.builtin->name);
+    }
+    summary_.has_effect |=
+        expression.kind == kLocalAssignment || expression.kind == kGlobalAssignment;
     if (expression.kind == kJump) add_call(expression);
     if (expression.kind == kCall) add_call(*expression.operands[0]);
     const bool calls_operands = calls_arguments_synchronously(expression);
-    for (size_t index = 0; index < expression.operands.size(); ++index) {
+    const size_t first_index = is_printing_call(expression) ? 1 : 0;
+    for (size_t index = first_index; index < expression.operands.size(); ++index) {
       const Expression& operand = *expression.operands[index];
+      if (summary_.is_result_only && is_statement(expression, index) &&
+          !may_have_effect(analysis_.summarize_direct_reads(operand)))
+        continue;
       if (calls_operands && (find_procedure(operand) || is_procedure_operand(expression, index)))
         add_call(operand);
       add_evaluation(operand);
@@ -76,13 +146,11 @@ class NamedReadAnalysis::Search {
       for (const Expression* part : procedure.operands)
         procedure.is_lambda() ? add_evaluation(*part) : add_call(*part);
     }
-    ReadSummary result{.callees = std::move(summary_.callees),
-                       .has_unknown_callee = summary_.has_unknown_callee};
-    for (const CellName& cell : summary_.cells) {
+    for (const CellName& cell : std::exchange(summary_.cells, {})) {
       const bool is_inner = bound_variables_.contains(cell.variable);
-      if (!is_inner || cell.is_box) result.cells.insert(is_inner ? kUnnamedBox : cell);
+      if (!is_inner || cell.is_box) summary_.cells.insert(is_inner ? kUnnamedBox : cell);
     }
-    return result;
+    return std::move(summary_);
   }
 
  private:
@@ -110,22 +178,30 @@ NamedReadAnalysis::NamedReadAnalysis(Expression& root) {
   });
 }
 
-ReadSummary NamedReadAnalysis::summarize_direct_reads(const Expression& expression) const {
-  Search search(*this);
+ReadSummary NamedReadAnalysis::summarize_direct_reads(const Expression& expression,
+                                                      ReadFilter filter) const {
+  Search search(*this, filter);
   search.add_evaluation(expression);
-  return search.finish_summary();
+  ReadSummary summary = search.finish_summary();
+  if (summary.is_result_only && summary.redirects_output) return summarize_direct_reads(expression);
+  return summary;
 }
 
-ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression) const {
-  ReadSummary result = summarize_direct_reads(expression);
-  auto& [cells, callees, has_unknown_callee] = result;
-  for (std::vector pending(callees.begin(), callees.end()); !pending.empty();) {
-    const ReadSummary& summary = pending.back()->call_reads;
+ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression,
+                                                    ReadFilter filter) const {
+  const ReadSummary direct_reads = summarize_direct_reads(expression, filter);
+  ReadSummary result;
+  std::set<CellName>& cells = result.cells;
+  std::unordered_set<const ReadSummary*> visited;
+  for (std::vector pending{&direct_reads}; !pending.empty();) {
+    const ReadSummary& summary = *pending.back();
     pending.pop_back();
-    has_unknown_callee |= summary.has_unknown_callee;
+    if (!visited.insert(&summary).second) continue;
+    result.has_unknown_callee |= summary.has_unknown_callee;
     cells.insert(summary.cells.begin(), summary.cells.end());
     for (const GlobalVariable* callee : summary.callees) {
-      if (callees.insert(callee).second) pending.push_back(callee);
+      result.callees.insert(callee);
+      pending.push_back(&get_callee_summary(summary, *callee));
     }
   }
   // The unnamed box may be the value of any variable that is read.
@@ -135,10 +211,13 @@ ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression
   return result;
 }
 
-ReadSummary NamedReadAnalysis::summarize_call(const Expression& procedure) const {
-  Search search(*this);
+ReadSummary NamedReadAnalysis::summarize_call(const Expression& procedure,
+                                              ReadFilter filter) const {
+  Search search(*this, filter);
   search.add_call(procedure);
-  return search.finish_summary();
+  ReadSummary summary = search.finish_summary();
+  if (summary.is_result_only && summary.redirects_output) return summarize_call(procedure);
+  return summary;
 }
 
 std::vector<Expression*> sort_definitions(const std::vector<Expression*>& forms) {
@@ -181,7 +260,8 @@ DefinitionReads find_definition_reads(const std::set<const GlobalVariable*>& glo
     const ReadSummary& summary = *summaries.back();
     summaries.pop_back();
     if (!visited.insert(&summary).second) continue;
-    for (const GlobalVariable* callee : summary.callees) summaries.push_back(&callee->call_reads);
+    for (const GlobalVariable* callee : summary.callees)
+      summaries.push_back(&get_callee_summary(summary, *callee));
     for (const CellName& cell : summary.cells) {
       if (cell.global && result.cells.insert(cell).second)
         summaries.push_back(&cell.global->value_reads);

@@ -12,6 +12,11 @@ namespace alate {
 /// Stands for any box that no variable in scope names.
 inline constexpr CellName kUnnamedBox{nullptr, nullptr, true};
 
+enum class ReadFilter : uint8_t {
+  kAll,
+  kResultOnly,  ///< Omits each statement that only prints, or computes an unused value.
+};
+
 /// Follows calls of local and top-level procedures by name, within one process.
 class NamedReadAnalysis {
  public:
@@ -19,11 +24,14 @@ class NamedReadAnalysis {
   explicit NamedReadAnalysis(Expression& root);
 
   /// Returns what evaluating `expression` may read, through any number of calls.
-  ReadSummary summarize_evaluation(const Expression& expression) const;
+  ReadSummary summarize_evaluation(const Expression& expression,
+                                   ReadFilter filter = ReadFilter::kAll) const;
   /// The same, without following the calls of top-level procedures.
-  ReadSummary summarize_direct_reads(const Expression& expression) const;
+  ReadSummary summarize_direct_reads(const Expression& expression,
+                                     ReadFilter filter = ReadFilter::kAll) const;
   /// Returns what a call of `procedure` may read, without local variables.
-  ReadSummary summarize_call(const Expression& procedure) const;
+  ReadSummary summarize_call(const Expression& procedure,
+                             ReadFilter filter = ReadFilter::kAll) const;
 
  private:
   class Search;

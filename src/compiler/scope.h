@@ -34,6 +34,10 @@ struct ReadSummary {
   std::set<CellName> cells;
   std::set<const GlobalVariable*> callees;
   bool has_unknown_callee = false;  ///< A procedure that is passed as a value may read any cell.
+  /// Whether it may do more than compute a result and print, apart from its `callees`.
+  bool has_effect = false;
+  bool redirects_output = false;  ///< Likewise. Printed text may then become part of a result.
+  bool is_result_only = false;    ///< Whether it omits the reads that no result depends on.
 
   bool operator==(const ReadSummary&) const = default;
 };
@@ -65,11 +69,12 @@ struct GlobalVariable {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  ReadSummary call_reads{.has_unknown_callee = true};  ///< Of its latest definition.
-  ExitSummary call_exits;                              ///< Likewise.
-  ParameterSummary parameter_uses;                     ///< Likewise.
-  ReadSummary value_reads;                             ///< Likewise, to compute its value.
-  bool is_assigned = false;                            ///< By code that has been compiled.
+  ReadSummary call_reads{.has_unknown_callee = true};    ///< Of its latest definition.
+  ReadSummary result_reads{.has_unknown_callee = true};  ///< Likewise, for the result of a call.
+  ExitSummary call_exits;                                ///< Likewise.
+  ParameterSummary parameter_uses;                       ///< Likewise.
+  ReadSummary value_reads;                               ///< Likewise, to compute its value.
+  bool is_assigned = false;                              ///< By code that has been compiled.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

@@ -37,8 +37,6 @@ uint64_t& get_recent_hash(std::span<uint64_t> hashes, int64_t time) {
   return hashes[time / 2 & (hashes.size() - 1)];
 }
 
-uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
-
 using Interval = std::pair<int64_t, int64_t>;
 
 Interval convert_interval(Value interval) {
@@ -47,6 +45,8 @@ Interval convert_interval(Value interval) {
 }
 
 }  // namespace
+
+uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
 
 bool was_read_before_sharing(const BoundObject& cell) {
   return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();

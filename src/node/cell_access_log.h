@@ -35,6 +35,9 @@
 
 namespace alate {
 
+/// Returns the key of `cell` in TaskReads.
+uint64_t hash_cell(const BoundObject& cell);
+
 /// Whether the running process read `cell` before it shared it.
 bool was_read_before_sharing(const BoundObject& cell);
 

@@ -21,6 +21,15 @@ Value encode_interval_reads(CallContext& call, Value start, Value end) {
   return encode_reads(call.get_heap(), CellAccessLog::list_last_reads(call, start, end));
 }
 
+Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
+  TaskReads reads;
+  parse_read_trailer(get_raw_bytes(encoded_reads), reads);
+  for (const Value cell : cells) {
+    if (is_shared_cell(cell)) reads.erase(hash_cell(BoundObject::from_value(cell)));
+  }
+  return encode_reads(heap, reads);
+}
+
 Value filter_cell(Value value) {
   return is_shared_cell(value) || has_read_flag(value) ? value : kFalse;
 }
@@ -84,6 +93,8 @@ Value attach_result_reads(CallContext& call, Value value) {
 constexpr Builtin kReadAttachmentBuiltins[] = {
     {"(%encode-reads start end)", "Returns the reads between two values of the read clock, or #f.",
      invoke_builtin<encode_interval_reads>},
+    {"(%omit-reads reads cell ...)", "Returns a result of `%encode-reads` without each `cell`.",
+     invoke_builtin<omit_reads>},
     {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
      invoke_builtin<filter_cell>},
     {"(%peek-global thunk)", "As `%filter-cell`, for the only top-level variable of `thunk`.",
