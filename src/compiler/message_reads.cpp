@@ -11,7 +11,8 @@ using enum ExpressionKind;
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
   const std::string_view name = get_called_builtin_name(expression);
-  const bool is_send = name == "send" || name == "try-send" || name == "send/ack" || name == "call";
+  const bool is_send = name == "send" || name == "try-send" || name == "send/ack" ||
+                       name == "call" || name == "reply";
   return is_send && expression.operands.size() > 2 ? 2 : 0;
 }
 
@@ -26,6 +27,12 @@ size_t find_procedure_index(const Expression& expression) {
   return is_map && expression.operands.size() > 1 ? 1 : 0;
 }
 
+/// Returns that operand and those after it, which are the lists of a map.
+std::span<Expression*> get_task_operands(Expression& expression) {
+  const size_t index = find_procedure_index(expression);
+  return std::span(expression.operands).subspan(index == 0 ? expression.operands.size() : index);
+}
+
 bool sends_argument(const ParameterSummary& summary) {
   return std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
 }
@@ -38,7 +45,7 @@ class MessageRewriter {
   /// Whether `expression` sends a value, or passes one to a procedure that does.
   bool contains_send(const Expression& expression) const {
     return contains_expression(expression, [&](const Expression& part) {
-      return find_sent_operand_index(part) != 0 ||
+      return find_message_index(part) != 0 || find_procedure_index(part) != 0 ||
              sends_argument(parameter_uses_.summarize_call(part));
     });
   }
@@ -63,6 +70,7 @@ class MessageRewriter {
   struct Sources {
     std::vector<Expression*> arguments;  ///< Cells, and references to Initializer::reads.
     std::set<const GlobalVariable*> globals;
+    bool names_cells = true;  ///< Whether `arguments` include the cells that initializers read.
   };
 
   void rewrite_expression(Expression& expression, Scope& scope) {
@@ -87,10 +95,12 @@ class MessageRewriter {
       expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
                              : bind_reads(expression, index, initializer.reads);
     }
-    if (const size_t index = find_message_index(expression))
-      rewrite_operand(expression.operands[index], scope, "%attach-last-reads");
-    if (const size_t index = find_procedure_index(expression))
-      rewrite_operand(expression.operands[index], scope, "%attach-captured-reads");
+    if (const size_t index = find_message_index(expression)) {
+      // `reply` itself finds the reads from before the first send of a cell.
+      rewrite_message(expression.operands[index], scope,
+                      get_called_builtin_name(expression) != "reply");
+    }
+    if (find_procedure_index(expression) != 0) rewrite_task_call(expression, scope);
     if (const auto summary = parameter_uses_.summarize_call(expression); sends_argument(summary))
       rewrite_sender_call(expression, summary, scope);
   }
@@ -102,33 +112,61 @@ class MessageRewriter {
     lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
   }
 
+  /// Replaces `call` with a binding of its `arguments`, and returns the call in the body of that.
+  Expression& bind_arguments(Expression& call, const std::vector<Initializer>& arguments) const {
+    const ExpressionBuilder builder(arena_, call.position);
+    Expression* inner_call = arena_.create(call);
+    call = *builder.make_expression(kLet);
+    for (Expression*& operand : std::span(inner_call->operands).subspan(1)) {
+      Variable* variable = call.variables.emplace_back(builder.make_variable("argument"));
+      call.operands.push_back(std::exchange(operand, builder.make_reference(variable)));
+    }
+    call.operands.push_back(inner_call);
+    for (size_t index = arguments.size(); index-- > 0;) {
+      if (arguments[index].reads) bind_reads(call, index, arguments[index].reads);
+    }
+    return *inner_call;
+  }
+
+  static std::vector<Initializer> list_arguments(const Expression& call) {
+    std::vector<Initializer> arguments;
+    for (Expression* argument : call.get_arguments()) arguments.push_back({argument});
+    return arguments;
+  }
+
   /// Passes the sources of each argument that the callee of `call` sends.
   void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) const {
     const ExpressionBuilder builder(arena_, call.position);
-    Expression* inner_call = arena_.create(call);
-    Expression* binding = builder.make_expression(kLet);
+    std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> statements;
-    std::vector<Variable*> argument_reads(call.get_arguments().size());
-    for (size_t index = 0; index < argument_reads.size(); ++index) {
-      Initializer argument{binding->operands.emplace_back(call.get_arguments()[index])};
-      inner_call->operands[index + 1] = builder.make_reference(
-          binding->variables.emplace_back(builder.make_variable("argument")));
-      if (!summary.uses.contains(index) || !summary.uses.at(index).is_sent) continue;
-      const std::vector<Expression*> sources = list_sources(argument, scope);
+    for (const auto& [index, use] : summary.uses) {
+      if (!use.is_sent) continue;
+      const std::vector<Expression*> sources = list_sources(arguments[index], scope);
       if (sources.empty()) continue;
-      argument_reads[index] = argument.reads;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
       statements.push_back(make_attachment(builder, key.make_put(builder, {}), sources,
                                            builder.make_constant(kFalse)));
     }
     if (statements.empty()) return;
-    statements.push_back(inner_call);
-    binding->operands.push_back(builder.make_sequence(std::move(statements)));
-    for (size_t index = argument_reads.size(); index-- > 0;) {
-      if (argument_reads[index]) bind_reads(*binding, index, argument_reads[index]);
-    }
-    call = *binding;
+    Expression& inner_call = bind_arguments(call, arguments);
+    statements.push_back(arena_.create(inner_call));
+    inner_call = *builder.make_sequence(std::move(statements));
+  }
+
+  /// Gives the procedure of `call` the sources of its captures and of the elements of its lists.
+  void rewrite_task_call(Expression& call, Scope& scope) const {
+    const ExpressionBuilder builder(arena_, call.position);
+    const size_t index = find_procedure_index(call);
+    std::vector<Initializer> arguments = list_arguments(call);
+    std::vector<Expression*> sources;
+    for (Initializer& argument : std::span(arguments).subspan(index - 1))
+      std::ranges::copy(list_sources(argument, scope), std::back_inserter(sources));
+    if (sources.empty()) return;
+    Expression*& procedure = bind_arguments(call, arguments).operands[index];
+    Expression* attachment =
+        builder.make_builtin_call("%attach-captured-reads", {arena_.create(*procedure)});
+    procedure = make_attachment(builder, attachment, sources, procedure);
   }
 
   /// Binds `reads` to the reads of shared cells by initializer `index` of the kLet `binding`.
@@ -215,7 +253,7 @@ class MessageRewriter {
     visit_expressions(*initializer.value, [&](const Expression& part) {
       if (part.global) sources.globals.insert(part.global);
       const std::optional<CellName> cell = find_read_cell(part);
-      if (!cell || summary.cells.erase(*cell) == 0) return;
+      if (!cell || !sources.names_cells || summary.cells.erase(*cell) == 0) return;
       if (Expression* load = make_cell_load(builder, *cell, scope))
         sources.arguments.push_back(load);
     });
@@ -235,9 +273,10 @@ class MessageRewriter {
   }
 
   /// Returns an expression for each source that `sent_value` depends on.
-  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope) const {
+  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope,
+                                        bool names_cells = true) const {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
-    Sources sources;
+    Sources sources{.names_cells = names_cells};
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
     for (auto pending = list_free_variables(*sent_value.value); !pending.empty();) {
@@ -257,14 +296,15 @@ class MessageRewriter {
     return std::move(sources.arguments);
   }
 
-  /// Passes `operand` through the built-in `attach_name`, if it may depend on a read.
-  void rewrite_operand(Expression*& operand, Scope& scope, std::string_view attach_name) const {
+  /// Attaches the sources of the message `operand` to it.
+  void rewrite_message(Expression*& operand, Scope& scope, bool names_cells) const {
     const ExpressionBuilder builder(arena_, operand->position);
     Initializer message{operand};
-    const std::vector<Expression*> sources = list_sources(message, scope);
+    const std::vector<Expression*> sources = list_sources(message, scope, names_cells);
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
-    Expression* call = builder.make_builtin_call(attach_name, {builder.make_reference(variable)});
+    Expression* call =
+        builder.make_builtin_call("%attach-last-reads", {builder.make_reference(variable)});
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));
@@ -297,8 +337,9 @@ class MessageRewriter {
 
 }  // namespace
 
-size_t find_sent_operand_index(const Expression& expression) {
-  return std::max(find_message_index(expression), find_procedure_index(expression));
+std::span<Expression*> get_sent_operands(Expression& expression) {
+  const size_t index = find_message_index(expression);
+  return index == 0 ? get_task_operands(expression) : std::span(&expression.operands[index], 1);
 }
 
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {

@@ -4,9 +4,8 @@
 
 namespace alate {
 
-/// Returns the index of the operand that the call `expression` sends as a message, or runs in other
-/// processes, or 0.
-size_t find_sent_operand_index(const Expression& expression);
+/// Returns the operands that the call `expression` sends to other processes.
+std::span<Expression*> get_sent_operands(Expression& expression);
 
 /// Makes each message, and the procedure of each new process or task, carry the reads of cells that
 /// its value depends on, directly or through variables; see node/carried_reads.h. `cells` are the

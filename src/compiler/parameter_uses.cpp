@@ -93,11 +93,11 @@ void ParameterUseAnalysis::add_flows(Expression& expression) {
 }
 
 void ParameterUseAnalysis::add_uses(Expression& expression) {
+  for (Expression* operand : get_sent_operands(expression))
+    propagate_use(*operand, {.is_sent = true});
   if (is_overwriting_store(expression)) {
     propagate_use(*expression.operands.back(),
                   {.stored_cells = {find_stored_cell(expression).value_or(kUnnamedBox)}});
-  } else if (const size_t sent_index = find_sent_operand_index(expression)) {
-    propagate_use(*expression.operands[sent_index], {.is_sent = true});
   } else if (!find_called_variable(expression)) {
     for (const auto& [index, use] : summarize_call(expression).uses)
       propagate_use(*expression.get_arguments()[index], use);

@@ -29,6 +29,10 @@ Value replace_carried_value(Heap& heap, Value carrier, Value value) {
 
 Value get_carried_value(Value carrier) { return load_slot(carrier, kValue); }
 
+void merge_carried_reads(Value carrier, TaskReads& reads) {
+  parse_read_trailer(get_raw_bytes(load_slot(carrier, kReads)), reads);
+}
+
 Value encode_reads(Heap& heap, const TaskReads& reads) {
   if (reads.empty()) return kFalse;
   Bytes trailer;
@@ -45,7 +49,7 @@ Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
 Value detach_reads(CallContext& call, Value carrier) {
   if (!is_carrier(carrier)) return carrier;
   TaskReads reads;
-  parse_read_trailer(get_raw_bytes(load_slot(carrier, kReads)), reads);
+  merge_carried_reads(carrier, reads);
   CellAccessLog::import_reads(call, reads);
   return get_carried_value(carrier);
 }

@@ -21,6 +21,7 @@ bool is_carrier(Value value);
 /// Returns `value` with the reads of `carrier`, which satisfies is_carrier.
 Value replace_carried_value(Heap& heap, Value carrier, Value value);
 Value get_carried_value(Value carrier);
+void merge_carried_reads(Value carrier, TaskReads& reads);
 
 /// Imports the reads of a result of attach_reads, and returns its value. It throws no request to
 /// retry after CellAccessLog::prepare_import.

@@ -180,9 +180,11 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .ref = get_cdr(from),
                       .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
+  const Value carrier = is_carrier(value) ? std::exchange(value, get_carried_value(value)) : kFalse;
   check_sent_cells(call, value);
-  const Value payload =
-      attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call, value));
+  TaskReads reads = CellAccessLog::export_reply_reads(call, value);
+  if (!carrier.is_false()) merge_carried_reads(carrier, reads);
+  const Value payload = attach_reads(call.get_heap(), value, reads);
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

@@ -3,6 +3,7 @@
 
 #include "builtins/processes/process_support.h"
 #include "codec/wire/wire.h"
+#include "data/hash_table.h"
 #include "heap/unlimited_allocation.h"
 #include "node/carried_reads.h"
 #include "value/symbol.h"
@@ -120,18 +121,43 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
 
 bool has_reads(Value message) { return VectorRef::matches(message) && is_carrier(message); }
 
-/// Imports the reads that the message of `entry` carries, and returns `entry`. After a request to
-/// retry, the entry still has them.
-Value detach_entry_reads(CallContext& call, Value entry) {
+/// A process-local hash table maps each mailbox entry whose message has reads to its carrier.
+Value get_carriers_key() {
+  static const Value key = intern_permanent_symbol("%entry-carriers");
+  return key;
+}
+
+/// Makes the message of `entry` visible to patterns, and returns `entry`.
+Value unwrap_entry(CallContext& call, Value entry) {
   if (has_reads(get_car(entry))) [[unlikely]] {
-    const UnlimitedAllocation allocation(call.get_heap());
-    call.get_heap().store_car(entry, detach_reads(call, get_car(entry)));
+    Heap& heap = call.get_heap();
+    const UnlimitedAllocation allocation(heap);
+    const HashTableRef carriers(call.ensure_process_local(
+        get_carriers_key(), [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); }));
+    carriers.store_value(heap, entry, get_car(entry));
+    heap.store_car(entry, get_carried_value(get_car(entry)));
   }
   return entry;
 }
 
+/// May throw a request to retry, and is idempotent.
+[[gnu::noinline]] void import_entry_reads(CallContext& call, HashTableRef carriers, Value entry) {
+  const UnlimitedAllocation allocation(call.get_heap());
+  const Value carrier = carriers.find_value(call.get_heap(), entry);
+  if (carrier == kAbsent) return;
+  detach_reads(call, carrier);
+  carriers.delete_key(call.get_heap(), entry);
+}
+
+/// The reads of a message count once it is accepted.
+void remove_entry(CallContext& call, Value previous, Value entry) {
+  if (const Value carriers = call.get_process_local(get_carriers_key()); !carriers.is_false())
+    import_entry_reads(call, HashTableRef(carriers), entry);
+  get_process(call).mailbox.remove_entry(call.get_heap(), previous, entry);
+}
+
 Value accept_entry(CallContext& call, Value entry) {
-  get_process(call).mailbox.remove_entry(call.get_heap(), kFalse, detach_entry_reads(call, entry));
+  remove_entry(call, kFalse, unwrap_entry(call, entry));
   return get_car(entry);
 }
 
@@ -157,17 +183,12 @@ Value accept_entry(CallContext& call, Value entry) {
   Mailbox& mailbox = process.mailbox;
   if (previous.is_false()) process.flags.has_taken_final_messages = false;
   if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null())
-    return detach_entry_reads(call, entry);
+    return unwrap_entry(call, entry);
   if (!previous.is_false() && deadline.is_fixnum() && !mailbox.has_taken() &&
       process.has_incoming_messages() && has_scan_expired(process, deadline.get_fixnum()))
     return kFalse;
   const Value status = await_message(call, deadline);
-  return status == kTrue ? detach_entry_reads(call, mailbox.examine_taken(call.get_heap()))
-                         : status;
-}
-
-void remove_entry(CallContext& call, Value previous, Value entry) {
-  get_process(call).mailbox.remove_entry(call.get_heap(), previous, entry);
+  return status == kTrue ? unwrap_entry(call, mailbox.examine_taken(call.get_heap())) : status;
 }
 
 constexpr Builtin kReceiveBuiltins[] = {

@@ -81,3 +81,27 @@
                   (lambda (thunk)
                     (set! job-count (+ job-count 1))
                     (job-result (job-submit (list 'reader job-count) thunk))))))
+
+;; A read that is only printed is not inherited, unless the text or a mutation reaches the value.
+(define initial-count 1)
+(define (print-line value) (display value) (newline))
+(define (print-total) (print-line (get-total)) initial-count)
+(define-syntax check-initializers
+  (syntax-rules ()
+    ((_ (expected initializer) ...)
+     (with-output-to-string
+       (lambda ()
+         (let ((old initializer))
+           (add-100! total)
+           (check-equal (list 'initializer (await (async (lambda () (try-store! total (+ old 1))))))
+                        '(initializer expected)))
+         ...)))))
+(check-initializers
+ (stored (print-total))
+ (stored (let () (format #t "~a" (unbox total)) (define count initial-count) count))
+ (conflict (begin (print-total) (get-total)))
+ (conflict (read (open-input-string (with-output-to-string print-total))))
+ (conflict (let ((port (open-output-string)))
+             (display (get-total) port)
+             (string->number (get-output-string port))))
+ (conflict (let ((sums (vector 0))) (vector-set! sums 0 (get-total)) (vector-ref sums 0))))

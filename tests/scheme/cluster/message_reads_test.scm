@@ -108,3 +108,11 @@
             (match-let (((count . old) (recv)))
               (run-on (get-server 1) (lambda () (box-add! count 100) #t))
               (check-raises error-object? (set-box! count (+ old 1)))))))
+
+;; A skipped message keeps its reads until it is accepted, through a collection and a migration.
+(check-update (lambda (receiver) (send receiver (get-total)) (send receiver 'sent))
+              (lambda () (recv ('sent #t)) (collect-garbage) (migrate! (get-server 1)) (recv))
+              'conflict)
+(check-update (lambda (receiver) (send receiver (get-total)) (send receiver 'sent))
+              (lambda () (recv ('sent 1)))
+              2)
