@@ -10,7 +10,7 @@
   was read from that cell. A send that names an unshared cell which has been read traverses its value twice.
 - **Rejected:** Inheriting every read of the parent makes blind stores raise after the parent has displayed the cell. A
   parameter binding in place of the wrapper reaches all descendants, so the handlers of a long-lived server would raise
-  for ever. A value that passes through a parameter, an assignment or another message is still not followed: that needs
+  for ever. A value that passes through an assignment or another message is still not followed: that needs
   a mark on each value, numbers included. The storing process has then made no read, so the store is a documented plain
   write.
 - **Test:** The case `lost_update_through_captured_value`, and `tests/scheme/cluster/captured_reads_test.scm`.
