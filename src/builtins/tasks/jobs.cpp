@@ -95,7 +95,8 @@ SchemeError make_job_error(const JobRecord& job, Value name) {
   if (job.state == JobState::kCancelled) return SchemeError("the job was cancelled:", {name});
   const std::string message = "job " + job.name + ": " + job.failure;
   if (job.state == JobState::kAborted) return SchemeError(message);
-  if (job.failure.starts_with(kUnreadableThunkPrefix))
+  if (job.failure.starts_with(kUnreadableThunkPrefix) ||
+      job.failure.starts_with(kPendingAdoptionPrefix))
     return make_failure_error({FailureKind::kNodeDownUnknown, message});
   if (job.state != JobState::kLost) return {ErrorKind::kLimit, message};
   SchemeError error = make_failure_error({FailureKind::kNodeDownUnknown, message});

@@ -10,9 +10,9 @@ class JobProtocol {
  public:
   /// The arguments must outlive it.
   JobProtocol(const ClusterServices& services, const ClusterQuota& cluster_quota,
-              TaskDispatcher& dispatcher, JobHost& host)
+              AdoptionRegistry& adoptions, TaskDispatcher& dispatcher, JobHost& host)
       : store_(services.catalog, services.files),
-        services_{services, cluster_quota, store_, host},
+        services_{services, cluster_quota, adoptions, store_, host},
         runner_(services_, dispatcher, references_) {}
 
   JobStore& get_store() { return store_; }

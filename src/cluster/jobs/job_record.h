@@ -15,6 +15,9 @@ inline constexpr size_t kMaxJobLogSize = 16 << 20;
 inline constexpr size_t kMaxJobNameSize = 16 << 10;
 /// Starts the failure of a running job that waits for a readable replica of its thunk.
 inline constexpr std::string_view kUnreadableThunkPrefix = "its thunk cannot be read: ";
+/// Starts the failure of a running job whose outcome may be on a machine that is not yet adopted.
+inline constexpr std::string_view kPendingAdoptionPrefix =
+    "it may have ended before the recovery; ";
 
 /// The values are stored in the catalog.
 enum class JobState : uint8_t {

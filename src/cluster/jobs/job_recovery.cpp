@@ -1,5 +1,7 @@
 #include "cluster/jobs/job_recovery.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "cluster/jobs/job_requests.h"
@@ -15,6 +17,8 @@ constexpr Duration kSuspectScanInterval = 250ms;
 /// A transaction may commit at any time after its node has failed, and no event announces that.
 constexpr Duration kIdleScanInterval = 5s;
 constexpr Duration kProbeTimeout = 500ms;
+/// Gives the operator time to start the machines that follow a forced recovery.
+constexpr Duration kAdoptionReportDelay = 30s;
 
 }  // namespace
 
@@ -41,11 +45,16 @@ bool JobRecovery::is_selected_to_scan() const {
 void JobRecovery::scan_jobs() {
   if (!is_selected_to_scan()) return finish_scan(false);
   is_scan_in_progress_ = true;
-  services_.store.visit_running_jobs(
-      [this](const JobEntry& job) {
-        if (has_runner_failed(job.record->run.node)) request_takeover(job);
-      },
-      [this](const std::optional<Failure>& failure) { finish_scan(failure.has_value()); });
+  const auto visit_job = [this](const JobEntry& job) {
+    if (!has_runner_failed(job.record->run.node)) return;
+    awaits_adoption(job) ? report_pending_machines(job) : request_takeover(job);
+  };
+  services_.adoptions.read_records([=, this](bool has_failed) {
+    if (has_failed) return finish_scan(true);
+    services_.store.visit_running_jobs(visit_job, [this](const std::optional<Failure>& failure) {
+      finish_scan(failure.has_value());
+    });
+  });
 }
 
 void JobRecovery::finish_scan(bool has_failed) {
@@ -81,6 +90,26 @@ bool JobRecovery::has_runner_failed(NodeId runner) {
                                     });
   }
   return now >= deadline->second;
+}
+
+bool JobRecovery::awaits_adoption(const JobEntry& job) const {
+  return !services_.adoptions.get_pending_machines().empty() &&
+         (job.revision < services_.adoptions.get_recovery_revision() ||
+          job.record->failure.starts_with(kPendingAdoptionPrefix));
+}
+
+void JobRecovery::report_pending_machines(const JobEntry& job) {
+  const Instant now = services_.endpoint.get_now();
+  if (!adoption_report_time_) adoption_report_time_ = now + kAdoptionReportDelay;
+  if (now < *adoption_report_time_) return;
+  JobRecord record = *job.record;
+  record.failure = fmt::format("{}start or decommission these machines: {}", kPendingAdoptionPrefix,
+                               fmt::join(services_.adoptions.get_pending_machines(), ", "));
+  if (record.failure == job.record->failure || !takeovers_in_flight_.insert(record.name).second)
+    return;
+  services_.store.commit_record(record, job, {}, [this, name = record.name](const JobEntry&) {
+    takeovers_in_flight_.erase(name);
+  });
 }
 
 void JobRecovery::request_takeover(const JobEntry& job) {

@@ -14,6 +14,9 @@ namespace alate {
 ///
 /// No guarantee depends on its timeouts, because a takeover is a compare-and-set. A wrong verdict
 /// would still cost a run, so a runner that gossip reports as down is first asked directly.
+///
+/// A job from before a forced recovery is not taken over while a machine may still have its
+/// outcome.
 class JobRecovery {
  public:
   explicit JobRecovery(const JobServices& services) : services_(services) {}
@@ -28,6 +31,9 @@ class JobRecovery {
   bool is_selected_to_scan() const;
   /// Starts a probe if that is needed to decide.
   bool has_runner_failed(NodeId runner);
+  bool awaits_adoption(const JobEntry& job) const;
+  /// Writes the pending machines into the failure of `job`, unless the wait has just begun.
+  void report_pending_machines(const JobEntry& job);
   void request_takeover(const JobEntry& job);
 
   const JobServices& services_;
@@ -38,6 +44,7 @@ class JobRecovery {
   std::set<NodeId> suspect_runners_;  // Those that the current scan has found.
   std::set<std::string> takeovers_in_flight_;
   Instant last_scan_failure_time_;
+  std::optional<Instant> adoption_report_time_;
 };
 
 }  // namespace alate

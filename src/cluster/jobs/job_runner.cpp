@@ -103,6 +103,7 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
   record.run = {services_.endpoint.get_node_id(), serial};
   record.runner_name = services_.membership.get_self().name;
   record.is_claimed = false;
+  record.failure.clear();
   const auto entry = names_and_serials_.emplace(record.name, serial).first;
   const auto remove_run = [this, serial, entry](const JobRecord* ended_record) {
     if (ended_record != nullptr) record_ended_job(*ended_record);

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_services.h"
 #include "cluster/jobs/job_store.h"
+#include "cluster/storage/adoption_registry.h"
 #include "cluster/storage/cluster_quota.h"
 
 namespace alate {
@@ -45,6 +46,7 @@ class JobHost {
 /// What the classes in this directory are built on. It must outlive them.
 struct JobServices : ClusterServices {
   const ClusterQuota& cluster_quota;
+  AdoptionRegistry& adoptions;
   JobStore& store;
   JobHost& host;
 

@@ -36,6 +36,7 @@ void CatalogHistory::handle_entry(const CatalogResult& result) {
                                    : ByteReader(entry.value).read_fixed<HistoryRecord>();
   if (record.cluster_id == cluster_id) {
     count_ = record.count;
+    revision_ = entry.revision;
     return finish_load(std::nullopt);
   }
   context_.catalog.commit_transaction(
@@ -44,6 +45,7 @@ void CatalogHistory::handle_entry(const CatalogResult& result) {
       [=, this](const CatalogResult& update) {
         if (get_commit_revision(update) == kAbsentRevision) return handle_entry(update);
         count_ = record.count + 1;
+        revision_ = update.revision;
         finish_load(std::nullopt);
       });
 }

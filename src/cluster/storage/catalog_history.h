@@ -19,6 +19,9 @@ class CatalogHistory {
   /// Exceeds each FileRecord::first_revision of the former clusters, once load_count() has
   /// succeeded.
   Revision get_revision_base() const { return count_ * kRevisionsPerHistory; }
+  /// Exceeds the revision of each entry from before the last forced recovery. kAbsentRevision if
+  /// there has been none, and until load_count() has succeeded.
+  Revision get_recovery_revision() const { return count_ > 1 ? revision_ : kAbsentRevision; }
 
  private:
   void handle_entry(const CatalogResult& result);
@@ -26,6 +29,7 @@ class CatalogHistory {
 
   StorageContext context_;
   uint64_t count_ = 0;
+  Revision revision_ = kAbsentRevision;  // Of the entry with `count_`.
   std::vector<CompletionCallback> waiting_callbacks_;
 };
 

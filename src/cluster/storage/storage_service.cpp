@@ -86,6 +86,7 @@ void StorageService::handle_tick() {
   server_registry_.update_record();
   update_leadership();
   if (leader_) leader_->handle_tick();
+  if (leader_ && leader_->get_index().is_synchronized()) adoption_registry_.record_adoption();
   context_.host.report_store_usage(get_store_usage());
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/storage/adoption_registry.h"
 #include "cluster/storage/dataset_store.h"
 #include "cluster/storage/server_registry.h"
 #include "cluster/storage/store_leader.h"
@@ -29,6 +30,7 @@ class StorageService final : public Service {
 
   FileStore& get_files() { return files_; }
   ServerRegistry& get_server_registry() { return server_registry_; }
+  AdoptionRegistry& get_adoption_registry() { return adoption_registry_; }
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
   const ClusterQuota& get_cluster_quota() const { return cluster_quota_; }
@@ -57,6 +59,7 @@ class StorageService final : public Service {
   DatasetHolder holder_{context_, locator_, loader_};
   ClusterQuota cluster_quota_{context_};
   CatalogHistory history_{context_};
+  AdoptionRegistry adoption_registry_{context_, history_, files_.get_store_table()};
   DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_, history_};
   ExtraHolders extra_holders_{context_, locator_, holder_};
   DatasetStore datasets_{context_, locator_, loader_, holder_, extra_holders_};

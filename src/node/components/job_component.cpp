@@ -40,6 +40,7 @@ std::string format_description(Value raised) {
 JobComponent::JobComponent(Node& node)
     : protocol_(get_task_component().get_services(),
                 get_storage_component().get_service().get_cluster_quota(),
+                get_storage_component().get_service().get_adoption_registry(),
                 get_task_component().get_dispatcher(), *this) {
   node.get_component<TaskComponent>().set_job_progress_lookup([this](const std::string& name) {
     const JobRun* run = protocol_.get_runner().find_executing_run(name);

@@ -1,7 +1,8 @@
 # Jobs that ended while the recovered machine was stopped have their outcome, result and log once a
-# machine that saw them end follows the recovery. The recovered cluster has by then failed the job
-# with an effect, and started the other again. The control recovers the machine that ran last.
-# case: timeout=150 severity=1
+# machine that saw them end follows the recovery. That machine was decommissioned as lost, so the
+# recovered cluster has failed the job with an effect, and started the other again.
+# The control recovers the machine that ran last.
+# case: timeout=210 severity=1
 from harness import IS_CONTROL, TEMPORARY_DIRECTORY, Cluster, check_equal, run_alate, wait_until
 
 
@@ -43,6 +44,9 @@ cluster.stop_machines("bc")
 recovered, follower = "ba" if IS_CONTROL else "ab"
 recover_machine(recovered)
 if not IS_CONTROL:
+    for machine in "bc":
+        result = cluster.run_command("decommission", machine)
+        check_equal(f"exit status of decommission ({result.stdout})", 0, result.returncode)
     wait_for_output("(map (lambda (name) (cdr (assq 'state (job-status name)))) '(pure effect))",
                     "(running failed)")
 recover_machine(follower, "--follow")
