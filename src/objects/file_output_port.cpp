@@ -36,6 +36,7 @@ struct ScheduledFlush {
 struct FileLoss {
   PayerId payer;
   GlobalId opener;
+  GlobalId job_task;
   std::string message;
 };
 
@@ -43,11 +44,12 @@ struct FileLoss {
 struct FileRegistry {
   static constexpr size_t kMaxLossCount = 64;
 
-  void record_loss(PayerId payer, GlobalId opener, std::string_view path, int error) {
+  void record_loss(PayerId payer, GlobalId opener, GlobalId job_task, std::string_view path,
+                   int error) {
     const std::string message = describe_file_error("write to", path, error);
     log_warning("file_output_lost", {{"reason", message}});
     const std::lock_guard lock(mutex);
-    losses.push_back({payer, opener, message});
+    losses.push_back({payer, opener, job_task, message});
     if (losses.size() > kMaxLossCount) losses.pop_front();
   }
 
@@ -73,7 +75,7 @@ struct FileRegistry {
   size_t idle_thread_count = 0;
   std::multiset<FileOutputPort*> flushing_ports;  ///< Their destructors wait.
   std::deque<FileLoss> losses;
-  size_t closing_file_count = 0;
+  std::multiset<GlobalId> closing_job_tasks;  ///< One, possibly empty, for each closing file.
   std::condition_variable flush_ended;
 };
 
@@ -105,7 +107,8 @@ int write_and_close(int descriptor, std::string_view bytes) {
 
 }  // namespace
 
-FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary, GlobalId opener) {
+FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary, GlobalId opener,
+                                         GlobalId job_task) {
   empty_buffers(path);
   const int descriptor =
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NONBLOCK, 0666);
@@ -116,15 +119,16 @@ FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary
     throw_file_error("create", path, error);
   }
   count_external_allocation(kFileDescriptorCost);
-  return new FileOutputPort(descriptor, path, is_binary, opener);
+  return new FileOutputPort(descriptor, path, is_binary, opener, job_task);
 }
 
 FileOutputPort::FileOutputPort(int descriptor, std::string_view path, bool is_binary,
-                               GlobalId opener)
+                               GlobalId opener, GlobalId job_task)
     : OutputPort(kOutput | (is_binary ? kBinary : 0), path),
       descriptor_(descriptor),
       file_id_(read_file_id(descriptor)),
-      opener_(opener) {
+      opener_(opener),
+      job_task_(job_task) {
   const std::lock_guard lock(get_registry().mutex);
   get_registry().ports.emplace(file_id_, this);
 }
@@ -136,16 +140,17 @@ FileOutputPort::~FileOutputPort() {
   registry.ports.erase({file_id_, this});
   registry.remove_flush(flush_sequence_);
   if (descriptor_ < 0) return;
-  ++registry.closing_file_count;
+  const auto closing_entry = registry.closing_job_tasks.insert(job_task_);
   lock.unlock();
   const bool is_blocked = write_buffer() == EAGAIN;
   auto finish = [&registry, descriptor = descriptor_, bytes = std::move(buffer_),
-                 path = std::string(get_name()), payer = get_payer(),
-                 opener = has_raised_ ? GlobalId() : opener_] {
+                 path = std::string(get_name()), payer = get_payer(), closing_entry,
+                 opener = has_raised_ ? GlobalId() : opener_,
+                 job_task = has_raised_ ? GlobalId() : job_task_] {
     if (const int error = write_and_close(descriptor, bytes); error != 0)
-      registry.record_loss(payer, opener, path, error);
+      registry.record_loss(payer, opener, job_task, path, error);
     const std::lock_guard count_lock(registry.mutex);
-    --registry.closing_file_count;
+    registry.closing_job_tasks.erase(closing_entry);
     registry.flush_ended.notify_all();
   };
   is_blocked ? std::thread(std::move(finish)).detach() : finish();
@@ -178,6 +183,7 @@ void FileOutputPort::empty_buffers(const std::string& path) {
   };
   visit_ports(select, [](FileOutputPort& port) {
     if (port.write_buffer() != 0) port.buffer_.clear();
+    port.unraised_error_ = 0;
   });
 }
 
@@ -303,7 +309,7 @@ std::vector<std::string> FileOutputPort::flush_all_files(bool may_wait,
       messages.push_back(describe_file_error("write to", port.get_name(), error));
   });
   std::unique_lock lock(registry.mutex);
-  if (may_wait) registry.flush_ended.wait(lock, [&] { return registry.closing_file_count == 0; });
+  if (may_wait) registry.flush_ended.wait(lock, [&] { return registry.closing_job_tasks.empty(); });
   std::erase_if(registry.losses, [&](const auto& loss) {
     if (payer.value_or(loss.payer) != loss.payer) return false;
     messages.push_back(loss.message);
@@ -321,18 +327,48 @@ void FileOutputPort::flush_opened_files(GlobalId opener) {
   };
   std::string message;
   visit_ports(select, [&](FileOutputPort& port) {
-    if (const int error = port.write_buffer(); error != 0 && error != EAGAIN && !port.has_raised_)
-      message = describe_file_error("write to", port.get_name(), error);
+    const int error = port.write_buffer();
+    if (error == 0 || error == EAGAIN || port.has_raised_) return;
+    message = describe_file_error("write to", port.get_name(), error);
+    port.record_raise();
   });
   const std::lock_guard lock(registry.mutex);
-  const auto loss = std::ranges::find(registry.losses, opener, &FileLoss::opener);
-  if (loss != registry.losses.end()) message = loss->message;
+  for (FileLoss& loss : registry.losses) {
+    if (loss.opener != opener) continue;
+    message = loss.message;
+    loss.job_task = {};
+  }
   if (!message.empty()) throw SchemeError(ErrorKind::kFile, message);
+}
+
+std::optional<std::string> FileOutputPort::find_job_failure(GlobalId job_task, Instant end_time) {
+  FileRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  const auto loss = std::ranges::find(registry.losses, job_task, &FileLoss::job_task);
+  if (loss != registry.losses.end()) return loss->message;
+  bool is_pending = registry.closing_job_tasks.contains(job_task);
+  for (const auto& [file_id, port] : registry.ports) {
+    const int error = port->unraised_error_;
+    if (port->job_task_ != job_task || error == EAGAIN) continue;
+    const auto flush = registry.scheduled_flushes.find(port->flush_sequence_);
+    if (flush != registry.scheduled_flushes.end() && flush->second.schedule_time <= end_time) {
+      is_pending = true;
+    } else if (error != 0) {
+      return describe_file_error("write to", port->get_name(), error);
+    }
+  }
+  return is_pending ? std::nullopt : std::optional<std::string>("");
+}
+
+void FileOutputPort::record_raise() {
+  has_raised_ = true;
+  unraised_error_ = 0;
 }
 
 int FileOutputPort::write_buffer(bool may_wait) {
   ByteView unwritten = buffer_;
   const int error = write_to_descriptor(descriptor_, unwritten, may_wait);
+  unraised_error_ = has_raised_ ? 0 : error;
   buffer_.erase(0, buffer_.size() - unwritten.size());
   if (buffer_.empty() && buffer_.capacity() > 2 * kBufferSize) {
     buffer_.shrink_to_fit();
@@ -369,14 +405,16 @@ void FileOutputPort::append(const Heap&, ByteView bytes) {
 
 bool FileOutputPort::try_flush() {
   const int error = write_buffer();
-  has_raised_ = error != 0 && error != EAGAIN;
-  if (has_raised_) throw_file_error("write to", get_name(), error);
-  return error == 0;
+  has_raised_ = false;
+  if (error == 0 || error == EAGAIN) return error == 0;
+  record_raise();
+  throw_file_error("write to", get_name(), error);
 }
 
 bool FileOutputPort::prepare_close() { return write_buffer() != EAGAIN; }
 
 void FileOutputPort::close() {
+  record_raise();
   int error = write_buffer();
   if (::close(std::exchange(descriptor_, -1)) != 0 && error == 0) error = errno;
   if (const std::lock_guard lock(get_registry().mutex); is_flush_scheduled_)

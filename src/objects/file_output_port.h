@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "objects/output_port.h"
 
 namespace alate {
@@ -18,8 +19,9 @@ class FileOutputPort final : public OutputPort {
   using FileId = std::pair<uint64_t, uint64_t>;
 
   /// Creates or truncates `path`. Returns null if that is a named pipe without a reader. Throws a
-  /// file error.
-  static FileOutputPort* try_open(const std::string& path, bool is_binary, GlobalId opener);
+  /// file error. `job_task` is the outermost task of the job of `opener`, or is empty.
+  static FileOutputPort* try_open(const std::string& path, bool is_binary, GlobalId opener,
+                                  GlobalId job_task);
   ~FileOutputPort() override;
 
   /// Whether flush_all_files has any work for `payer`. It waits for no file.
@@ -31,6 +33,9 @@ class FileOutputPort final : public OutputPort {
   /// Flushes the files that `opener` has left open. Throws a file error if one of them fails, or
   /// failed when it was collected, unless a write or flush has already raised for those bytes.
   static void flush_opened_files(GlobalId opener);
+  /// The message for a file of `job_task` whose last flush failed without raising, or else an empty
+  /// one. Nothing while a write from before `end_time` awaits its flush. It waits for no file.
+  static std::optional<std::string> find_job_failure(GlobalId job_task, Instant end_time);
   /// Whether flush_recent_writes() may have any work.
   static bool has_recent_writes();
   /// Makes the current payer's recent writes reach their regular files. It flushes the files
@@ -45,7 +50,8 @@ class FileOutputPort final : public OutputPort {
   void call_when_ready(std::function<void()>&& callback) override;
 
  private:
-  FileOutputPort(int descriptor, std::string_view path, bool is_binary, GlobalId opener);
+  FileOutputPort(int descriptor, std::string_view path, bool is_binary, GlobalId opener,
+                 GlobalId job_task);
 
   bool prepare_append() override;
   void append(const Heap& heap, ByteView bytes) override;
@@ -66,14 +72,17 @@ class FileOutputPort final : public OutputPort {
   void run_scheduled_flush();
   /// Returns zero, or the errno that leaves bytes in `buffer_`.
   int write_buffer(bool may_wait = false);
+  void record_raise();
 
   int descriptor_;
   const FileId file_id_;
   const GlobalId opener_;
+  const GlobalId job_task_;
   Bytes buffer_;
   std::atomic<PayerId> writer_payer_ = kNoPayer;  // Of the writes in `buffer_`.
   bool is_flush_scheduled_ = false;
-  bool has_raised_ = false;  // For the present content of `buffer_`.
+  bool has_raised_ = false;              // For the present content of `buffer_`.
+  std::atomic<int> unraised_error_ = 0;  // The last result of write_buffer(), unless `has_raised_`.
   uint64_t flush_sequence_ =
       0;  // Of the last scheduled flush. Guarded by the lock of the registry.
 };

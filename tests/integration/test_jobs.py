@@ -161,6 +161,30 @@ def test_top_shows_the_state_progress_and_failure_of_jobs(alate, tmp_path):
     assert "no price: ibm" in server.run_client("top", "--by", "job").stdout
 
 
+def test_job_fails_if_a_file_of_its_child_cannot_be_flushed(alate):
+    repl = alate.start_cluster(2).start_repl()
+    assert repl.evaluate("""
+        (define (write-unclosed path) (let ((port (open-output-file path))) (write 1 port) port))
+        (define (write-to-full-disk) (write-unclosed "/dev/full"))
+        (define (run-in-child node thunk)
+          (let ((parent (self)))
+            (spawn node (lambda () (thunk) (send parent 'returned)))
+            (recv (message message))))
+        (define (run-jobs name thunk)
+          (map (lambda (node)
+                 (job-submit (list name node) (lambda () (run-in-child node thunk)))
+                 (guard (raised ((file-error? raised) 'file-error)) (job-result (list name node))))
+               (nodes)))
+        (define (ignore-errors thunk) (lambda () (guard (raised (#t #f)) (thunk))))
+        (append (run-jobs 'unhandled write-to-full-disk)
+                (run-jobs 'flush
+                          (ignore-errors (lambda () (flush-output-port (write-to-full-disk)))))
+                (run-jobs 'close (ignore-errors (lambda () (close-port (write-to-full-disk)))))
+                (run-jobs 'task (ignore-errors (lambda () (await (async write-to-full-disk)))))
+                (run-jobs 'written (lambda () (write-unclosed "/dev/null"))))""") == (
+        "(file-error file-error" + " returned" * 8 + ")"), repl.get_errors()
+
+
 def test_job_raises_if_an_unclosed_file_cannot_be_flushed(alate):
     repl = alate.start_cluster(2).start_repl()
     assert repl.evaluate("""

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "builtins/ports/port_arguments.h"
+#include "cluster/jobs/job_file_check.h"
 #include "data/unicode.h"
 #include "node/components/output_component.h"
 #include "objects/file_output_port.h"
@@ -95,13 +96,24 @@ Value open_input_file(CallContext& call, const std::string& path) {
   return adopt_object(port);
 }
 
+/// The outermost task of the job of `owner`. Empty outside a job.
+GlobalId get_job_task(const OwnerId& owner) {
+  if (owner.job.empty()) return {};
+  return owner.enclosing_tasks.empty() ? owner.task : owner.enclosing_tasks.front();
+}
+
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
-  if (Port* port =
-          FileOutputPort::try_open(check_path(path), kIsBinary, get_global_id(get_current_pid()))) {
+  const GlobalId job_task = get_job_task(get_current_owner().get_id());
+  if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary,
+                                            get_global_id(get_current_pid()), job_task)) {
     port->set_reservation(std::move(reservation));
+    if (job_task.node != kNoNode) {
+      const NodeLock lock;
+      announce_job_file(get_node().get_requests(), get_current_owner().get_id().job, job_task);
+    }
     if (const NodeId client = get_current_owner().get_id().client;
         client != kNoNode && client != get_local_node_id())
       get_node().get_component<OutputComponent>().announce_file(client);

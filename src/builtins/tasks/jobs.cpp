@@ -94,6 +94,7 @@ Value get_job_status(CallContext& call, Value name) {
 SchemeError make_job_error(const JobRecord& job, Value name) {
   if (job.state == JobState::kCancelled) return SchemeError("the job was cancelled:", {name});
   const std::string message = "job " + job.name + ": " + job.failure;
+  if (job.failure.starts_with(kLostOutputPrefix)) return {ErrorKind::kFile, message};
   if (job.state == JobState::kAborted) return SchemeError(message);
   if (job.failure.starts_with(kUnreadableThunkPrefix) ||
       job.failure.starts_with(kPendingAdoptionPrefix))

@@ -19,6 +19,9 @@ inline constexpr std::string_view kUnreadableThunkPrefix = "its thunk cannot be 
 inline constexpr std::string_view kPendingAdoptionPrefix =
     "it may have ended before the recovery; ";
 
+/// Starts the failure of an aborted job that has left a file open that cannot be flushed.
+inline constexpr std::string_view kLostOutputPrefix = "its output was lost: ";
+
 /// The values are stored in the catalog.
 enum class JobState : uint8_t {
   kRunning = 0,
@@ -27,7 +30,7 @@ enum class JobState : uint8_t {
   kCancelled = 3,
   kLost = 4,       ///< Its node failed after it had begun an outside effect.
   kOverLimit = 5,  ///< Neither the disks nor its node's memory had space for its result.
-  kAborted = 6,    ///< Its thunk could not be decoded, or its result not be encoded.
+  kAborted = 6,    ///< Its thunk could not be decoded, its result encoded, or a file flushed.
   kDropped = 7,
 };
 

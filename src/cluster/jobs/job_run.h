@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/jobs/job_file_check.h"
 #include "cluster/jobs/job_log.h"
 #include "cluster/jobs/job_references.h"
 #include "cluster/jobs/job_requests.h"
@@ -54,6 +55,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   JobRecord get_status() const;
   const std::shared_ptr<TaskCounts>& get_progress() const { return progress_; }
   JobLog& get_log() { return log_; }
+  JobFileCheck& get_file_check() { return file_check_; }
   bool is_executing() const { return group_ != nullptr; }
   uint64_t get_run_number() const { return record_.run_number; }
 
@@ -135,6 +137,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   TaskGroupPtr group_;
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   JobLog log_;
+  JobFileCheck file_check_;
   std::map<TimerId, ReplyAddress> waiters_;
 
   JobRecord outcome_;

@@ -21,7 +21,14 @@ void JobRun::handle_thunk_exit() {
   const TaskGroupPtr group = group_;
   Payload& result = group->tasks[0].result;
   if (group->failure) return finish_job(JobState::kCancelled);
-  if (!group->failed_index) return finish_job(JobState::kReturned, {}, std::move(result));
+  if (!group->failed_index) {
+    set_phase(Phase::kStoringOutcome);
+    const auto finish = [this](const std::string& message) {
+      message.empty() ? finish_job(JobState::kReturned, {}, std::move(group_->tasks[0].result))
+                      : finish_job(JobState::kAborted, std::string(kLostOutputPrefix) + message);
+    };
+    return file_check_.check_files(services_, bind_to_phase(finish));
+  }
   RaisedValue raised = services_.host.describe_raised_value(result);
   if (try_restart_job(raised)) return;
   finish_job(JobState::kRaised, std::move(raised.description), std::move(result));

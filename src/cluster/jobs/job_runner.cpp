@@ -21,6 +21,18 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
   requests.register_method(kQueryRunMethod, std::bind_front(&JobRunner::handle_query, this));
   requests.register_method(kListUnrepeatableJobsMethod,
                            std::bind_front(&JobRunner::report_unrepeatable_jobs, this));
+  requests.register_method(kJobFileNoticeMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const auto job_task = reader.read_fixed<GlobalId>();
+    if (JobRun* run = find_executing_run(std::string(reader.get_remaining())))
+      run->get_file_check().add_node(address.node, job_task);
+    services_.requests.send_reply(address, {});
+  });
+  requests.register_method(kCheckJobFilesMethod, [this](ReplyAddress address, ByteView request) {
+    services_.host.check_job_files(
+        ByteReader(request).read_fixed<GlobalId>(),
+        [=, this](const std::string& message) { services_.requests.send_reply(address, message); });
+  });
 }
 
 JobRun* JobRunner::find_executing_run(const std::string& name) const {

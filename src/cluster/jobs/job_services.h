@@ -21,6 +21,7 @@ struct RaisedValue {
 };
 
 using JobUsers = std::map<std::string, std::string>;  ///< By the name of the job.
+using FileCheckCallback = std::function<void(const std::string& message)>;
 
 /// What jobs need from the layers that know values and processes.
 class JobHost {
@@ -41,6 +42,9 @@ class JobHost {
   virtual bool has_job_state(const std::optional<JobUsers>& jobs) = 0;
   /// Whether `user` may start the processes of another job on this node.
   virtual bool can_start_job(const std::string& user) = 0;
+  /// Reports why a file that the processes of `job_task` have left open here could not be flushed,
+  /// or an empty message. `on_done` may run during the call.
+  virtual void check_job_files(GlobalId job_task, FileCheckCallback on_done) = 0;
 };
 
 /// What the classes in this directory are built on. It must outlive them.

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/jobs/job_file_check.h"
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
 #include "heap/condition.h"
@@ -13,6 +14,7 @@
 #include "node/proxy/reference_component.h"
 #include "node/storage/storage_component.h"
 #include "objects/console_port.h"
+#include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/runtime.h"
 #include "value/symbol.h"
@@ -33,6 +35,15 @@ std::string format_description(Value raised) {
   while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
   text.resize(size);
   return text;
+}
+
+void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback& on_done) {
+  constexpr std::chrono::milliseconds kPollInterval{5};
+  const std::optional<std::string> message = FileOutputPort::find_job_failure(job_task, end_time);
+  if (message || Clock::now() - end_time > kJobFileCheckTimeout)
+    return on_done(message.value_or(""));
+  get_node().get_endpoint().start_timer(kPollInterval,
+                                        [=] { poll_job_files(job_task, end_time, on_done); });
 }
 
 }  // namespace
@@ -105,6 +116,10 @@ bool JobComponent::has_job_state(const std::optional<JobUsers>& jobs) {
 
 bool JobComponent::can_start_job(const std::string& user) {
   return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
+}
+
+void JobComponent::check_job_files(GlobalId job_task, FileCheckCallback on_done) {
+  poll_job_files(job_task, Clock::now(), on_done);
 }
 
 // A port's sink may not take the NodeLock, so the run reads the text from a buffer.

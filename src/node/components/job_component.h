@@ -27,6 +27,7 @@ class JobComponent final : private JobHost {
   void fence_job(const std::string& name) override;
   bool has_job_state(const std::optional<JobUsers>& jobs) override;
   bool can_start_job(const std::string& user) override;
+  void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
 
   /// Thread-safe. Makes the run of `name` collect its output soon.
   void schedule_log_collection(const std::string& name);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <utility>
+
+#include "cluster/jobs/job_services.h"
+
+namespace alate {
+
+/// To a runner: the outermost task of a job that has opened a file on the sender, and its name.
+inline constexpr char kJobFileNoticeMethod[] = "job.file_notice";
+/// From a runner: that task. The reply is the message of JobHost::check_job_files().
+inline constexpr char kCheckJobFilesMethod[] = "job.check_files";
+/// A node or a file system that hangs delays the end of a job by at most this time.
+inline constexpr std::chrono::seconds kJobFileCheckTimeout{5};
+
+/// Tells the runner of the job `name`, whose outermost task is `job_task`, of an output file here.
+void announce_job_file(RequestService& requests, const std::string& name, GlobalId job_task);
+
+/// Asks the nodes on which one run has opened output files whether their flushes have succeeded.
+class JobFileCheck {
+ public:
+  void add_node(NodeId node, GlobalId job_task) { nodes_and_tasks_.emplace(node, job_task); }
+  /// `on_done` gets the first failure, or an empty message. It may run during the call.
+  void check_files(const JobServices& services, const FileCheckCallback& on_done) const;
+
+ private:
+  std::set<std::pair<NodeId, GlobalId>> nodes_and_tasks_;
+};
+
+}  // namespace alate
