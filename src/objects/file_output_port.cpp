@@ -265,7 +265,9 @@ void FileOutputPort::flush_recent_writes(GlobalId caller) {
   std::vector<std::pair<uint64_t, Instant>> foreign_flushes;  // With their deadlines.
   const auto select = [&](std::vector<FileOutputPort*>& own_ports) {
     for (const auto& [sequence, flush] : registry.scheduled_flushes) {
-      if (flush.port->file_id_ == FileId() || flush.port->writer_payer_ != current_payer) continue;
+      if (flush.port->file_id_ == FileId() ||
+          (flush.port->writer_payer_ != current_payer && !has_payer(current_payer, *flush.port)))
+        continue;
       if (flush.port->opener_ == caller) {
         own_ports.push_back(flush.port);
       } else {
