@@ -9,7 +9,7 @@ Found by models, the developers who narrowed the exemptions of `tests/faults` an
 | The same, after two overlapping partitions. | The check: the end of either partition unblocks a link. It now measures the actual block. |
 | A job operation failed with a quorum. | The harness: a client that was paused 5 s after a restart never contacted the servers again. It now does so every 3 s, as a real one does. Also, servers that had not yet joined counted as available. |
 | A client's map or drop failed in a split. | See [the entry's lookup](bug-map-fails-with-lookup-of-entry.md) and [the former host](bug-write-fails-at-former-catalog-host.md). |
-| A dataset keeps one holder in memory instead of two, until the servers next change. Its files are intact. | Open, in one seed. Its record changed after the store's leader had seen a holder fail, and before the substitute had; only a change of the leader's view assigns substitutes. A scripted scenario did not reproduce it. |
+| A dataset keeps one holder in memory instead of two, until the servers next change. Its files are intact. | See [the late substitute](bug-late-substitute-keeps-one-holder.md). |
 | A client keeps the snapshot of a move from a client that has crashed. | By design, in one seed: the source may have committed, so the snapshot stays for as long as the process's own client runs. |
 
 After these fixes, 7 of about 96,000 seeds failed. None was traced, and a change of timing ends their replay: late reports (57558, 63788, 81271, 84551),

@@ -2,6 +2,7 @@
 
 #include "cluster/jobs/job_client.h"
 #include "cluster/jobs/job_runner.h"
+#include "cluster/storage/storage_service.h"
 
 namespace alate {
 
@@ -9,10 +10,15 @@ namespace alate {
 class JobProtocol {
  public:
   /// The arguments must outlive it.
-  JobProtocol(const ClusterServices& services, const ClusterQuota& cluster_quota,
-              AdoptionRegistry& adoptions, TaskDispatcher& dispatcher, JobHost& host)
+  JobProtocol(const ClusterServices& services, StorageService& storage, TaskDispatcher& dispatcher,
+              JobHost& host)
       : store_(services.catalog, services.files),
-        services_{services, cluster_quota, adoptions, store_, host},
+        services_{services,
+                  storage.get_cluster_quota(),
+                  storage.get_adoption_registry(),
+                  storage.get_server_registry(),
+                  store_,
+                  host},
         runner_(services_, dispatcher, references_) {}
 
   JobStore& get_store() { return store_; }

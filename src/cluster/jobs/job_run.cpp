@@ -152,6 +152,8 @@ void JobRun::load_thunk(Instant start_time) {
 
 void JobRun::start_thunk(Payload thunk) {
   references_.hold_references(record_, thunk);
+  for (const Member* server : services_.servers.list_reachable_servers())
+    initial_servers_.push_back(server->id);
   const auto group = group_ = std::make_shared<TaskGroup>();
   group->context = services_.host.encode_job_context(record_);
   group->procedure = std::move(thunk);
@@ -207,8 +209,14 @@ JobRecord JobRun::get_status() const {
 }
 
 void JobRun::cancel_job() {
-  const bool is_unfinished = phase_ >= Phase::kRunning && phase_ <= Phase::kHandingOver;
+  const bool is_unfinished = phase_ >= Phase::kRunning && phase_ <= Phase::kAwaitingCancellation;
   if (is_unfinished || !space_failure_.empty()) finish_job(JobState::kCancelled);
+}
+
+void JobRun::prepare_cancellation(Duration timeout) {
+  if (phase_ < Phase::kRunning || phase_ > Phase::kHandingOver) return;
+  set_phase(Phase::kAwaitingCancellation);
+  services_.endpoint.start_timer(timeout, bind_to_phase([this] { cancel_job(); }));
 }
 
 void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {

@@ -45,6 +45,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void answer_query(ReplyAddress address, RunQuery query, Duration max_wait);
   /// Has no effect before the thunk has started, or once the outcome is decided.
   void cancel_job();
+  /// Ignores the thunk's outcome from now on, but lets it run until cancel_job(), or for `timeout`.
+  void prepare_cancellation(Duration timeout);
   /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
   void hand_over_job();
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
@@ -66,6 +68,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     kRunning,
     kAwaitingRestart,
     kHandingOver,
+    kAwaitingCancellation,
     kStoringOutcome,
     kCommittingOutcome,
     kEnded,
@@ -100,6 +103,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool try_restart_job(const RaisedValue& raised);
   bool has_down_server() const;
   bool is_node_down(const std::string& node_name) const;
+  /// For the server `node_name`, or for any if that is empty.
+  bool has_failed_during_run(const std::string& node_name) const;
   /// Waits for the node `node_name`, or for every server if that is empty.
   void wait_for_servers(Instant deadline, const std::string& node_name);
 
@@ -135,6 +140,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   Payload value_;              // The submitted thunk until it starts, and later the result.
   std::string thunk_failure_;  // Set while the thunk has been unreadable for a long time.
   TaskGroupPtr group_;
+  std::vector<NodeId> initial_servers_;  // Reachable when the thunk started.
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   JobLog log_;
   JobFileCheck file_check_;

@@ -19,7 +19,6 @@ Bytes truncate_log(ByteView text) {
 
 void JobRun::handle_thunk_exit() {
   const TaskGroupPtr group = group_;
-  Payload& result = group->tasks[0].result;
   if (group->failure) return finish_job(JobState::kCancelled);
   if (!group->failed_index) {
     set_phase(Phase::kStoringOutcome);
@@ -29,9 +28,15 @@ void JobRun::handle_thunk_exit() {
     };
     return file_check_.check_files(services_, bind_to_phase(finish));
   }
-  RaisedValue raised = services_.host.describe_raised_value(result);
-  if (try_restart_job(raised)) return;
-  finish_job(JobState::kRaised, std::move(raised.description), std::move(result));
+  const RaisedValue raised = services_.host.describe_raised_value(group->tasks[0].result);
+  const auto restart_or_fail = bind_to_phase([this, raised] {
+    if (!try_restart_job(raised))
+      finish_job(JobState::kRaised, raised.description, std::move(group_->tasks[0].result));
+  });
+  // The number of runs depends on whether the absent stores have been replaced.
+  if (raised.is_node_down && record_.retry_count > 0 && has_down_server())
+    return services_.server_registry.read_records(restart_or_fail);
+  restart_or_fail();
 }
 
 void JobRun::finish_job(JobState state, std::string failure, Payload result) {
@@ -100,7 +105,9 @@ void JobRun::store_content(const SharedBytes& content, std::optional<Bytes>& inl
     upload = std::get<UploadPtr>(result);
     on_done(std::nullopt);
   };
-  services_.files.write_file(record_.user, content, bind_to_phase(handle_upload));
+  // A result or a log needs no more machines than the record of its outcome.
+  services_.files.write_file(record_.user, content, bind_to_phase(handle_upload),
+                             phase_ == Phase::kStoringOutcome);
 }
 
 }  // namespace alate

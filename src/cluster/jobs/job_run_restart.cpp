@@ -20,9 +20,10 @@ bool JobRun::has_down_server() const {
   // After a restart of every machine, only the catalog knows of those that have not started yet.
   StoreTable& stores = services_.files.get_store_table();
   stores.update_states();
-  const auto is_absent = [](const auto& entry) {
-    return entry.second.state == StoreState::kUnreachable ||
-           entry.second.state == StoreState::kLost;
+  const auto is_absent = [this](const auto& entry) {
+    return (entry.second.state == StoreState::kUnreachable ||
+            entry.second.state == StoreState::kLost) &&
+           !services_.server_registry.is_store_replaced(entry.first);
   };
   const std::vector<Member> failed_servers = services_.membership.list_failed_servers();
   return std::ranges::any_of(stores.get_stores(), is_absent) ||
@@ -36,15 +37,23 @@ bool JobRun::is_node_down(const std::string& node_name) const {
   return node == nullptr || services_.membership.is_down(node->id);
 }
 
+bool JobRun::has_failed_during_run(const std::string& node_name) const {
+  return std::ranges::any_of(initial_servers_, [&](NodeId server) {
+    return services_.membership.is_down(server) &&
+           (node_name.empty() || services_.membership.get_name(server) == node_name);
+  });
+}
+
 bool JobRun::try_restart_job(const RaisedValue& raised) {
   if (!raised.is_node_down || needs_claim_) return false;
   // Another run cannot use a cell or node that has failed, but may place its processes elsewhere.
   const bool names_failed_node = !raised.is_dataset_error && is_node_down(raised.node_name) &&
                                  services_.servers.reaches_majority();
   // The outage that has ended an earlier run may also have stopped a server that the job names.
+  const bool is_in_outage = has_failed_during_run(raised.node_name) ||
+                            (record_.run_number > 1 && !raised.node_name.empty());
   const bool awaits_named_node = names_failed_node && !group_->has_lost_joined_node &&
-                                 record_.run_number > 1 && !raised.node_name.empty() &&
-                                 services_.membership.get_self().store_id != 0 &&
+                                 is_in_outage && services_.membership.get_self().store_id != 0 &&
                                  list_references(group_->procedure).empty();
   if (names_failed_node && !group_->has_lost_joined_node && !awaits_named_node) return false;
   const bool waits_for_servers =
@@ -54,7 +63,7 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   if (record_.retry_count + 1 >= (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage))
     return false;
 
-  services_.files.get_store_table().refresh_stores([](const auto& /*failure*/) {});
+  services_.server_registry.read_records([] {});
   ++record_.retry_count;
   set_phase(Phase::kAwaitingRestart);
   stop_thunk();

@@ -146,10 +146,8 @@ void JobRunner::handle_query(ReplyAddress address, ByteView request) {
   entry->second->answer_query(address, query, reader.read_fixed<Duration>());
 }
 
-void JobRunner::cancel_jobs(const std::function<bool(const JobRecord&)>& matches) {
-  for (const auto& [serial, run] : std::map(runs_)) {
-    if (matches(run->get_status())) run->cancel_job();
-  }
+void JobRunner::visit_runs(const std::function<void(JobRun&)>& visit) {
+  for (const auto& [serial, run] : std::map(runs_)) visit(*run);
 }
 
 void JobRunner::report_unrepeatable_jobs(ReplyAddress address, ByteView /*request*/) {

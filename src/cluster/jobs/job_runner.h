@@ -28,8 +28,8 @@ class JobRunner final : public Service {
   JobRun* find_executing_run(const std::string& name) const;
   /// The jobs that run here, and the last ones that ended here, without their values and logs.
   std::vector<JobRecord> list_recent_jobs() const;
-  /// Cancels the matching jobs that run here.
-  void cancel_jobs(const std::function<bool(const JobRecord&)>& matches);
+  /// `visit` may end the run.
+  void visit_runs(const std::function<void(JobRun&)>& visit);
   size_t get_run_count() const { return runs_.size(); }
 
   void handle_frame(NodeId source, ByteView payload) override;

@@ -9,6 +9,7 @@
 #include "cluster/jobs/job_store.h"
 #include "cluster/storage/adoption_registry.h"
 #include "cluster/storage/cluster_quota.h"
+#include "cluster/storage/server_registry.h"
 
 namespace alate {
 
@@ -51,6 +52,7 @@ class JobHost {
 struct JobServices : ClusterServices {
   const ClusterQuota& cluster_quota;
   AdoptionRegistry& adoptions;
+  ServerRegistry& server_registry;
   JobStore& store;
   JobHost& host;
 

@@ -19,8 +19,10 @@ class CatalogHistory {
   /// Exceeds each FileRecord::first_revision of the former clusters, once load_count() has
   /// succeeded.
   Revision get_revision_base() const { return count_ * kRevisionsPerHistory; }
-  /// Exceeds the revision of each entry from before the last forced recovery. kAbsentRevision if
-  /// there has been none, and until load_count() has succeeded.
+  /// Exceeds the revision of each entry that a former cluster wrote. kAbsentRevision until
+  /// load_count() has succeeded.
+  Revision get_start_revision() const { return revision_; }
+  /// The same, but also kAbsentRevision if no forced recovery has been counted.
   Revision get_recovery_revision() const { return count_ > 1 ? revision_ : kAbsentRevision; }
 
  private:

@@ -281,9 +281,13 @@ void DatasetHolder::decline_substitution(const std::string& name) {
 void DatasetHolder::handle_tick() {
   for (const std::string& name : std::exchange(recent_names_, {})) review_dataset(name);
   const uint64_t version = context_.placement.get_version();
-  if (std::exchange(scanned_version_, version) == version &&
-      context_.endpoint.get_now() < next_scan_time_)
-    return;
+  const bool has_view_changed = std::exchange(scanned_version_, version) != version;
+  if (!has_view_changed && context_.endpoint.get_now() < next_scan_time_) return;
+  // The leader may have seen the change first. This node has then ignored later records of which it
+  // is now a substitute.
+  const NodeId leader = context_.placement.find_leader(context_.get_store());
+  if (has_view_changed && leader != kNoNode && leader != context_.endpoint.get_node_id())
+    context_.requests.send_request(leader, kAssignSubstitutesMethod, {}, [](auto) {});
   next_scan_time_ = Instant::max();
   scan_.request_scan();
 }

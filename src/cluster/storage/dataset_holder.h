@@ -101,6 +101,8 @@ inline constexpr char kLoadDatasetMethod[] = "dataset.load";
 inline constexpr char kAssignDatasetsMethod[] = "dataset.assign";
 /// Asks a store leader to assign all datasets of the sender again.
 inline constexpr char kReassignDatasetsMethod[] = "dataset.reassign";
+/// Asks a store leader to assign the datasets of substitutes again.
+inline constexpr char kAssignSubstitutesMethod[] = "dataset.assign_substitutes";
 /// Tells a node of a drop: the revision, then the name.
 inline constexpr char kReleaseDatasetMethod[] = "dataset.release";
 

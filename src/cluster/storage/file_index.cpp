@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cluster/jobs/job_adoption.h"
+#include "cluster/storage/dataset_record.h"
 #include "cluster/storage/job_keys.h"
 #include "cluster/wire_format.h"
 
@@ -64,8 +65,9 @@ MarkerReply MarkerReply::decode(ByteView bytes) {
   return reply;
 }
 
-FileIndex::FileIndex(const StorageContext& context)
+FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& history)
     : context_(context),
+      history_(history),
       markers_(context.disk, context.host.get_cluster_id()),
       follower_(context.endpoint, context.catalog,
                 {.prefix = kFileKeyPrefix,
@@ -256,6 +258,15 @@ bool FileIndex::needs_adoption(const std::string& key) const {
   return entry != entries_.end() && entry->second.needs_adoption;
 }
 
+bool FileIndex::allows_dataset(const std::string& key, const CatalogEntry& entry) const {
+  const DatasetRecordPtr record = DatasetRecord::decode_file(key, find_record(key).value());
+  if (!record || !record->metadata.has_tombstone) return false;
+  // The revision of a tombstone of the recovered cluster is not comparable with that of a marker.
+  return !entry.exists() ||
+         (entry.key.starts_with(kTombstoneKeyPrefix) &&
+          entry.revision < std::min(record->file.revision, history_.get_start_revision()));
+}
+
 void FileIndex::adopt_file(const std::string& key,
                            const std::vector<CatalogEntry>& expected_entries) {
   if (!needs_adoption(key)) return;
@@ -283,7 +294,8 @@ void FileIndex::adopt_file(const std::string& key,
   }
   ++adoption_count_;
   const auto handle_result = [=, this](const CatalogResult& result) {
-    if (result.failure) {
+    if (result.failure ||
+        (!result.is_committed && history_.get_start_revision() == kAbsentRevision)) {
       context_.endpoint.start_timer(kAdoptionRetryDelay, guard_.wrap([=, this] {
         adopt_file(key);
         --adoption_count_;
@@ -291,13 +303,15 @@ void FileIndex::adopt_file(const std::string& key,
       return;
     }
     const std::string& first_key = group.file_keys.front();
+    const auto allows_file = [&](const CatalogEntry& entry) {
+      return is_job_outcome(first_key) ? allows_outcome(*find_record(first_key), entry)
+                                       : allows_dataset(first_key, entry);
+    };
     if (result.is_committed) {
       log_info("file_adopted", {{"key", key}});
       for (const CatalogEntry& entry : expected_entries)
         notify_superseded_run(context_.endpoint, entry);
-    } else if (is_job_outcome(first_key) && needs_adoption(first_key) &&
-               std::ranges::all_of(result.entries,
-                                   std::bind_front(allows_outcome, *find_record(first_key)))) {
+    } else if (needs_adoption(first_key) && std::ranges::all_of(result.entries, allows_file)) {
       adopt_file(first_key, result.entries);
       --adoption_count_;
       return;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/storage/catalog_follower.h"
+#include "cluster/storage/catalog_history.h"
 #include "cluster/storage/incremental_scan.h"
 #include "cluster/storage/marker_log.h"
 #include "cluster/storage/storage_context.h"
@@ -58,7 +59,7 @@ class FileIndex {
   using Listener = std::function<void(const std::string& key, const FileRecord* old_record,
                                       const FileRecord* new_record)>;
 
-  explicit FileIndex(const StorageContext& context);
+  FileIndex(const StorageContext& context, const CatalogHistory& history);
 
   /// Listeners also get the markers, and the changes that precede is_synchronized().
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
@@ -103,10 +104,13 @@ class FileIndex {
   void add_usage(const std::string& key, const FileRecord& record, int64_t sign);
   void remove_if_unlisted(const std::string& key);
   bool needs_adoption(const std::string& key) const;
+  /// Whether `entry` is absent, or is the tombstone over which the dataset `key` was put again.
+  bool allows_dataset(const std::string& key, const CatalogEntry& entry) const;
   /// `expected_entries` are those that an earlier attempt has found. Without them it expects none.
   void adopt_file(const std::string& key, const std::vector<CatalogEntry>& expected_entries = {});
 
   StorageContext context_;
+  const CatalogHistory& history_;
   EntryMap entries_;
   std::map<std::string, FileRecord> announced_records_;
   uint64_t byte_count_ = 0;

@@ -10,6 +10,7 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/storage/file_store.h"
+#include "cluster/storage/second_copy.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -19,11 +20,12 @@ using namespace std::chrono_literals;
 /// Writes the replicas of one file.
 class FileStore::Write : public std::enable_shared_from_this<Write> {
  public:
-  Write(FileStore& store, FileRecord record, WriteCallback on_done)
+  Write(FileStore& store, FileRecord record, WriteCallback on_done, bool allows_one_machine)
       : store_(store),
         context_(store.context_),
         record_(std::move(record)),
-        on_done_(std::move(on_done)) {}
+        on_done_(std::move(on_done)),
+        allows_one_machine_(allows_one_machine) {}
 
   WriteContinuation start_write(const SharedBytes& content) {
     // Each callback keeps this object alive through the barrier.
@@ -99,6 +101,10 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     std::ranges::sort(new_targets, {}, &Target::rank);
     std::ranges::move(new_targets, std::back_inserter(targets_));
     if (is_enabled(Safeguard::kWriteQuorum)) required_count_ = stores.get_required_machine_count();
+    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
+    if (allows_one_machine_ && machines.size() == 1 &&
+        has_voter_majority(context_, *machines.begin()))
+      required_count_ = 1;
   }
 
   void fail_write() {
@@ -203,6 +209,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   FileRecord record_;
   std::vector<StoreId> preferred_stores_;
   WriteCallback on_done_;
+  bool allows_one_machine_;
   UploadPtr upload_;
   std::optional<Failure> catalog_failure_;
   std::deque<Target> targets_;  // The best is first.
@@ -279,7 +286,8 @@ void FileStore::flush_announcements() {
 
 FileStore::WriteContinuation FileStore::prepare_write(const std::string& user,
                                                       const SharedBytes& content,
-                                                      WriteCallback on_done) {
+                                                      WriteCallback on_done,
+                                                      bool allows_one_machine) {
   FileRecord record{.user = user, .size = content->size()};
   if (record.is_inline()) {
     record.id = generate_upload_id();
@@ -287,7 +295,7 @@ FileStore::WriteContinuation FileStore::prepare_write(const std::string& user,
     return [upload = std::make_shared<Upload>(Upload{std::move(record)}),
             on_done = std::move(on_done)](const std::vector<StoreId>&) { on_done(upload); };
   }
-  return std::make_shared<Write>(*this, std::move(record), std::move(on_done))
+  return std::make_shared<Write>(*this, std::move(record), std::move(on_done), allows_one_machine)
       ->start_write(content);
 }
 

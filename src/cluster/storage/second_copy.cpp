@@ -19,12 +19,7 @@ const CatalogStatus::Member* find_second_member(const StorageContext& context, R
   const auto members = context.host.get_catalog_members();
   const auto is_outvoted = [&](const CatalogStatus::Member& candidate) {
     return std::ranges::any_of(members, [&](const CatalogStatus::Member& other) {
-      int vote_margin = 0;
-      for (const CatalogStatus::Member& member : members) {
-        if (member.role != CatalogStatus::Role::kLearner)
-          vote_margin += member.machine == other.machine ? 1 : -1;
-      }
-      return vote_margin > 0 && other.machine != candidate.machine;
+      return has_voter_majority(context, other.machine) && other.machine != candidate.machine;
     });
   };
   const auto member = std::ranges::find_if(members, is_outvoted);
@@ -65,6 +60,15 @@ void request_sync(const StorageContext& context, const std::string& action, cons
 }
 
 }  // namespace
+
+bool has_voter_majority(const StorageContext& context, std::string_view machine) {
+  int vote_margin = 0;
+  for (const CatalogStatus::Member& member : context.host.get_catalog_members()) {
+    if (member.role != CatalogStatus::Role::kLearner)
+      vote_margin += member.machine == machine ? 1 : -1;
+  }
+  return vote_margin > 0;
+}
 
 std::optional<Failure> check_second_copy(const StorageContext& context, const std::string& action) {
   const CatalogStatus::Member* const member = find_second_member(context, kAbsentRevision);

@@ -14,6 +14,8 @@ namespace alate {
 /// The request is a key and a FileRecord::write(). The reply is whether the marker is on disk.
 inline constexpr char kSyncMarkerMethod[] = "file.sync_marker";
 
+bool has_voter_majority(const StorageContext& context, std::string_view machine);
+
 /// Returns a failure if sync_second_copy() would fail at once. `action` completes "cannot ...".
 std::optional<Failure> check_second_copy(const StorageContext& context, const std::string& action);
 

@@ -67,6 +67,17 @@ void ServerRegistry::read_store_records(StoreId store, const std::function<void(
       });
 }
 
+bool ServerRegistry::is_store_replaced(StoreId store) const {
+  const auto times = record_times_.find(store);
+  if (times == record_times_.end()) return false;
+  const StoreTable::Store& entry = stores_.get_stores().at(store);
+  const bool is_abandoned = times->second.empty() && entry.state == StoreState::kLost;
+  return std::ranges::any_of(context_.membership.get_servers(), [&](const Member* server) {
+    return server->store_id != store && (times->second.contains(server->name) ||
+                                         (is_abandoned && server->machine == entry.machine));
+  });
+}
+
 std::vector<Member> ServerRegistry::list_down_servers(seconds unix_time) const {
   std::vector<Member> servers = context_.membership.list_failed_servers();
   const auto& stores = stores_.get_stores();

@@ -22,6 +22,9 @@ class ServerRegistry {
   void read_records(const std::function<void()>& on_done);
   /// The servers that have failed within a day of `unix_time`, and are not decommissioned.
   std::vector<Member> list_down_servers(std::chrono::seconds unix_time) const;
+  /// Whether another store runs a server of the unreachable `store`, as of read_records(). After a
+  /// drain of those, whether `store` is lost and another has its machine label.
+  bool is_store_replaced(StoreId store) const;
 
  private:
   using RecordTimes = std::map<std::string, std::chrono::seconds>;  // By the server's name.

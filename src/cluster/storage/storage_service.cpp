@@ -56,6 +56,10 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
                                             : std::nullopt;
     context_.requests.send_reply(address, count ? encode_fields(*count) : "");
   });
+  requests.register_method(kAssignSubstitutesMethod, [this](ReplyAddress address, ByteView) {
+    if (leader_) leader_->request_assignment();
+    context_.requests.send_reply(address, {});
+  });
   requests.register_method(kReassignDatasetsMethod, [this](ReplyAddress address, ByteView) {
     // The node must read each record that is assigned at a revision before the start of its watch.
     context_.catalog.commit_transaction(FileIndex::make_barrier(), [=, this](const CatalogResult&) {
@@ -93,7 +97,8 @@ void StorageService::handle_tick() {
 void StorageService::update_leadership() {
   if (context_.host.get_cluster_id() == 0) return;
   if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
-    if (!leader_) leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_);
+    if (!leader_)
+      leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_, history_);
   } else if (leader_) {
     leader_->get_index().release_entries();
     leader_.reset();

@@ -15,11 +15,11 @@ constexpr std::chrono::milliseconds kAccountingDelay{50};
 }  // namespace
 
 StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
-                         const ClusterQuota& cluster_quota)
+                         const ClusterQuota& cluster_quota, const CatalogHistory& history)
     : context_(context),
       stores_(files.get_store_table()),
       cluster_quota_(cluster_quota),
-      index_(context),
+      index_(context, history),
       reconciler_(context, files, index_),
       remover_(context, index_, files.get_verifier(),
                std::bind_front(&ReplicaReconciler::restore_from_unlisted_replica, &reconciler_)),

@@ -17,11 +17,13 @@ namespace alate {
 /// markers, repairs and collects replicas, and tells the store's other nodes what they should hold.
 class StoreLeader {
  public:
-  StoreLeader(const StorageContext& context, FileStore& files, const ClusterQuota& cluster_quota);
+  StoreLeader(const StorageContext& context, FileStore& files, const ClusterQuota& cluster_quota,
+              const CatalogHistory& history);
 
   void handle_tick();
   /// `node` may have missed or released datasets that it should hold.
   void reassign_datasets(NodeId node);
+  void request_assignment() { assigned_version_.reset(); }
 
   FileIndex& get_index() { return index_; }
   ReplicaReconciler& get_reconciler() { return reconciler_; }

@@ -39,13 +39,16 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
   const auto matches = [&](const OwnerId& owner) {
     return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
   };
+  get_job_protocol().get_runner().visit_runs([&](JobRun& run) {
+    constexpr std::chrono::seconds kNextRoundTimeout{5};
+    if ((kind == Fence::Kind::kJob ? run.get_name() : run.get_status().user) != name) return;
+    round == KillRound::kCancelJobs ? run.prepare_cancellation(kNextRoundTimeout)
+                                    : run.cancel_job();
+  });
   size_t process_count = 0;
   if (round == KillRound::kCancelJobs) {
     for (const OwnerPtr& owner : get_runtime().owners.list_owners())
       process_count += matches(owner->get_id()) ? owner->get_process_count() : 0;
-    get_job_protocol().get_runner().cancel_jobs([&](const JobRecord& job) {
-      return (kind == Fence::Kind::kJob ? job.name : job.user) == name;
-    });
     return node_.get_requests().send_reply(address, std::to_string(process_count));
   }
   process_count = get_scheduler().kill_owners(matches);

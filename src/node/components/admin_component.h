@@ -19,7 +19,7 @@ class AdminComponent final : private ClientTracker::Host {
   /// spawns and migrations that had left this node have arrived.
   static constexpr std::string_view kKillMethod = "kill";
   enum class KillRound : uint8_t {
-    kCancelJobs,  ///< Counts the processes, but only cancels the jobs that run on this node.
+    kCancelJobs,  ///< Counts the processes, and fixes the outcome of local jobs. Kills nothing.
     kFence,       ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
     kRelease,     ///< The last round.
   };

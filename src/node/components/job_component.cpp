@@ -49,9 +49,7 @@ void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback
 }  // namespace
 
 JobComponent::JobComponent(Node& node)
-    : protocol_(get_task_component().get_services(),
-                get_storage_component().get_service().get_cluster_quota(),
-                get_storage_component().get_service().get_adoption_registry(),
+    : protocol_(get_task_component().get_services(), get_storage_component().get_service(),
                 get_task_component().get_dispatcher(), *this) {
   node.get_component<TaskComponent>().set_job_progress_lookup([this](const std::string& name) {
     const JobRun* run = protocol_.get_runner().find_executing_run(name);
@@ -78,6 +76,8 @@ RaisedValue JobComponent::describe_raised_value(const Payload& value) {
   try {
     const Value raised = decode_frozen(value);
     RaisedValue result{format_description(raised)};
+    // The exit reason that a link delivers.
+    result.is_node_down = is_symbol(raised) && get_symbol_name(raised) == "node-down";
     if (!ConditionRef::matches(raised)) return result;
     result.is_node_down = ConditionRef(raised).has_kind(ErrorKind::kNodeDown);
     result.is_dataset_error = ConditionRef(raised).has_kind(ErrorKind::kDataset);

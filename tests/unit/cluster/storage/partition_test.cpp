@@ -1,6 +1,7 @@
 // Guarantees 3 and 4 of docs/storage.md, for clients that reach servers that are partitioned.
 #include <gmock/gmock.h>
 
+#include "unit/cluster/storage/storage_checks.h"
 #include "unit/cluster/tasks/task_cluster.h"
 
 namespace alate {
@@ -51,6 +52,37 @@ class PartitionedCluster : public TaskCluster {
       EXPECT_TRUE(task.result.bytes.ends_with(*task.dataset_name));
   }
 };
+
+TEST(Partition, ASubstituteThatSeesAnExitLateLoadsTheDatasetsCommittedMeanwhile) {
+  TaskCluster cluster(6, 3);
+  cluster.network.run_for(2s);
+  const std::vector<TaskNode*>& servers = cluster.servers;
+  // The records name servers 0 and 5. Their commits are repeated after the exit of server 5.
+  std::vector<std::string> names;
+  while (names.size() < 32) {
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client,
+                                     names.emplace_back(std::to_string(names.size())), "value",
+                                     {servers[0]->get_id(), servers[5]->get_id()}));
+  }
+  CatalogTransaction removal;
+  CatalogTransaction insertion;
+  for (const auto& [key, record] : list_file_records(cluster.storage)) {
+    add_file_removal(removal, key);
+    insertion.writes.push_back({kFileKeyPrefix + key, record.encode()});
+  }
+  cluster.storage.quorum.get_state().commit_transaction(removal);
+  cluster.network.run_for(2s);
+
+  // Only the leader of a store has its usage.
+  const NodeId substitute = servers[servers[1]->storage.get_store_usage() ? 4 : 1]->get_id();
+  for (const auto& node : cluster.network.get_nodes())
+    cluster.network.stall_link(node->get_id(), substitute, 2s);
+  cluster.network.stop_node(servers[5]->node);
+  cluster.network.run_for(1500ms);
+  cluster.storage.quorum.get_state().commit_transaction(insertion);
+  cluster.network.run_for(30s);
+  for (const std::string& name : names) EXPECT_EQ(cluster.list_holders(name).size(), 2) << name;
+}
 
 TEST(Partition, MapsSucceedWhileNoSideHasAQuorum) {
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {

@@ -69,8 +69,7 @@ class TaskNode final : private TaskHost {
   TaskDispatcher dispatcher{services, relay, *this};
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
-  JobProtocol jobs{services, storage.get_cluster_quota(), storage.get_adoption_registry(),
-                   dispatcher, job_host};
+  JobProtocol jobs{services, storage, dispatcher, job_host};
   std::string nested_dataset_name;  ///< The dataset of the nested tasks that start here.
   /// Shared by all accounts.
   std::shared_ptr<AttainedService> service =
