@@ -8,7 +8,8 @@ cluster.drain_node("b0")
 cluster.stop_machines("b")
 client = cluster.connect_client()
 client.run_setup(f"""
-  (job-submit 'report (lambda () (display (make-string {1000 if IS_CONTROL else 3000} #\\x)) 42))""")
+  (job-submit 'report
+              (lambda () (display (make-string {1000 if IS_CONTROL else 3000} #\\x)) 42))""")
 check_equal("(result failure)", "(42 #f)", client.evaluate_source("""
   (let ((result (capture-error (job-result 'report 25))))
     (list result (cdr (assq 'failure (job-status 'report)))))""", 40))
