@@ -9,5 +9,7 @@
   A second attempt gave `member` a loop of its own that tests for a cycle after a million elements. It broke them too, because
   `find-tail` is inlined into the clause that their frames name. Old and new files have the same version, so the reader
   cannot map that name to a retained copy of the old code.
+  A third attempt made the compiler test the list before each direct call of `fold`, which leaves `lib/` unchanged. It raised, but a
+  repeated sum of 100,000 elements took 25 times as long, and a `fold` that escapes early 2,400 times.
 - **Cost:** `take-right` traverses the list twice.
 - **Test:** `tests/cases/language/circular_list_never_raises.scm`.

@@ -8,6 +8,6 @@
 - **Failed attempt:** Returning the original from the read missed an atomic `cons`, and exposed a writable content; see
   bug-write-to-content-with-continuation-is-lost.md.
 - **Cost:** A built-in call per call of a continuation. A process keeps up to 256 stored continuations, or 8 MB of them, alive.
-- **Limits:** A continuation that is stored by a `box-update!` at another node is still resumed as a copy.
+- **Remote updates:** See bug-remote-update-copies-continuation.md.
 - **Tests:** The cases `shared_continuation_undoes_mutation` and `consed_continuation_undoes_mutation`, and
   `tests/scheme/cluster/stored_continuations_test.scm`.

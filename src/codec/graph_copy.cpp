@@ -121,8 +121,14 @@ GraphCopy::Findings& GraphCopy::add_finding() {
   return buffers_.findings;
 }
 
+[[gnu::noinline]] void GraphCopy::append_to_source_log() {
+  for (const CopiedObject& object : get_copied_objects())
+    source_log_->emplace_back(object.source, get_copy_offset(object.source));
+}
+
 [[gnu::noinline]] void GraphCopy::discard_copy() {
   restore_source();
+  if (source_log_ != nullptr) source_log_->clear();
   if (get_size() > kRetainedSize) {
     buffers_.words.release_after(kRetainedSize);
     buffers_.log.release_after(kRetainedSize);

@@ -73,6 +73,8 @@ class GraphCopy {
     std::vector<const SegmentInstance*> large_segments;
     std::vector<Value> kept_objects;
   };
+  /// The address of each private object that was copied, and its byte offset in the copy.
+  using SourceLog = std::vector<std::pair<const Value*, uint64_t>>;
   using CellMap = boost::unordered_flat_map<Value, Value>;
 
   /// The words go to `destination` if there is one; set a size limit that fits it.
@@ -80,6 +82,7 @@ class GraphCopy {
   GraphCopy(const GraphCopy&) = delete;
   GraphCopy& operator=(const GraphCopy&) = delete;
   ~GraphCopy() {
+    source_log_ = nullptr;
     restore_source();
     if (has_findings_ || has_used_tables_ || get_size() > kRetainedSize) release_buffers();
   }
@@ -91,12 +94,17 @@ class GraphCopy {
   /// Objects in a segment that satisfies `filter` are copied even if the policy references its
   /// kind. `filter` must outlive the copy.
   void set_copy_filter(const SegmentFilter* filter) { copy_filter_ = filter; }
+  /// Makes restore_source append to `log`, unless that is null.
+  void set_source_log(SourceLog* log) { source_log_ = log; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
   /// Copies what `root` reaches and earlier roots did not. Returns its value in the flat graph.
   Value add_root(Value root);
   void restore_source() {
+    if (source_log_ != nullptr) [[unlikely]] {
+      append_to_source_log();
+    }
     for (const CopiedObject& object : get_copied_objects()) *object.source = object.first_word;
     log_top_ = log_begin_;
   }
@@ -134,6 +142,7 @@ class GraphCopy {
   static constexpr size_t kRetainedSize = size_t{1} << 20;
 
   static Buffers& get_buffers();
+  void append_to_source_log();
   void discard_copy();
   void release_buffers();
   Findings& add_finding();
@@ -164,6 +173,7 @@ class GraphCopy {
   const CellMap* shared_cells_ = nullptr;
   const SegmentPlan* plan_ = nullptr;
   const SegmentFilter* copy_filter_ = nullptr;
+  SourceLog* source_log_ = nullptr;
   Buffers& buffers_;
   Value* const begin_;
   Value* top_;

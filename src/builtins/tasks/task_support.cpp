@@ -83,11 +83,10 @@ NodeId resolve_node_name(NodeNameRef name) {
   return node;
 }
 
-Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters, bool is_job) {
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters) {
   Heap& heap = call.get_heap();
   for (const Value value : {procedure, parameters}) check_sent_cells(call, value);
-  const Value frozen = is_job ? freeze_value(heap, procedure, SegmentKind::kTaskCapture)
-                              : freeze_task_procedure(heap, procedure);
+  const Value frozen = freeze_task_procedure(heap, procedure);
   return encode_value(heap, heap.make_list({frozen, parameters}), {.keeps_read_only = true});
 }
 

@@ -74,9 +74,7 @@ NodeId resolve_node_name(NodeNameRef name);
 
 /// Freezes what `procedure` captures, and encodes it with the parameter bindings. May throw
 /// CollectionRequest.
-/// The encodings of equal procedures are equal if `is_job`.
-Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
-                              bool is_job = false);
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters);
 /// Prepares the first process of a task from that encoding, and returns the procedure.
 Value install_task_procedure(CallContext& call, const Payload& payload);
 

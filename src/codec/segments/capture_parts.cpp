@@ -1,5 +1,7 @@
 #include "codec/segments/capture_parts.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -10,7 +12,6 @@
 namespace alate {
 namespace {
 
-constexpr size_t kMinPartSize = 2048;
 /// A larger graph that is sent repeatedly is moved instead; see large_graph.h.
 constexpr size_t kMaxGraphSize = size_t{4} << 20;
 /// Bounds the temporary memory for splitting the content of a cell.
@@ -18,23 +19,30 @@ constexpr size_t kMaxContentSize = size_t{64} << 20;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
-/// Returns a segment with `words`. Reusing a recent one saves its encoding and its hash.
-const SegmentInstance& obtain_segment(const std::vector<Value>& words) {
+/// Returns a segment with `words`, and with the identity `id` unless that is 0. Reusing a recent
+/// one saves its encoding and its hash.
+const SegmentInstance& obtain_segment(const std::vector<Value>& words, uint64_t id) {
   constexpr size_t kMaxRecentCount = 4;
   constexpr size_t kMaxRecentWordCount = 32 << 10;
   struct RecentPart {
     std::vector<Value> words;
+    uint64_t id;
     const SegmentInstance* segment;
     uint32_t collection_mark;  ///< The segment lives at least until the next cycle starts.
   };
   thread_local std::deque<RecentPart> recent_parts;
   const uint32_t collection_mark = NodeObject::get_current_mark();
   for (const RecentPart& part : recent_parts) {
-    if (part.collection_mark == collection_mark && part.words == words) return *part.segment;
+    if (part.collection_mark == collection_mark && part.id == id && part.words == words)
+      return *part.segment;
   }
-  const SegmentInstance& segment = SegmentInstance::create(words, SegmentKind::kTaskCapture);
+  SegmentInstance& segment = SegmentInstance::create(words, SegmentKind::kTaskCapture);
+  // A fingerprint of a copy-on-write instance takes the id for the content.
+  if (id != 0)
+    assign_source_identity(segment,
+                           XXH3_64bits_withSeed(words.data(), words.size() * sizeof(Value), id));
   if (words.size() <= kMaxRecentWordCount)
-    recent_parts.push_front({words, &segment, collection_mark});
+    recent_parts.push_front({words, id, &segment, collection_mark});
   if (recent_parts.size() > kMaxRecentCount) recent_parts.pop_back();
   return segment;
 }
@@ -50,10 +58,16 @@ class CaptureSplitter {
   CaptureSplitter(const FlatGraph& graph, std::vector<Value>& storage)
       : graph_(graph), words_(storage), replacements_(graph.words.size() / 2, kAbsent) {}
 
-  FlatGraph split_graph() {
+  FlatGraph split_graph(std::vector<SourceIdentity>& identities) {
+    source_hashes_.resize(replacements_.size());
+    for (const auto& [offset, hash] : identities)
+      source_hashes_[get_unit_index(Value::from_bits(offset))] = hash;
     for (const CapturedValue& part : list_captured_data()) {
       if (attempt_count_ < kMaxAttemptCount) try_freeze_part(part);
     }
+    std::erase_if(identities, [&](const SourceIdentity& identity) {
+      return replacements_[get_unit_index(Value::from_bits(identity.offset))] != kAbsent;
+    });
     return segments_.empty() ? graph_ : copy_remainder();
   }
 
@@ -181,20 +195,23 @@ class CaptureSplitter {
     words_ = {part.variable_name, kFalse};
     const Value root = copy_objects(part.offset);
     words_[1] = root;
-    const bool is_large = words_.size() * sizeof(Value) >= kMinPartSize;
+    const bool is_large = words_.size() * sizeof(Value) >= kMinCapturePartSize;
     attempt_count_ += is_large;
     // Two parts with one hash would have one identity.
     const bool is_frozen =
         is_large && is_self_contained_ && std::ranges::count(segments_, words_) == 0;
+    uint64_t id = 0;
+    for (const size_t index : copied_indexes_) id += source_hashes_[index];
     const Value* base =
-        is_frozen ? obtain_segment(segments_.emplace_back(words_)).get_base() : nullptr;
+        is_frozen ? obtain_segment(segments_.emplace_back(words_), id).get_base() : nullptr;
     for (const size_t index : copied_indexes_)
       replacements_[index] = is_frozen ? resolve_offset(replacements_[index], base) : kAbsent;
   }
 
   const FlatGraph& graph_;
   std::vector<Value>& words_;
-  std::vector<Value> replacements_;  ///< For the object at each unit of two words.
+  std::vector<Value> replacements_;      ///< For the object at each unit of two words.
+  std::vector<uint64_t> source_hashes_;  ///< Likewise.
   std::vector<size_t> copied_indexes_;
   std::vector<std::vector<Value>> segments_;  ///< The flat words of each frozen part.
   bool is_self_contained_ = true;
@@ -203,10 +220,11 @@ class CaptureSplitter {
 
 }  // namespace
 
-FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage) {
+FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& identities,
+                        std::vector<Value>& storage) {
   const size_t size = graph.words.size_bytes();
-  if (size < kMinPartSize || size > kMaxGraphSize) return graph;
-  return CaptureSplitter(graph, storage).split_graph();
+  if (size < kMinCapturePartSize || size > kMaxGraphSize) return graph;
+  return CaptureSplitter(graph, storage).split_graph(identities);
 }
 
 FlatGraph split_content(const FlatGraph& graph, std::string_view subject,

@@ -4,13 +4,17 @@
 #include <vector>
 
 #include "codec/flat_graph.h"
+#include "codec/segments/source_identities.h"
 
 namespace alate {
 
+inline constexpr size_t kMinCapturePartSize = 2048;
+
 /// Freezes each large, self-contained structure below the closures of `graph` by itself, so that
 /// its hash does not depend on the other captured variables. Returns the rest, with its words in
-/// `storage`.
-FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage);
+/// `storage`. The hash of a part covers the `identities` of its objects, which are then removed.
+FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& identities,
+                        std::vector<Value>& storage);
 
 /// If the cell content `graph` is large or points to a large segment, freezes the small structures
 /// near its root by themselves, so that a later content that reuses one does not keep the rest

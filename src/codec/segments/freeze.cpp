@@ -79,26 +79,45 @@ Value freeze_dataset(Value value, std::string_view subject) {
   return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
 }
 
+/// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
+/// made from other objects.
 Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
-                       std::string_view subject) {
+                       std::string_view subject, size_t min_distinct_size = SIZE_MAX) {
+  GraphCopy::SourceLog source_log;
+  if (min_distinct_size != SIZE_MAX) copy.set_source_log(&source_log);
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
+  copy.set_source_log(nullptr);
+  std::vector<SourceIdentity> identities;
+  if (copy.get_size() >= min_distinct_size)
+    identities = list_source_identities(heap, copy, source_log);
   heap.charge_fuel(copy.get_words().size());
   FlatGraph graph{root, copy.get_words()};
   const bool stores_closure = kind == SegmentKind::kCellContent && contains_closure(graph);
   uint32_t cell_segment_count = copy.get_cell_segment_count();
   std::vector<Value> storage;
-  if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, storage);
+  if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, identities, storage);
   if (kind == SegmentKind::kCellContent) {
     graph = split_content(graph, subject, cell_segment_count, storage);
     cell_segment_count += !storage.empty();
   }
   const Value frozen = freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
                                          cell_segment_count);
+  if (!identities.empty()) {
+    uint64_t id = 0;
+    for (const SourceIdentity& identity : identities) id += identity.hash;
+    assign_source_identity(*const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen)),
+                           id);
+  }
   if (stores_closure) {
     copy.clear();
     mark_stored_bindings(heap, value, subject);
   }
   return frozen;
+}
+
+Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size) {
+  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
+  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size);
 }
 
 }  // namespace
@@ -140,9 +159,10 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 }
 
 Value freeze_task_procedure(Heap& heap, Value procedure) {
-  // A larger capture is named by its content, so that equal ones are transferred once.
+  // A larger capture is named by its content and its originals, so that it is not transferred each
+  // time.
   constexpr size_t kMaxDistinctSize = 4096;
-  const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
+  const Value frozen = freeze_capture(heap, procedure, kMinCapturePartSize);
   const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
   // Such a segment is new: the capture of the running task is copied, never referenced.
   if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&
@@ -152,10 +172,26 @@ Value freeze_task_procedure(Heap& heap, Value procedure) {
   return frozen;
 }
 
+bool contains_frames(Value frozen) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
+  if (segment == nullptr || !segment->has_closure()) return false;
+  bool is_found = false;
+  scan_slots(segment->get_words(),
+             [&](Value slot) { is_found |= has_type(slot, ObjectType::kFrames); });
+  return is_found;
+}
+
+Value freeze_update_request(Heap& heap, Value request) {
+  const Value frozen = freeze_capture(heap, request, kMinReferencedSize);
+  return contains_frames(frozen) ? freeze_capture(heap, request, 0) : frozen;
+}
+
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {
   const SegmentInstance* capture = SegmentInstance::find_containing(procedure);
   if (!value.is_pointer() || capture == nullptr || capture->get_kind() != SegmentKind::kTaskCapture)
     return value;
+  // The caller recognizes a stored continuation by its address in the capture.
+  if (contains_frames(procedure)) return value;
   boost::container::flat_set<const SegmentInstance*> segments{capture};
   scan_slots(capture->get_words(), [&](Value slot) {
     const SegmentInstance* part = SegmentInstance::find_containing(slot);

@@ -23,12 +23,20 @@ class SegmentInstance;
 ///                           `value` reaches a node-bound value.
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
 
-/// As freeze_value for kTaskCapture, but a small capture stays distinct from an equal one, since
+/// As freeze_value for kTaskCapture, but a capture stays distinct from an equal one, since
 /// tasks may store parts of both in a cell.
 Value freeze_task_procedure(Heap& heap, Value procedure);
 
+/// Whether the segment of `frozen` holds a continuation.
+bool contains_frames(Value frozen);
+
+/// As freeze_task_procedure for the `request` of a remote `box-update!`, if freeze_update_result
+/// may refer to it.
+Value freeze_update_request(Heap& heap, Value request);
+
 /// For the result `value` of the `procedure` of a remote `box-update!`. Returns a value whose
-/// freezing as kCellContent keeps no large capture of `procedure` alive for a small part of it.
+/// freezing as kCellContent keeps no large capture of `procedure` alive for a small part of it,
+/// unless that capture has a continuation.
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject);
 
 /// Puts `graph` in a new read-only segment and returns its root. References to the mutable ones

@@ -208,8 +208,8 @@ class StoredReader {
 
     SegmentInstance& segment = SegmentInstance::allocate(read_word_count(object_count), kind);
     segment.is_in_traversal_order = false;
-    segment.has_identity = kind == SegmentKind::kFrozen;
-    if (segment.has_identity) segment.id = definitions_.size();  // The same at each read.
+    segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kTaskCapture;
+    if (kind == SegmentKind::kFrozen) segment.id = definitions_.size();  // The same at each read.
     if (kind == SegmentKind::kDataset && !dataset_name_.empty())
       segment.assign_dataset_identity(dataset_name_);
     Value* const base = segment.get_incomplete_words().data();

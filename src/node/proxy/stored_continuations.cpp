@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "codec/flat_graph.h"
+#include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "data/lists.h"
 #include "value/symbol.h"
@@ -23,17 +24,6 @@ Value get_records_key() {
 Value get_records(CallContext& call) {
   const Value records = call.get_process_local(get_records_key());
   return records.is_pair() ? records : kNull;
-}
-
-bool contains_frames(Value frozen) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
-  if (segment == nullptr || !segment->has_closure()) return false;
-  const std::span<const Value> words = segment->get_words();
-  for (size_t index = 0; index < words.size(); index += get_object_word_count(words[index])) {
-    if (words[index].is_header() && Header(words[index]).get_type() == ObjectType::kFrames)
-      return true;
-  }
-  return false;
 }
 
 bool is_continuation(Value object) {
