@@ -7,6 +7,9 @@
 
 #include "base/standard_streams.h"
 #include "node/components/task_component.h"
+#include "objects/console_port.h"
+#include "objects/standard_ports.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -22,7 +25,23 @@ TaskCounts count_slow_map_tasks() {
   return get_task_component().get_dispatcher().count_map_progress(kMinMapDuration);
 }
 
+ConsolePort& get_output_port(StandardStream stream) {
+  return static_cast<ConsolePort&>(get_standard_port(stream, get_local_node_id()));
+}
+
+/// Whether the cursor's line has output of the program, which a bar would overwrite.
+bool has_unfinished_line() {
+  return get_output_port(StandardStream::kError).has_unfinished_line() ||
+         (get_output_port(StandardStream::kOutput).has_unfinished_line() &&
+          isatty(STDOUT_FILENO) != 0);
+}
+
 }  // namespace
+
+void clear_unfinished_lines() {
+  for (const StandardStream stream : {StandardStream::kOutput, StandardStream::kError})
+    get_output_port(stream).take_unfinished_line();
+}
 
 bool is_capable_terminal(int descriptor) {
   const char* name = std::getenv("TERM");
@@ -32,7 +51,7 @@ bool is_capable_terminal(int descriptor) {
 void ProgressBar::update_bar() {
   if (is_bar_queued || !is_capable_terminal(STDERR_FILENO)) return;
   const auto [total, completed] = count_slow_map_tasks();
-  if (total == 0) return erase_bar();
+  if (total == 0 || has_unfinished_line()) return erase_bar();
   // The cursor returns to the first column, so that the program's output overwrites the bar.
   enqueue_output(STDERR_FILENO, fmt::format("\r[{:.<{}}] {}/{} tasks\x1B[K\r",
                                             std::string(completed * kBarWidth / total, '#'),

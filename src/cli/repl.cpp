@@ -109,6 +109,7 @@ class Repl {
   EvaluationResult evaluate_typed_form(EvaluationRequest request) {
     request.print_options = kTerminalPrintOptions;
     request.style = PresentationStyle::kTerminal;
+    clear_unfinished_lines();
     EvaluationResult result = evaluator_.evaluate_forms(std::move(request));
     if (evaluator_.was_interrupted()) skip_input(get_unread_input().size());
     return result;

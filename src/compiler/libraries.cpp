@@ -50,7 +50,18 @@ std::optional<std::string> find_library_file(const Syntax& name) {
     directory = directory.parent_path();
     if (is_source_file(directory / relative_path)) return directory / relative_path;
   }
-  return is_source_file(relative_path) ? std::optional(relative_path.string()) : std::nullopt;
+  if (is_source_file(relative_path)) return relative_path;
+  // A relative path names only some ancestors. The others stay relative too, so that a job finds
+  // the same files in its bundle from any current directory.
+  constexpr int kMaxAncestorCount = 32;
+  const std::filesystem::path file = name.position.file ? *name.position.file : "";
+  if (file.is_absolute() || !is_source_file(file)) return std::nullopt;
+  directory = file.parent_path();
+  for (int count = 0; count < kMaxAncestorCount; ++count) {
+    directory = (directory / "..").lexically_normal();
+    if (is_source_file(directory / relative_path)) return directory / relative_path;
+  }
+  return std::nullopt;
 }
 
 std::string get_canonical_path(const std::string& path) {

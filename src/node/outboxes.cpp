@@ -43,7 +43,8 @@ void Outboxes::set_service(SignalService& service) {
 
 bool Outboxes::try_append(size_t worker_index, uint16_t& ticket, const Signal& signal,
                           ByteView encoding) {
-  if (encoding.size() > kMaxEncodingSize) return false;
+  // A RecordHeader has no tag.
+  if (encoding.size() > kMaxEncodingSize || signal.tag != 0) return false;
   if (const size_t last_index = ticket & (ticket_increment_ - 1);
       last_index != worker_index && outboxes_[last_index].ticket == ticket &&
       has_signals(last_index))

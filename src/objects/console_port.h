@@ -48,7 +48,9 @@ class ConsolePort : public OutputPort {
   /// try_write_bytes does.
   bool try_write_once(ByteView text, int64_t writer, int64_t ordinal, bool may_wait);
 
-  /// Returns whether the last write did not end its line, which the caller then does.
+  /// Whether the last write did not end its line.
+  bool has_unfinished_line() const { return has_unfinished_line_; }
+  /// Likewise, for a caller that then ends it.
   bool take_unfinished_line() { return has_unfinished_line_.exchange(false); }
 
  private:

@@ -251,12 +251,19 @@ class TreeHasher {
 /// Hashes a cyclic value as the smallest graph that has the same unfolding.
 class GraphHasher {
  public:
-  explicit GraphHasher(NanCanonicalizer& nans) : nans_(nans) {}
+  /// Unless `sorts_cyclic_keys`, a hash table with such keys is hashed in the order of insertion.
+  GraphHasher(NanCanonicalizer& nans, bool sorts_cyclic_keys)
+      : nans_(nans), sorts_cyclic_keys_(sorts_cyclic_keys) {}
+
+  bool has_sorted_cyclic_keys() const {
+    return std::ranges::any_of(vertices_, &Vertex::has_unordered_entries);
+  }
 
   ContentHash compute_digest(Value root) {
     for (size_t index = add_vertex(root); index < vertices_.size(); ++index)
       describe_vertex(vertices_[index]);
     const std::vector<uint64_t> classes = partition_vertices();
+    for (Vertex& vertex : vertices_) sort_entries_by_class(vertex, classes);
     Bytes output;
     ByteWriter writer(output);
     boost::unordered_flat_map<uint64_t, size_t> class_numbers{{classes[0], 0}};
@@ -279,7 +286,21 @@ class GraphHasher {
     Value value;
     Bytes label;
     std::vector<size_t> children;
+    bool has_unordered_entries = false;  ///< Then `children` has every key and value, alternately.
   };
+
+  static void sort_entries_by_class(Vertex& vertex, const std::vector<uint64_t>& classes) {
+    if (!vertex.has_unordered_entries) return;
+    std::vector<size_t>& children = vertex.children;
+    std::vector<std::pair<size_t, size_t>> entries;
+    for (size_t index = 0; index < children.size(); index += 2)
+      entries.emplace_back(children[index], children[index + 1]);
+    std::ranges::sort(entries, {}, [&](const auto& entry) {
+      return std::tuple(classes[entry.first], classes[entry.second], entry);
+    });
+    for (size_t index = 0; index < entries.size(); ++index)
+      std::tie(children[2 * index], children[2 * index + 1]) = entries[index];
+  }
 
   size_t add_vertex(Value value) {
     const auto [entry, is_new] = indexes_.try_emplace(value, vertices_.size());
@@ -287,12 +308,13 @@ class GraphHasher {
     return entry->second;
   }
 
-  void sort_entries_by_key(std::vector<Value>& keys_and_values) {
+  /// Returns false if a key is cyclic.
+  bool sort_entries_by_key(std::vector<Value>& keys_and_values) {
     std::vector<std::tuple<std::optional<ContentHash>, Value, Value>> entries;
     for (size_t index = 0; index < keys_and_values.size(); index += 2) {
       const std::optional<ContentHash> digest =
           TreeHasher(nans_).compute_digest(keys_and_values[index]);
-      if (!digest) return;
+      if (!digest) return false;
       entries.emplace_back(digest, keys_and_values[index], keys_and_values[index + 1]);
     }
     std::ranges::stable_sort(entries, {}, [](const auto& entry) { return std::get<0>(entry); });
@@ -300,6 +322,7 @@ class GraphHasher {
       std::tie(std::ignore, keys_and_values[2 * index], keys_and_values[2 * index + 1]) =
           entries[index];
     }
+    return true;
   }
 
   void describe_vertex(Vertex& vertex) {
@@ -308,10 +331,11 @@ class GraphHasher {
     std::vector<Value> storage;
     const std::span<const Value> children =
         describe_value(vertex.label, vertex.value, storage, nans_);
-    if (HashTableRef::matches(vertex.value)) sort_entries_by_key(storage);
+    vertex.has_unordered_entries =
+        HashTableRef::matches(vertex.value) && !sort_entries_by_key(storage) && sorts_cyclic_keys_;
     ByteWriter writer(vertex.label);
     for (const Value child : children) {
-      if (child.is_pointer()) {
+      if (child.is_pointer() || vertex.has_unordered_entries) {
         writer.write_fixed(Tag::kObject);
         vertex.children.push_back(add_vertex(child));
       } else {
@@ -322,7 +346,7 @@ class GraphHasher {
 
   /// Gives vertices the same number if they have the same unfolding. If that takes too long to
   /// determine, every vertex gets its own.
-  std::vector<uint64_t> partition_vertices() const {
+  std::vector<uint64_t> partition_vertices() {
     std::vector<uint64_t> classes;
     for (const Vertex& vertex : vertices_)
       classes.push_back(XXH3_64bits(vertex.label.data(), vertex.label.size()));
@@ -335,6 +359,7 @@ class GraphHasher {
       if (std::exchange(class_count, new_count) == new_count) return classes;
       const std::vector<uint64_t> previous = classes;
       for (size_t index = 0; index < vertices_.size(); ++index) {
+        sort_entries_by_class(vertices_[index], previous);
         for (const size_t child : vertices_[index].children)
           classes[index] = mix_bits(classes[index] * kGoldenRatio + previous[child]);
       }
@@ -344,6 +369,7 @@ class GraphHasher {
   }
 
   NanCanonicalizer& nans_;
+  const bool sorts_cyclic_keys_;
   std::deque<Vertex> vertices_;
   boost::unordered_flat_map<Value, size_t> indexes_;
 };
@@ -353,16 +379,22 @@ class GraphHasher {
 EqualityDigest compute_equality_digest(Value value) {
   NanCanonicalizer nans;
   bool is_cyclic = false;
-  const auto compute_hash = [&] {
-    const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value);
-    is_cyclic = !hash;
-    return hash ? *hash : GraphHasher(nans).compute_digest(value);
+  bool has_cyclic_keys = false;
+  const auto compute_hash = [&](bool sorts_cyclic_keys) {
+    if (const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value))
+      return *hash;
+    GraphHasher hasher(nans, sorts_cyclic_keys);
+    const ContentHash hash = hasher.compute_digest(value);
+    is_cyclic = true;
+    has_cyclic_keys = hasher.has_sorted_cyclic_keys();
+    return hash;
   };
   EqualityDigest digest{
-      .hash = compute_hash(),
+      .hash = compute_hash(/*sorts_cyclic_keys=*/true),
       .is_ambiguous = is_cyclic || nans.has_found_nan || nans.has_found_qualified_type};
   nans.is_enabled = false;
-  if (nans.has_changed_bits) digest.former_hash = compute_hash();
+  if (nans.has_changed_bits || has_cyclic_keys)
+    digest.former_hash = compute_hash(/*sorts_cyclic_keys=*/false);
   return digest;
 }
 

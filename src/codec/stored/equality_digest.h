@@ -12,11 +12,11 @@ struct EqualityDigest {
   /// otherwise different.
   ContentHash hash;
   /// What a store of an earlier release has for the same value, if that differs: it covers the
-  /// bits of the NaNs in float vectors.
+  /// bits of the NaNs in float vectors, and the order of the cyclic keys of hash tables.
   std::optional<ContentHash> former_hash;
   /// Whether a store may have yet another hash for an `equal?` value. That holds for one with such
   /// NaNs or a record of a qualified type, and for a cyclic one, whose hash is not canonical if it
-  /// takes thousands of steps to tell its objects apart, or if a hash table has cyclic keys.
+  /// takes thousands of steps to tell its objects apart.
   bool is_ambiguous = false;
 };
 

@@ -62,10 +62,10 @@ void apply_down(Runtime& runtime, Process& process, const Signal& signal, Messag
   push_exit_notice(process, prefix, get_reason(signal, std::move(payload)));
 }
 
-/// Whether `reason` only repeats the kill of a scope, from which `process` has recovered.
-bool is_repeated_scope_kill(const Process& process, const Signal& signal, const Message& reason) {
-  return process.can_recover() && process.find_extension()->killed_scope == signal.tag &&
-         reason.is_atom(get_process_symbols().killed);
+/// Whether the exit `signal` is from a scope whose kill `process` has recovered from. Its reason
+/// may be any error, because the sender can see another process of that scope end first.
+bool is_repeated_scope_kill(const Process& process, const Signal& signal) {
+  return process.can_recover() && process.find_extension()->killed_scope == signal.tag;
 }
 
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
@@ -76,7 +76,7 @@ void apply_exit(Runtime& runtime, Process& process, const Signal& signal, Messag
     const Value prefix[] = {get_process_symbols().exit, signal.sender};
     push_exit_notice(process, prefix, std::move(reason));
   } else if (!reason->is_atom(get_process_symbols().normal) &&
-             !is_repeated_scope_kill(process, signal, *reason)) {
+             !is_repeated_scope_kill(process, signal)) {
     runtime.request_exit(process, ExitKind::kExited, std::move(reason));
   }
 }

@@ -40,3 +40,11 @@
 (check-equal (try-put 'returns (compute-returns 1.0 0.0)) 'refused)
 (check-equal (try-put 'ring (circular-list 1 2)) 'stored)
 (check-equal (try-put 'ring (circular-list 2 1)) 'refused)
+
+;; After a drop, the order of cyclic keys does not count, but the value of each does.
+(define (make-ring-table entries)
+  (alist->hash-table (map (lambda (entry) (cons (circular-list 0 0 (car entry)) (cdr entry))) entries)))
+(check-equal (try-put 'ring-table (make-ring-table '((1 . 10) (2 . 20) (3 . "c")))) 'stored)
+(dataset-drop! 'ring-table)
+(check-equal (try-put 'ring-table (make-ring-table '((2 . 10) (1 . 20) (3 . "c")))) 'refused)
+(check-equal (try-put 'ring-table (make-ring-table '((3 . "c") (2 . 20) (1 . 10)))) 'stored)
