@@ -108,8 +108,8 @@ bool can_redefine_export(const LibraryRegistry& registry, const LibraryVersion& 
       is_keyword_denotation(denotation)) {
     return true;
   }
-  const auto alias = registry.aliases.find(get_denoted<GlobalVariable>(earlier->second.denotation));
-  if (alias != registry.aliases.end() && alias->second.source == denotation) return true;
+  if (registry.is_alias(get_denoted<GlobalVariable>(earlier->second.denotation), denotation))
+    return true;
   const auto own = version.exported_variables.find(name);
   return own != version.exported_variables.end() &&
          std::ranges::count(version.exported_variables, own->second,
@@ -216,6 +216,27 @@ void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& bu
 
 }  // namespace
 
+bool LibraryRegistry::is_alias(GlobalVariable* variable, Denotation source) const {
+  const auto alias = aliases.find(variable);
+  return alias != aliases.end() && alias->second.source == source;
+}
+
+void LibraryRegistry::set_alias(GlobalVariable& variable, Denotation source) {
+  begin_change();
+  aliases[&variable] = {source};
+}
+
+GlobalVariable* LibraryRegistry::obtain_detached_flag(GlobalVariable& variable) {
+  const auto alias = aliases.find(&variable);
+  if (alias == aliases.end()) return nullptr;
+  if (alias->second.detached_flag == nullptr) {
+    begin_change();
+    detached_flags_.push_back({.name = "%is-import-replaced"});
+    alias->second.detached_flag = &detached_flags_.back();
+  }
+  return alias->second.detached_flag;
+}
+
 std::string format_library_name(const Syntax& name) {
   require_list(name, "a library name such as (scheme base)", 1);
   return format_syntax(name, SIZE_MAX);
@@ -248,7 +269,7 @@ void import_library(TopLevelContext& context, const Syntax& import_set) {
     // A built-in never replaces the user's own name, so the order of the imports does not matter.
     const bool is_builtin = entry.denotation == find_builtin_denotation(name);
     if (is_builtin && is_bound(expander.get_scope().find_denotation(*identifier))) continue;
-    context.add_keyword(*identifier, entry.denotation);
+    context.add_import(*identifier, entry.denotation);
   }
 }
 

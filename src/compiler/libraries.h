@@ -53,13 +53,19 @@ struct LibraryDefinitions {
 struct LibraryRegistry : LibraryDefinitions {
   /// Importers refer to a scope's variables even after its library has been redefined.
   std::list<TopLevelScope> scopes;
-  std::list<GlobalVariable> detached_flags;
+  /// Each variable whose name an import of the latest compilation took, and the imported one.
+  std::vector<std::pair<const GlobalVariable*, const GlobalVariable*>> replaced_variables;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.
   std::set<std::string> loading_names;
   /// The imports so far of each library that is being expanded.
   std::map<std::string, VersionIndexes> pending_imports;
+
+  bool is_alias(GlobalVariable* variable, Denotation source) const;
+  void set_alias(GlobalVariable& variable, Denotation source);
+  /// Returns null unless `variable` is an alias.
+  GlobalVariable* obtain_detached_flag(GlobalVariable& variable);
 
   /// Precedes each change of the definitions.
   void begin_change() {
@@ -79,6 +85,7 @@ struct LibraryRegistry : LibraryDefinitions {
   }
 
  private:
+  std::list<GlobalVariable> detached_flags_;
   std::optional<LibraryDefinitions> committed_definitions_;
 };
 

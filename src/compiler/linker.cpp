@@ -128,15 +128,18 @@ class Namespace::Linker {
       Value thunk = kFalse;
       if (source->expand_form) {
         const bool has_replaced_name = source->uses_any(replaced);
+        Arena scratch_arena;  // The new definition would keep `arena_` alive.
         Expression* form = has_replaced_name ? (*source->expand_form)()
-                                             : clone_expression(arena_, *source->expansion);
+                                             : clone_expression(scratch_arena, *source->expansion);
         if (has_replaced_name) {
           RedefinitionTracker::add_references(*form, source->references);
           source->record_expansion(*form);
         }
         if (names_.replay_) continue;  // Its closures were replaced before the migration.
         analyze_expression(*form, true);
-        thunk = link_form(form, &Code::from_value(old_code));
+        Linker linker(names_, heap_, bindings_, has_replaced_name ? arena_ : scratch_arena);
+        linker.assigned_variables_ = assigned_variables_;
+        thunk = linker.link_form(form, &Code::from_value(old_code));
         // The new summaries guard none of its stores, so its closures keep their identity.
         if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
           continue;
@@ -187,9 +190,25 @@ class Namespace::Linker {
     variable.is_assigned = true;
     const BindingRef binding = get_binding(variable);
     if (may_run_later) binding.set_always_cell(heap_);
-    if (is_constant(binding) && !binding.is_sent()) {
+    GlobalVariable* source = is_named(variable) ? find_alias_source(variable) : nullptr;
+    const bool has_source_content =
+        source != nullptr && get_binding(*source).get_content() == binding.get_content();
+    if (source != nullptr) add_assignment(*source, may_run_later);
+    if (!is_constant(binding) || binding.is_sent()) return;
+    if (!has_source_content) {
       binding.set_content(heap_, make_variable_cell(heap_, variable.name, binding.get_content()));
+    } else if (get_binding(*source).is_cell()) {
+      binding.set_content(heap_, get_binding(*source).get_content());
     }
+  }
+
+  /// The variable that `variable` stands for, unless a definition may have replaced that.
+  GlobalVariable* find_alias_source(GlobalVariable& variable) const {
+    const auto& aliases = names_.libraries_.aliases;
+    const auto alias = aliases.find(&variable);
+    return alias == aliases.end() || alias->second.detached_flag != nullptr
+               ? nullptr
+               : get_denoted<GlobalVariable>(alias->second.source);
   }
 
   static bool is_constant(BindingRef binding) {

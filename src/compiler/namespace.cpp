@@ -73,6 +73,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   check_expansion_size(arena, {});  // A macro definition expands nothing.
   redefinitions_.discard_unused_sources(bindings, state.programs);
   libraries_.roll_back_changes();
+  libraries_.replaced_variables.clear();
   libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
     return !variable.binding_index ||
            bindings.get_binding(heap, *variable.binding_index).get_content() != kUnbound;
@@ -151,6 +152,10 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
       }
     }
     latest.has_restored_exports = true;
+  }
+  for (const auto& [previous, imported] : std::exchange(libraries_.replaced_variables, {})) {
+    if (imported->binding_index && get_content(*imported) == kUnbound)
+      define_variable(heap, bindings, *imported->binding_index, get_content(*previous), false);
   }
 }
 

@@ -31,11 +31,10 @@ TopLevelContext::~TopLevelContext() {
   }
 }
 
-void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpression value) {
+GlobalVariable* TopLevelContext::bind_own_variable(const Syntax& identifier) {
   GlobalVariable* variable = &scope_.get_variable(identifier);
   const ExpressionBuilder builder = get_expander().get_builder(identifier);
   const Denotation previous = scope_.find_denotation(identifier);
-  LibraryRegistry& registry = get_libraries();
   if (auto* builtin = get_denoted<BuiltinDefinition>(previous)) {
     variable->shadowed_builtin = builtin;
   } else if (auto* imported = get_denoted<GlobalVariable>(previous);
@@ -51,22 +50,41 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
         });
     (import == rebindings_.rend() ? initial_steps_.emplace_back() : steps_[import->step_index]) =
         keep_value;
-    if (get_library_name()->empty()) {
-      registry.begin_change();
-      registry.detached_flags.push_back({.name = "%is-import-replaced"});
-      registry.aliases[variable] = {previous, &registry.detached_flags.back()};
-    }
+    if (get_library_name()->empty()) get_libraries().set_alias(*variable, previous);
   }
   add_keyword(identifier, variable);
+  return variable;
+}
+
+void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpression value) {
+  GlobalVariable* variable = bind_own_variable(identifier);
+  const ExpressionBuilder builder = get_expander().get_builder(identifier);
   add_form([=] { return make_definition(builder, *variable, value()); });
-  if (const auto alias = registry.aliases.find(variable);
-      alias != registry.aliases.end() && alias->second.detached_flag != nullptr) {
-    add_expanded_forms(
-        {make_definition(builder, *alias->second.detached_flag, builder.make_constant(kTrue))});
+  if (GlobalVariable* flag = get_libraries().obtain_detached_flag(*variable))
+    add_expanded_forms({make_definition(builder, *flag, builder.make_constant(kTrue))});
+}
+
+void TopLevelContext::add_import(const Syntax& identifier, Denotation denotation) {
+  LibraryRegistry& registry = get_libraries();
+  auto* previous = get_denoted<GlobalVariable>(scope_.find_denotation(identifier));
+  auto* imported = get_denoted<GlobalVariable>(denotation);
+  if (!previous || !imported || previous == imported || !get_library_name()->empty())
+    return add_keyword(identifier, denotation);
+  if (!has_form_ ||
+      (previous != &scope_.get_variable(identifier) && registry.is_alias(previous, denotation))) {
+    registry.replaced_variables.emplace_back(previous, imported);
+    return add_keyword(identifier, denotation);
   }
+  // The earlier forms must see both meanings in turn, so this import is a definition.
+  GlobalVariable* variable = bind_own_variable(identifier);
+  add_expanded_forms(
+      {make_alias_definition(get_expander().get_builder(identifier), *variable, denotation)});
+  registry.set_alias(*variable, denotation);
+  has_changed_syntax_ = true;
 }
 
 void TopLevelContext::add_form(DeferredExpression expand_form) {
+  has_form_ = true;
   const auto* source =
       get_expander().get_arena().create<DeferredExpression>(std::move(expand_form));
   steps_.emplace_back([this, source] {

@@ -20,8 +20,8 @@ class TopLevelContext final : public DefinitionContext {
   ~TopLevelContext() override;
 
   void add_definition(const Syntax& identifier, DeferredExpression value) override;
-  /// Also binds imported variables.
   void add_keyword(const Syntax& identifier, Denotation denotation) override;
+  void add_import(const Syntax& identifier, Denotation denotation);
   void add_expression(const Syntax& form) override;
   /// Adds the body of a library, which runs at this point.
   void add_expanded_forms(const std::vector<Expression*>& forms);
@@ -53,6 +53,8 @@ class TopLevelContext final : public DefinitionContext {
     size_t step_index;  ///< Of the step that binds it in the second pass.
   };
 
+  /// Returns the variable of this scope for `identifier`, which starts with its previous meaning.
+  GlobalVariable* bind_own_variable(const Syntax& identifier);
   void add_form(DeferredExpression expand_form);
   /// Returns the file of `(load "path")`, if `form` is that and the file can be included.
   std::optional<std::string> find_loaded_file(const Syntax& form) const;
@@ -65,6 +67,7 @@ class TopLevelContext final : public DefinitionContext {
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
   bool has_changed_syntax_ = false;
+  bool has_form_ = false;  ///< A definition or an expression, outside a library.
 };
 
 }  // namespace alate

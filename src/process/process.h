@@ -73,8 +73,8 @@ struct ProcessExtension {
   FlowState flow;
   Instant last_limit_error;
   bool was_far_over_limit = false;  ///< When a memory review last stopped it.
-  /// The kExit tag of the latest scope that was killed, and from which it has recovered.
-  std::optional<WatchTag> killed_scope;
+  /// The kExit tags of the latest scopes that were killed, and from which it has recovered.
+  std::vector<WatchTag> killed_scopes;
 
   // These need the claim instead.
   ExitCallback on_exit;

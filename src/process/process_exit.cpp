@@ -160,7 +160,10 @@ bool try_recover_process(Worker& worker, Value reason) {
   OwnerId owner = process.owner->get_id();
   if (process.owner->is_killed()) {
     const std::lock_guard guard(process.lock);
-    extension->killed_scope = make_scope_tag(owner.scope);
+    constexpr size_t kMaxKilledScopeCount = 32;
+    std::vector<WatchTag>& scopes = extension->killed_scopes;
+    if (scopes.size() == kMaxKilledScopeCount) scopes.erase(scopes.begin());
+    scopes.push_back(make_scope_tag(owner.scope));
   }
   owner.scope = 0;
   process.change_owner(*worker.get_runtime().owners.intern_owner(owner));

@@ -65,7 +65,8 @@ void apply_down(Runtime& runtime, Process& process, const Signal& signal, Messag
 /// Whether the exit `signal` is from a scope whose kill `process` has recovered from. Its reason
 /// may be any error, because the sender can see another process of that scope end first.
 bool is_repeated_scope_kill(const Process& process, const Signal& signal) {
-  return process.can_recover() && process.find_extension()->killed_scope == signal.tag;
+  return process.can_recover() &&
+         std::ranges::count(process.find_extension()->killed_scopes, signal.tag) != 0;
 }
 
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
