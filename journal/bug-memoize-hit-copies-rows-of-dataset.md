@@ -7,5 +7,7 @@
   copies of those parts.
 - **Fix:** Open. Omitting the check returns [stale results](bug-memoize-stale-after-argument-mutation.md). `freeze` or
   `thaw` of the argument avoids the cost.
+- **Rejected design:** Moving it anyway. A spawned process would then lose the identity of the dataset's rows, unless
+  the send undid the move, after which `memoize` would [repeat the call](bug-memoize-repeats-call-after-cell-is-shared.md).
 - **Cost:** None.
 - **Test:** `tests/cases/language/memoize_hit_copies_rows_of_dataset.py`, an expected failure.
