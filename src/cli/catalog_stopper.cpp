@@ -13,6 +13,7 @@ CatalogStopper::CatalogStopper(const ClusterDirectory& directory, CatalogSupervi
 
 CatalogStopper::~CatalogStopper() {
   if (!thread_.joinable()) return;
+  stop_reason_ = StopReason::kFailure;  // The router has failed, or has outlived its nodes.
   ::kill(::getpid(), kStopSignal);
   thread_.join();
 }
@@ -29,7 +30,7 @@ void CatalogStopper::start_catalog() {
 
 void CatalogStopper::stop_catalog() {
   std::call_once(stop_flag_, [this] {
-    supervisor_.stop_threads();
+    supervisor_.stop_threads(stop_reason_);
     lock_.reset();
   });
 }

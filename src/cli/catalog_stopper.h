@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <mutex>
 #include <optional>
@@ -27,10 +28,13 @@ class CatalogStopper {
   void stop_catalog();
 
  private:
+  using StopReason = CatalogSupervisor::StopReason;
+
   const ClusterDirectory& directory_;
   CatalogSupervisor& supervisor_;
   sigset_t signals_{};
   std::optional<FileDescriptor> lock_;
+  std::atomic<StopReason> stop_reason_ = StopReason::kOperatorRequest;
   std::once_flag stop_flag_;
   std::thread thread_;
 };

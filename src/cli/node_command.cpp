@@ -168,7 +168,8 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
   if (signal_number == SIGTERM) drain_before_exit(node, server);
   // It must not record files that the store no longer receives; see CatalogStopper.
-  if (supervisor != nullptr) supervisor->stop_threads();
+  if (supervisor != nullptr)
+    supervisor->stop_threads(CatalogSupervisor::StopReason::kOperatorRequest);
   node.stop();
   return 0;
 }

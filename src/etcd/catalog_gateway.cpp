@@ -40,15 +40,21 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
     if (other.get_store_usage()) first_status.usage = other.get_store_usage();
   }
   session->report_status(first_status);
-  connection->on_close = [this, session] { sessions_.erase(session); };
+  connection->on_close = [this, session] {
+    if (session->is_peer_active()) has_active_node_ = is_drained_ = false;
+    sessions_.erase(session);
+  };
 }
 
 NodePhase CatalogGateway::update_node_phase() {
   if (std::ranges::any_of(sessions_, &CatalogSession::is_peer_active)) {
     node_phase_ = NodePhase::kActive;
     drain_revision_.reset();
+    has_active_node_ = true;
+    is_drained_ = false;
   } else if (std::ranges::any_of(sessions_, &CatalogSession::is_peer_draining)) {
     node_phase_ = NodePhase::kDraining;
+    is_drained_ |= std::exchange(has_active_node_, false);
   }
   return node_phase_;
 }
@@ -121,6 +127,12 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
                        .is_superseded = is_superseded,
                        .database_bytes = voter_.health.database_bytes};
   const std::map<StoreId, SupervisorStatus>& peers = member_.get_live_peers();
+  if (has_quorum()) {
+    is_recorded_as_inactive_ = std::ranges::any_of(peers, [this](const auto& peer) {
+      const auto record = peer.second.records.find(store_id_);
+      return record != peer.second.records.end() && record->second.is_inactive;
+    });
+  }
   for (const CatalogMember& member : own_status.member_list.members) {
     CatalogStatus::Member& entry = status.members.emplace_back();
     entry.store_id = member.store_id;
@@ -128,7 +140,7 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     if (own_status.records.contains(member.store_id)) {
       const PeerRecord& record = own_status.records.at(member.store_id);
       entry.machine = record.machine;
-      if (record.is_inactive) entry.contact = CatalogStatus::Contact::kInactive;
+      entry.is_inactive = record.is_inactive;
       if (peers_.is_refusing(record.address)) entry.contact = CatalogStatus::Contact::kRefused;
     }
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
@@ -137,6 +149,8 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     entry.machine = store.machine;
     entry.contact = CatalogStatus::Contact::kLive;
     entry.learner_revision = store.learner_revision;
+    entry.is_inactive =
+        store.is_inactive || (member.store_id == store_id_ && is_recorded_as_inactive_);
     // Without a quorum no member serves, so a hung one cannot be told from the others.
     entry.is_up =
         store.key == member.key && store.phase == MemberPhase::kRunning &&

@@ -26,6 +26,9 @@ class CatalogGateway {
   bool has_quorum() const { return voter_.health.is_serving; }
   /// Reads the phases that the nodes have reported. The last one lasts while no node is connected.
   NodePhase update_node_phase();
+  /// Whether the last active node has begun a drain. After its exit or crash the phase can be
+  /// kDraining too, because of other nodes.
+  bool is_drained() const { return is_drained_; }
   /// Whether `revision` includes every transaction that had committed when the drain began.
   bool covers_drain_start(Revision revision);
 
@@ -43,6 +46,9 @@ class CatalogGateway {
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
   CatalogStatus status_;
   NodePhase node_phase_ = NodePhase::kJoining;
+  bool has_active_node_ = false;  // At the last update, and none has disconnected since.
+  bool is_drained_ = false;
+  bool is_recorded_as_inactive_ = false;      // By a peer, when this store last had a quorum.
   std::shared_ptr<Revision> drain_revision_;  // UINT64_MAX while it is being read.
   std::list<CatalogSession> sessions_;
 };

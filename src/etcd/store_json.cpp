@@ -21,7 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
                                                 machine, address, key, phase, is_disk_full,
                                                 is_draining, is_joining, health, runs, member_list,
-                                                records, settled_tokens, learner_revision)
+                                                records, settled_tokens, learner_revision,
+                                                is_inactive)
 
 namespace {
 
@@ -43,6 +44,7 @@ void remove_unused_fields(json& content) {
   }
   if (content.value("address", "").empty()) content.erase("address");
   if (content.value("learner_revision", uint64_t{0}) == 0) content.erase("learner_revision");
+  if (!content.value("is_inactive", false)) content.erase("is_inactive");
   if (!content.contains("records")) return;
   for (json& entry : content["records"]) {  // Pairs of a store id and a PeerRecord.
     if (!entry[1].value("is_inactive", false)) entry[1].erase("is_inactive");

@@ -41,12 +41,13 @@ class Supervisor final : public CatalogSupervisor {
                  directory_.read_former_store_id()},
                 state, Clock::now()) {}
 
-  ~Supervisor() override { stop_threads(); }
+  ~Supervisor() override { stop_threads(StopReason::kFailure); }
 
-  void stop_threads() override {
+  void stop_threads(StopReason reason) override {
     if (!std::exchange(is_started_, false)) return;
-    thread_.post_task([this] {
+    thread_.post_task([this, reason] {
       is_stopping_ = true;
+      is_stop_requested_ = reason == StopReason::kOperatorRequest;
       reconcile_state();
     });
     leadership_released_.get_future().wait_for(kLeaderMoveTimeout);
@@ -100,6 +101,7 @@ class Supervisor final : public CatalogSupervisor {
     member_.set_draining(
         node_phase == NodePhase::kDraining ||
         (is_stopping_ && member_.get_state().member.member_list.count_voters() > 2));
+    member_.set_inactive(is_stop_requested_ || gateway_.is_drained());
     if (!member_.is_verified() && observation_.health.is_serving) verify_records();
     for (const StoreId store_id : observation_.decommissioned_stores)
       member_.forget_address(store_id);
@@ -315,6 +317,7 @@ class Supervisor final : public CatalogSupervisor {
   bool has_save_failed_ = false;
   bool has_replaced_corrupt_member_ = false;
   bool is_stopping_ = false;
+  bool is_stop_requested_ = false;
   bool has_stopped_ = false;
 };
 

@@ -21,10 +21,13 @@ struct SupervisorOptions {
 /// store's router.
 class CatalogSupervisor : public CatalogPort {
  public:
+  /// Peers stop waiting for the copies of a store only if the operator has stopped it.
+  enum class StopReason : uint8_t { kOperatorRequest, kFailure };
+
   /// Call it once the router listens, so that a failed start does not create a cluster.
   virtual void start_threads() = 0;
   /// Moves leadership away, stops etcd and records a clean stop. The destructor calls it.
-  virtual void stop_threads() = 0;
+  virtual void stop_threads(StopReason reason) = 0;
 };
 
 /// Creates the store unless it exists. Throws a std::exception with a message for the user.

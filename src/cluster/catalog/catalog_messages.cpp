@@ -129,6 +129,7 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
     writer.write_byte(member.is_up);
     writer.write_fixed(member.contact);
     writer.write_varint(member.learner_revision);
+    writer.write_byte(member.is_inactive);
   }
   write_store_usage(writer, status.usage);
 }
@@ -144,7 +145,7 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
     status.members.push_back({reader.read_varint(), read_string(reader),
                               read_enum(reader, CatalogStatus::Role::kLeader), read_flag(reader),
                               read_enum(reader, CatalogStatus::Contact::kLive),
-                              reader.read_varint()});
+                              reader.read_varint(), read_flag(reader)});
   }
   status.usage = read_store_usage(reader);
   return status;

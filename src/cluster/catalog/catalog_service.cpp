@@ -1,5 +1,7 @@
 #include "cluster/catalog/catalog_service.h"
 
+#include <set>
+
 #include "cluster/catalog/catalog_messages.h"
 #include "cluster/catalog/memory_catalog.h"
 
@@ -163,6 +165,16 @@ void CatalogService::continue_drain(std::vector<std::string>& remaining) {
     remaining.emplace_back(
         "a vote that the catalog needs, because other voters are down or draining");
   }
+}
+
+bool CatalogService::is_undrain_pending() const {
+  std::set<std::string_view> machines;
+  bool is_inactive = false;
+  for (const CatalogStatus::Member& member : status_.members) {
+    machines.insert(member.machine);
+    if (member.store_id == membership_.get_self().store_id) is_inactive = member.is_inactive;
+  }
+  return is_inactive && machines.size() == 2;
 }
 
 bool CatalogService::has_active_server(StoreId store_id) const {

@@ -40,6 +40,9 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   bool can_move_state() const override { return !is_drain_settled(); }
   /// Whether this draining node must keep running for the job of another store's node.
   bool is_needed_by_remote_job() const;
+  /// Whether the other of two machines may still regard this store as drained, and therefore
+  /// confirm puts without it.
+  bool is_undrain_pending() const;
 
  private:
   void request_connection() override;

@@ -31,9 +31,8 @@ struct CatalogStatus {
   enum class Role : uint8_t { kLearner, kVoter, kLeader };
   /// What the store's own supervisor observes of another store's.
   enum class Contact : uint8_t {
-    kSilent,    ///< It may be running behind a partition.
-    kInactive,  ///< It is silent, and had last reported a drain or a stop.
-    kRefused,   ///< Its machine answers that nothing listens on its port.
+    kSilent,   ///< It may be running behind a partition.
+    kRefused,  ///< Its machine answers that nothing listens on its port.
     kLive,
   };
   struct Member {
@@ -43,6 +42,9 @@ struct CatalogStatus {
     bool is_up = false;
     Contact contact = Contact::kSilent;
     uint64_t learner_revision = 0;  ///< The last one that a live learner has reported as applied.
+    /// It last reported a drain or a stop. For the store itself, also true until the other stores
+    /// have confirmed an undrain.
+    bool is_inactive = false;
 
     bool operator==(const Member&) const = default;
   };

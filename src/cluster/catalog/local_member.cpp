@@ -88,9 +88,8 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
     if (status.health.is_leader && record.address.empty()) forget_address(store_id);
   }
   if (!status.runs.empty()) {
-    records[status.identity.store_id] = {
-        status.machine, status.address, status.runs.back(),
-        status.is_draining || status.phase != MemberPhase::kRunning};
+    records[status.identity.store_id] = {status.machine, status.address, status.runs.back(),
+                                         status.is_inactive};
   }
 
   std::erase_if(records, [&](const auto& entry) {
@@ -289,7 +288,8 @@ SupervisorStatus LocalMember::make_status() const {
           .health = saved_state_.member.has_log ? health_ : EtcdHealth{},
           .runs = saved_state_.member.runs,
           .member_list = state_.member.member_list,
-          .records = state_.member.records};
+          .records = state_.member.records,
+          .is_inactive = is_inactive_};
 }
 
 bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) const {

@@ -59,6 +59,7 @@ class LocalMember {
   void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
+  void set_inactive(bool is_inactive) { is_inactive_ = is_inactive; }
 
   void update_state(Instant now);
 
@@ -103,6 +104,7 @@ class LocalMember {
   MemberPhase phase_;
   bool is_draining_ = false;
   bool is_joining_ = false;
+  bool is_inactive_ = false;
   EtcdHealth health_;
 
   std::optional<MemberRun> cleanly_stopped_run_;

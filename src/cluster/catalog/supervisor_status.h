@@ -62,7 +62,7 @@ struct PeerRecord {
   std::string machine;
   std::string address;  ///< Empty once the store is decommissioned and gone.
   MemberRun last_run;
-  bool is_inactive = false;  ///< By its last status, it was draining or did not run etcd.
+  bool is_inactive = false;  ///< As in its last status.
 
   bool operator==(const PeerRecord&) const = default;
 };
@@ -149,6 +149,7 @@ struct SupervisorStatus {
   /// From a leader with no change to make: get_token() of each status that it has considered.
   std::vector<uint64_t> settled_tokens;
   uint64_t learner_revision = 0;  ///< The last one that its etcd has applied, if that is a learner.
+  bool is_inactive = false;       ///< The operator has drained or stopped it. A crash is neither.
 
   /// True also for a store that is not a member.
   bool is_healthy() const {

@@ -30,8 +30,11 @@ const CatalogStatus::Member* find_second_member(const StorageContext& context, R
   if (is_live_learner && member->learner_revision >= revision) return nullptr;
   const Placement::StoreMap& stores = context.placement.get_stores();
   const auto store = stores.find(member->store_id);
-  if (store != stores.end()) return store->second.available_servers.empty() ? nullptr : &*member;
-  return is_live_learner || member->contact == CatalogStatus::Contact::kSilent ? &*member : nullptr;
+  if (store != stores.end())
+    return member->is_inactive && store->second.available_servers.empty() ? nullptr : &*member;
+  const bool may_be_partitioned =
+      member->contact == CatalogStatus::Contact::kSilent && !member->is_inactive;
+  return is_live_learner || may_be_partitioned ? &*member : nullptr;
 }
 
 Failure make_copy_failure(const StorageContext& context, FailureKind kind,

@@ -26,6 +26,7 @@ class CatalogComponent {
   Catalog& get_catalog() { return service_.get_catalog(); }
   const CatalogStatus& get_status() const { return service_.get_status(); }
   bool is_needed_by_remote_job() const { return service_.is_needed_by_remote_job(); }
+  bool is_undrain_pending() const { return service_.is_undrain_pending(); }
 
   /// Zero until a new machine or a client has learned it. It changes again only on a client.
   ClusterId get_cluster_id() const { return get_status().cluster_id; }

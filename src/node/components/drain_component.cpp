@@ -88,8 +88,12 @@ bool is_needed_by_job(Node& node) {
 DrainComponent::DrainComponent(Node& node) : node_(node) {
   node.get_requests().register_method(
       std::string(kDrainMethod), [this](ReplyAddress address, ByteView request) {
-        set_draining(ByteReader(request).read_byte() != 0);
-        node_.get_requests().send_reply(address, encode_status(status_));
+        const bool is_draining = ByteReader(request).read_byte() != 0;
+        set_draining(is_draining);
+        DrainStatus status = status_;
+        if (!is_draining && node_.get_component<CatalogComponent>().is_undrain_pending())
+          status.remaining.emplace_back("the other machine has not confirmed the end of the drain");
+        node_.get_requests().send_reply(address, encode_status(status));
       });
   node.get_requests().register_method(
       std::string(kCollectMethod), [this](ReplyAddress address, ByteView) {

@@ -52,7 +52,7 @@ void TestMachine::stop_supervisor() {
   connection_->close();
   catalog_.handle_disconnected();
   status_ = {};
-  supervisor_->stop_threads();
+  supervisor_->stop_threads(CatalogSupervisor::StopReason::kOperatorRequest);
   router_thread_.reset();
   supervisor_.reset();
   router_.reset();
