@@ -1,7 +1,6 @@
 #include "cluster/jobs/job_log.h"
 
-#include <algorithm>
-
+#include "base/utf8_prefix.h"
 #include "cluster/jobs/job_record.h"
 
 namespace alate {
@@ -9,10 +8,10 @@ namespace alate {
 size_t JobLog::collect_text() {
   const Bytes text = take_text_ ? take_text_() : Bytes();
   if (text.empty()) return 0;
-  const size_t size = std::min(text.size(), kMaxJobLogSize - text_.size());
+  const size_t size = get_utf8_prefix(text, kMaxJobLogSize - text_.size()).size();
   const bool has_room = quota_.has_room(user_, 2 * size + text_.size());
   if (has_room) text_.append(text, 0, size);
-  if (!has_room || text_.size() == kMaxJobLogSize) {
+  if (!has_room || size < text.size() || text_.size() == kMaxJobLogSize) {
     text_ += has_room
                  ? "\n[output after 16 MiB is dropped]\n"
                  : "\n[further output is dropped: the node has no memory left for this user]\n";

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/utf8_prefix.h"
 #include "cluster/jobs/job_file_check.h"
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
@@ -30,11 +31,8 @@ constexpr size_t kMaxDescribedValueBytes = 64 << 10;
 constexpr size_t kMaxDescriptionSize = 200;
 
 std::string format_description(Value raised) {
-  std::string text = format_raised_object(raised);
-  size_t size = std::min({text.find('\n'), text.size(), kMaxDescriptionSize});
-  while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
-  text.resize(size);
-  return text;
+  const std::string text = format_raised_object(raised);
+  return std::string(get_utf8_prefix(text, std::min(text.find('\n'), kMaxDescriptionSize)));
 }
 
 void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback& on_done) {

@@ -52,7 +52,7 @@ class JobLogBuffer {
   const std::shared_ptr<Account> account_ = get_current_owner().get_account().shared_from_this();
   std::mutex mutex_;
   std::string text_;
-  size_t remaining_size_ = kMaxJobLogSize;
+  size_t remaining_size_ = kMaxJobLogSize + 1;  // JobLog needs one byte more to find a boundary.
   std::optional<MemoryCharge> charge_;
 };
 
