@@ -8,6 +8,16 @@ namespace {
 
 constexpr std::string_view kHasExitedMethod = "has_exited";
 
+/// Returns the reachable server that joined first, other than this node, or kNoNode.
+NodeId select_oldest_server(const Membership& membership) {
+  const Member* oldest = nullptr;
+  for (const Member* server : membership.get_servers()) {
+    if (server->id == membership.get_self().id || membership.is_down(server->id)) continue;
+    if (oldest == nullptr || server->join_order < oldest->join_order) oldest = server;
+  }
+  return oldest != nullptr ? oldest->id : kNoNode;
+}
+
 }  // namespace
 
 SignalService::SignalService(Endpoint& endpoint, Membership& membership, RequestService& requests,
@@ -52,7 +62,8 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
 
 void SignalService::query_client_exit(NodeId client, const std::function<void()>& on_no_exit) {
   if (context_.endpoint.has_exited(client)) return;
-  const NodeId server = context_.membership.select_random_server();
+  // A server knows only of the exits since its start.
+  const NodeId server = select_oldest_server(context_.membership);
   if (server == kNoNode) return on_no_exit();
   requests_.send_request(server, kHasExitedMethod, encode_fields(client),
                          [this, client, on_no_exit](std::optional<ByteView> reply) {
