@@ -187,6 +187,11 @@ void Transfer::handle_reclaim(NodeId peer) {
   });
 }
 
+void Transfer::release_unneeded_blobs(NodeId peer, std::function<void()> on_sent) {
+  handle_reclaim(peer);
+  endpoint_.start_timer(kReclaimDelay, std::move(on_sent));
+}
+
 void Transfer::handle_flush() {
   answered_peers_.merge(sender_.take_resumed_peers());
   for (const NodeId peer : std::exchange(answered_peers_, {})) {

@@ -62,6 +62,14 @@ class Transfer final : public Service, private TransferHost {
   Dependencies read_dependencies(ByteReader& reader, NodeId source);
   void write_payload(ByteWriter& writer, NodeId destination, const Payload& payload);
 
+  /// The peers that have pinned a blob here for which `predicate` holds.
+  std::set<NodeId> list_pinning_senders(
+      const std::function<bool(const BlobPtr&)>& predicate) const {
+    return receiver_.list_pinning_senders(predicate);
+  }
+  /// Ends the pins at `peer` that no held frame needs. Calls `on_sent` once the release is sent.
+  void release_unneeded_blobs(NodeId peer, std::function<void()> on_sent);
+
   /// The number of blobs, downloads, uploads and held frames that this node tracks.
   size_t get_entry_count() const;
   TransferSender::Waits get_waits() const { return sender_.get_waits(); }

@@ -66,6 +66,15 @@ bool TransferReceiver::is_pinned_by_server(const ContentHash& hash) const {
          });
 }
 
+std::set<NodeId> TransferReceiver::list_pinning_senders(
+    const std::function<bool(const BlobPtr&)>& predicate) const {
+  std::set<NodeId> senders;
+  for (const auto& [hash, pin] : pins_) {
+    if (pin.blob && predicate(pin.blob)) senders.insert(pin.senders.begin(), pin.senders.end());
+  }
+  return senders;
+}
+
 void TransferReceiver::request_releases() {
   if (host_.get_time() < next_reclaim_time_) return;
   next_reclaim_time_ = host_.get_time() + kAdmissionRetryInterval;

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -44,6 +45,7 @@ class TransferReceiver {
 
   bool is_pinned(const ContentHash& hash) const { return pins_.contains(hash); }
   bool is_pinned_by_server(const ContentHash& hash) const;
+  std::set<NodeId> list_pinning_senders(const std::function<bool(const BlobPtr&)>& predicate) const;
   /// Whether there was no memory for the blob, and its sender has not released it since.
   bool is_refused(const ContentHash& hash) const {
     const auto pin = pins_.find(hash);

@@ -1,7 +1,6 @@
 #include "node/proxy/home.h"
 
 #include "base/log.h"
-#include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
 #include "node/proxy/home_call.h"
@@ -9,7 +8,6 @@
 #include "objects/cell_activity.h"
 #include "objects/file_output_port.h"
 #include "objects/shared_cell.h"
-#include "process/accounting/memory_quota.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
 
@@ -27,30 +25,19 @@ OperationResult make_error_result(Heap& heap, const SchemeError& error) {
   return {condition, true};
 }
 
-/// Throws a limit error if the payer of `object` is nearly full. The writer is on another node and
-/// may be another client, so it is refused before any process of the payer would be.
-void check_growth(const BoundObject& object, const ProxyRequest& request) {
-  constexpr double kMaxPressure = 0.5;
-  OwnerTable& owners = get_runtime().owners;
-  const MemorySharePtr share = owners.find_share(object.get_payer());
-  if (share && share->get_pressure() > kMaxPressure &&
-      share->get_retained_bytes() > share->get_limit() / 4) {
-    throw SchemeError(ErrorKind::kLimit,
-                      "the owner of " + object.get_subject() +
-                          " has nearly filled its share of --max-memory at the home node");
+bool may_enlarge_object(const BoundObject& object, const Operation& operation) {
+  constexpr size_t kSmallPortSize = 4096;
+  if (is_shared_cell(object.get_value())) {
+    return operation.kind != OperationKind::kRead &&
+           (operation.first.is_pointer() || operation.second.is_pointer());
   }
-  // The writer itself pays for a value that arrives as a blob.
-  for (const BlobPtr& blob : request.payload.dependencies.blobs) {
-    const MemorySharePtr writer =
-        owners.find_share(NodeBlob::from_pointer(blob).get_owner().get_payer());
-    if (writer && writer->get_retained_bytes() > kMaxSpawnPressure * writer->get_limit()) {
-      throw SchemeError(ErrorKind::kLimit, describe_memory_use(*writer));
-    }
-  }
+  return operation.kind == OperationKind::kInsert ||
+         (operation.kind == OperationKind::kWriteBytes &&
+          object.get_memory_size() > kSmallPortSize);
 }
 
 /// Applies a batch as one step, so only its final content is frozen.
-std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, SharedCell& cell,
+std::optional<Results> apply_to_cell(const MemorySharePtr& full_share, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
     if (&cell.resolve_moves() != &cell) return std::nullopt;
@@ -73,7 +60,7 @@ std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, Sh
   }
   try {
     if (state.content != old_content && state.content.is_pointer()) {
-      check_growth(cell, request);
+      check_growth(cell, full_share);
       state.content = freeze_content(heap, state.content, cell);
     }
     cell.store_state(state);
@@ -84,14 +71,11 @@ std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, Sh
   return results;
 }
 
-std::optional<Results> apply_to_object(const ProxyRequest& request, Heap& heap, BoundObject& object,
-                                       Operation operation) {
-  constexpr size_t kSmallPortSize = 4096;
+std::optional<Results> apply_to_object(const ProxyRequest& request,
+                                       const MemorySharePtr& full_share, Heap& heap,
+                                       BoundObject& object, Operation operation) {
   try {
-    if (operation.kind == OperationKind::kInsert || (operation.kind == OperationKind::kWriteBytes &&
-                                                     object.get_memory_size() > kSmallPortSize)) {
-      check_growth(object, request);
-    }
+    check_growth(object, full_share);
     // A console is ready once the text that precedes the flush has been written.
     if (operation.kind == OperationKind::kFlush && object.has_flag(BoundObject::kConsole) &&
         !request.was_parked) {
@@ -157,15 +141,28 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   const bool is_cell = is_shared_cell(object.get_value());
   if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
   if (must_be_brief && !are_operations_brief(object, operations)) return offload_request(request);
+  const bool may_enlarge = std::ranges::any_of(operations, [&](const Operation& operation) {
+    return may_enlarge_object(object, operation);
+  });
+  const MemorySharePtr full_share = may_enlarge ? find_full_share(request) : nullptr;
+  if (full_share && Clock::now() >= full_share->next_reclaim_time.load())
+    return retry_after_reclaim(request, full_share);
   const std::optional<Results> results =
-      is_cell ? apply_to_cell(request, heap, static_cast<SharedCell&>(object), operations)
-              : apply_to_object(request, heap, object, operations[0]);
+      is_cell ? apply_to_cell(full_share, heap, static_cast<SharedCell&>(object), operations)
+              : apply_to_object(request, full_share, heap, object, operations[0]);
   if (auto* file = dynamic_cast<FileOutputPort*>(&object)) file->flush_buffer();
   heap.set_allocation_limit(SIZE_MAX);  // What has been applied must be reported.
   if (results)
     return send_results(request, heap, *results, operations.size() + combined_read_count);
   park_request(request,
                details.is_at_end() ? std::nullopt : std::optional(details.read_fixed<GlobalId>()));
+}
+
+void ProxyHome::retry_after_reclaim(const ProxyRequest& request, const MemorySharePtr& share) {
+  const NodeLock lock;
+  reclaimer_.reclaim_share(share, [this, request = request]() mutable {
+    if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
+  });
 }
 
 void ProxyHome::park_request(const ProxyRequest& request, std::optional<GlobalId> id) {

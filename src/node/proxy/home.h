@@ -3,6 +3,7 @@
 #include <span>
 
 #include "cluster/proxy/proxy_service.h"
+#include "node/proxy/growth_guard.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/update_runner.h"
 
@@ -22,8 +23,11 @@ class ProxyHome {
     kCall,        ///< Then an OwnerId. The payload is a thunk; see home_call.h.
   };
 
-  ProxyHome(Endpoint& endpoint, ProxyService& service)
-      : endpoint_(endpoint), service_(service), update_runner_(service) {}
+  ProxyHome(Endpoint& endpoint, ProxyService& service, RequestService& requests, Transfer& transfer)
+      : endpoint_(endpoint),
+        service_(service),
+        update_runner_(service),
+        reclaimer_(endpoint, requests, transfer) {}
 
   /// Needs the NodeLock.
   void handle_request(ProxyRequest&& request);
@@ -32,6 +36,7 @@ class ProxyHome {
   void offload_request(const ProxyRequest& request);
   /// Needs no lock. With `must_be_brief`, long work goes to offload_request instead.
   void apply_request(const ProxyRequest& request, bool must_be_brief);
+  void retry_after_reclaim(const ProxyRequest& request, const MemorySharePtr& share);
   /// Dispatches `request` again once its object is ready, unless it has been withdrawn by `id`.
   void park_request(const ProxyRequest& request, std::optional<GlobalId> id);
   void withdraw_operation(GlobalId id);
@@ -41,6 +46,7 @@ class ProxyHome {
   Endpoint& endpoint_;
   ProxyService& service_;
   UpdateRunner update_runner_;
+  ShareReclaimer reclaimer_;
   std::map<GlobalId, ProxyRequest> parked_requests_;  ///< Those with an id.
 };
 

@@ -11,7 +11,8 @@ ProxyComponent::ProxyComponent(Node& node)
     : service_(node.get_endpoint(), node.get_component<TransferComponent>().get_transfer(),
                get_bound_store(),
                [this](ProxyRequest&& request) { home_.handle_request(std::move(request)); }),
-      home_(node.get_endpoint(), service_),
+      home_(node.get_endpoint(), service_, node.get_requests(),
+            node.get_component<TransferComponent>().get_transfer()),
       console_relay_(node.get_endpoint(), node.get_membership(), node.get_requests(), service_),
       job_log_relay_(node.get_endpoint(), console_relay_) {
   service_.set_reconnection_test([&node](NodeId home) {

@@ -98,6 +98,7 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   /// When a worker may next search for the largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
   std::atomic<Instant> last_stop_time = Instant::min();  ///< When a review last stopped a process.
+  std::atomic<Instant> next_reclaim_time = Instant();    ///< See ShareReclaimer.
   /// See try_start_heap_collection.
   std::atomic<Instant> next_heap_collection = Instant();
   std::atomic<size_t> bytes_after_heap_collection = 0;
