@@ -88,10 +88,15 @@ void AdminComponent::kill_own_processes() {
 }
 
 std::set<NodeId> AdminComponent::list_hosted_clients() {
-  return get_runtime().owners.list_hosted_clients();
+  std::set<NodeId> clients = get_runtime().owners.list_hosted_clients();
+  for (const auto& [issuer, command] : kill_commands_) clients.insert(issuer);
+  return clients;
 }
 
-void AdminComponent::kill_client(NodeId client) { get_scheduler().kill_client(client); }
+void AdminComponent::kill_client(NodeId client) {
+  end_kill_command(client);
+  get_scheduler().kill_client(client);
+}
 
 void AdminComponent::kill_abandoned_processes(NodeId client) {
   get_scheduler().kill_owners([&](const OwnerId& owner) { return owner.client == client; });

@@ -20,7 +20,7 @@ class AdminComponent final : private ClientTracker::Host {
   static constexpr std::string_view kKillMethod = "kill";
   enum class KillRound : uint8_t {
     kCancelJobs,  ///< Counts the processes, and fixes the outcome of local jobs. Kills nothing.
-    kFence,       ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
+    kFence,       ///< Kills later ones too, until kRelease, the issuer's exit or kMaxKillDuration.
     kRelease,     ///< The last round.
   };
   static constexpr std::chrono::seconds kMaxKillDuration{30};
