@@ -38,6 +38,12 @@ bool is_store_entry(const std::string& name) {
   return stem == "identity" || stem == "member" || stem == "etcd" || stem == "files";
 }
 
+/// Whether `error` is a failed access that says nothing about a file's existence or content.
+bool is_access_error(const std::system_error& error) {
+  return error.code() != std::errc::no_such_file_or_directory &&
+         error.code() != std::errc::not_a_directory;
+}
+
 }  // namespace
 
 uint64_t generate_random_id() {
@@ -137,9 +143,14 @@ SupervisorState StoreDirectory::load_state() const {
     const uint64_t birth_time = decode_birth_time(text);
     const bool is_other_file = birth_time != 0 && birth_time != read_birth_time(get_member_path());
     state.member.is_copy |= state.member.key != 0 && (is_other_file || is_rolled_back(state));
-    if (!are_etcd_files_intact(state.member))
-      throw std::runtime_error("etcd's files are missing or have changed since it stopped");
+    check_etcd_files(state.member);
   } catch (const std::exception& error) {
+    const auto* const file_error = dynamic_cast<const std::system_error*>(&error);
+    if (file_error != nullptr && is_access_error(*file_error)) {
+      throw std::runtime_error(std::string(error.what()) +
+                               "; if the error persists and the other machines have a quorum, "
+                               "delete this file");
+    }
     log_error("catalog_files_damaged", {{"reason", error.what()}});
     state.member.is_damaged = true;
   }
@@ -180,10 +191,25 @@ std::vector<std::string> StoreDirectory::list_peer_addresses() const {
   return addresses;
 }
 
+void StoreDirectory::check_etcd_files(LocalMemberState& member) const {
+  try {
+    if (!are_etcd_files_intact(member))
+      throw std::runtime_error("etcd's files are missing or have changed since it stopped");
+  } catch (const std::system_error& error) {
+    if (!is_access_error(error)) throw;
+    log_error("catalog_files_unreadable", {{"reason", error.what()}});
+    member.stop_digest = 0;
+  }
+}
+
 bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const {
   if (!member.has_log) return true;
   if (member.stop_digest != 0) return member.stop_digest == seal_etcd_files();
-  // Without a log, etcd would start again as the same member with no memory of its votes.
+  return has_etcd_log();
+}
+
+// Without a log, etcd would start again as the same member with no memory of its votes.
+bool StoreDirectory::has_etcd_log() const {
   return std::ranges::count(list_etcd_files(), ".wal", &fs::path::extension) != 0;
 }
 
@@ -208,6 +234,8 @@ void StoreDirectory::sync_etcd_directories() const {
 }
 
 void StoreDirectory::rewrite_etcd_files() const {
+  // load_state() may have been unable to list the files.
+  if (!has_etcd_log()) throw std::runtime_error("etcd's log is missing");
   Bytes block(kBlockBytes, '\0');
   for (const fs::path& path : list_etcd_files()) {
     // A database refers to new pages only after their sync, from the first two pages.
@@ -251,6 +279,8 @@ uint64_t StoreDirectory::seal_etcd_files() const {
     std::ifstream file(path, std::ios::binary);
     while (file.read(buffer.data(), std::ssize(buffer)).gcount() > 0)
       digest = XXH3_64bits_withSeed(buffer.data(), file.gcount(), digest);
+    if (file.bad() || !file.eof())
+      throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
     sync_path(path.parent_path());
   }
   return digest | 1;

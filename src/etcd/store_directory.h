@@ -43,7 +43,8 @@ class StoreDirectory {
   /// The id of the last store with a cluster id that delete_data() deleted, or zero.
   StoreId read_former_store_id() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
-  /// stop, and `is_copy` if the member file is not the one that was last saved.
+  /// stop, and `is_copy` if the member file is not the one that was last saved. Throws after an
+  /// I/O error on the member file, which may be intact and must not be overwritten.
   SupervisorState load_state() const;
   /// The saved addresses of the cluster's other members, if there is a readable record. That of a
   /// decommissioned one is empty.
@@ -73,7 +74,10 @@ class StoreDirectory {
   std::filesystem::path get_last_run_path() const { return root_ / "last_run.json"; }
   bool is_rolled_back(const SupervisorState& state) const;
   void save_last_run(const SupervisorState& state) const;
+  /// Throws if they are damaged. After an I/O error, the last stop of `member` counts as a crash.
+  void check_etcd_files(LocalMemberState& member) const;
   bool are_etcd_files_intact(const LocalMemberState& member) const;
+  bool has_etcd_log() const;
 
   std::filesystem::path root_;
 };

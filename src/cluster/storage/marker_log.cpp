@@ -59,10 +59,20 @@ bool visit_markers(ByteView content, const MarkerLog::Visitor& visit) {
 
 void MarkerLog::load_markers(const Visitor& visit, const std::function<void()>& on_done) {
   disk_.list_files(std::string(kMarkerDirectory), guard_.wrap([=, this](const DiskResult& result) {
-    segments_ = result.entries;
+    has_listing_failed_ = result.failure.has_value();
+    if (!result.failure) add_listed_segments(result.entries, segments_);
     is_incomplete_ = segments_.empty();
     load_segment(0, visit, on_done);
   }));
+}
+
+void MarkerLog::add_listed_segments(const std::vector<DiskEntry>& entries,
+                                    std::vector<DiskEntry>& target) {
+  for (const DiskEntry& entry : entries) {
+    target.push_back(entry);
+    if (const std::optional<SegmentName> name = SegmentName::parse_path(entry.path))
+      last_sequence_number_ = std::max(last_sequence_number_, name->sequence_number);
+  }
 }
 
 void MarkerLog::load_segment(size_t index, const Visitor& visit,
@@ -70,7 +80,6 @@ void MarkerLog::load_segment(size_t index, const Visitor& visit,
   if (index == segments_.size()) return on_done();
   const std::string& path = segments_[index].path;
   const SegmentName name = SegmentName::parse_path(path).value_or(SegmentName());
-  last_sequence_number_ = std::max(last_sequence_number_, name.sequence_number);
   disk_.read_file(path, name.hash, guard_.wrap([=, this](const DiskResult& result) {
     if (result.failure || !visit_markers(*result.content, visit)) is_incomplete_ = true;
     load_segment(index + 1, visit, on_done);
@@ -107,7 +116,25 @@ void MarkerLog::finish_syncs() {
   if (!syncs_.empty()) flush_markers();
 }
 
+void MarkerLog::write_segment_after_listing() {
+  if (pending_write_count_ > 0) return;  // The pending listing is followed by a write of `buffer_`.
+  ++pending_write_count_;
+  disk_.list_files(std::string(kMarkerDirectory), guard_.wrap([this](const DiskResult& result) {
+    --pending_write_count_;
+    if (result.failure) {
+      buffer_.clear();
+      is_incomplete_ = true;
+      return cancel_syncs();
+    }
+    has_listing_failed_ = false;
+    // Like unreadable segments, they are removed once a compaction has succeeded.
+    add_listed_segments(result.entries, obsolete_segments_);
+    write_segment();
+  }));
+}
+
 void MarkerLog::write_segment() {
+  if (has_listing_failed_) return write_segment_after_listing();
   const SharedBytes content =
       share_bytes(encode_fields(kFormatVersion, cluster_id_) + std::exchange(buffer_, {}));
   ++pending_write_count_;

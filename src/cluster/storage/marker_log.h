@@ -46,9 +46,11 @@ class MarkerLog {
     SyncCallback on_done;
   };
 
+  void add_listed_segments(const std::vector<DiskEntry>& entries, std::vector<DiskEntry>& target);
   void load_segment(size_t index, const Visitor& visit, const std::function<void()>& on_done);
   /// Requires that no write is pending.
   void finish_syncs();
+  void write_segment_after_listing();
   void write_segment();
   void finish_write(const DiskEntry& segment, bool has_failed);
 
@@ -60,6 +62,7 @@ class MarkerLog {
   Bytes buffer_;
   uint64_t last_sequence_number_ = 0;
   size_t pending_write_count_ = 0;
+  bool has_listing_failed_ = false;  // The disk may have segments after `last_sequence_number_`.
   bool is_compacting_ = false;
   bool is_incomplete_ = false;
   CallbackGuard guard_;

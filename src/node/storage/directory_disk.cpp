@@ -191,7 +191,9 @@ void DirectoryDisk::list_files(std::string directory, Callback callback) {
       const uint64_t size = entry.file_size(error);
       const bool is_partial = entry.path().extension() == kPartialExtension;
       const fs::path name = is_partial ? entry.path().stem() : entry.path().filename();
-      if (!error) result.entries.push_back({directory / name, size, is_partial});
+      // The name of an unreadable marker segment still reserves its sequence number.
+      if (!error || error == std::errc::io_error)
+        result.entries.push_back({directory / name, error ? 0 : size, is_partial});
     }
     std::ranges::sort(result.entries, {}, &DiskEntry::path);
     return result;

@@ -58,5 +58,27 @@ TEST(MarkerLog, ASyncEndsOnceItsMarkerIsOnDiskOrAWriteFails) {
               testing::ElementsAre(Pair(true, 1), Pair(true, 2), Pair(true, 2), Pair(false, 2)));
 }
 
+TEST(MarkerLog, ASegmentWrittenAfterAFailedListingFollowsTheExistingOnes) {
+  SimulatedNetwork network(1);
+  SimulatedNode& node = *network.add_servers(1).front();
+  SimulatedStorage storage(network);
+  SimulatedDisk disk(storage, node);
+  std::vector<Revision> revisions;  // Of the last load.
+  for (Revision revision = 1; revision <= 4; ++revision) {
+    MarkerLog log(disk, 7);
+    revisions.clear();
+    storage.get_drive(node).is_failing = revision == 3;
+    log.load_markers(
+        [&](const CatalogChange& marker, uint64_t) { revisions.push_back(marker.revision); },
+        [] {});
+    network.run_for(1s);
+    storage.get_drive(node).is_failing = false;
+    log.append_marker({"dataset/a", "record", revision});
+    log.flush_markers();
+    network.run_for(1s);
+  }
+  EXPECT_THAT(revisions, testing::ElementsAre(1, 2, 3));
+}
+
 }  // namespace
 }  // namespace alate
