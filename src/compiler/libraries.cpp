@@ -168,18 +168,23 @@ ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
   return registry.exports[key];
 }
 
-ExportMap::node_type extract_export(ExportMap& exports, const Syntax& name) {
+ImportMap::node_type extract_export(ImportMap& exports, const Syntax& name) {
   const auto found = exports.find(require_identifier(name).text);
   if (found == exports.end()) throw_syntax_error(name, "the import set does not have this name");
   return exports.extract(found);
 }
 
-ExportMap resolve_import_set(TopLevelContext& context, const Syntax& import_set) {
+ImportMap resolve_import_set(TopLevelContext& context, const Syntax& import_set) {
   check_stack_depth(import_set.position);
   const SyntaxSpan items = require_list(import_set, "an import set such as (scheme base)", 1);
-  if (items.size() < 2 || !items[1]->is_list()) return get_library_exports(context, import_set);
-  ExportMap source = resolve_import_set(context, *items[1]);
-  ExportMap result;
+  ImportMap result;
+  if (items.size() < 2 || !items[1]->is_list()) {
+    const std::string key = format_library_name(import_set);
+    for (const auto& [name, entry] : get_library_exports(context, import_set))
+      result[name] = {entry, key, name};
+    return result;
+  }
+  ImportMap source = resolve_import_set(context, *items[1]);
   if (import_set.has_head("only") || import_set.has_head("except")) {
     for (const Syntax* name : items.subspan(2)) result.insert(extract_export(source, *name));
     if (import_set.has_head("except")) return source;
@@ -197,6 +202,36 @@ ExportMap resolve_import_set(TopLevelContext& context, const Syntax& import_set)
     throw_syntax_error(import_set, "expected a library name, only, except, prefix or rename");
   }
   return result;
+}
+
+const Syntax& create_identifier(const TopLevelContext& context, const std::string& name) {
+  Arena& arena = context.get_expander().get_arena();
+  return *arena.create(make_identifier(arena.copy_text(name)));
+}
+
+/// Binds each imported name of a program again if its library now exports an unrelated variable.
+void rebind_replaced_imports(TopLevelContext& context) {
+  LibraryRegistry& registry = context.get_libraries();
+  Scope& scope = context.get_expander().get_scope();
+  const auto resolve_alias = [&](Denotation denotation) {
+    const auto alias = registry.aliases.find(get_denoted<GlobalVariable>(denotation));
+    return alias == registry.aliases.end() || alias->second.detached_flag != nullptr
+               ? denotation
+               : alias->second.source;
+  };
+  for (auto& [name, imported] : registry.program_imports[&scope]) {
+    const LibraryVersion& version = registry.versions.at(imported.library_key).back();
+    if (!version.has_same_origin(imported.library_path)) continue;
+    const ExportMap& exports = version.exports;
+    const auto latest = exports.find(imported.export_name);
+    if (latest == exports.end() || is_keyword_denotation(latest->second.denotation)) continue;
+    const Denotation previous = resolve_alias(imported.entry.denotation);
+    if (previous == resolve_alias(latest->second.denotation)) continue;
+    const Syntax& identifier = create_identifier(context, name);
+    if (previous != resolve_alias(scope.find_denotation(identifier))) continue;
+    imported.entry = latest->second;
+    context.add_import(identifier, imported.entry.denotation);
+  }
 }
 
 /// Makes each variable in `new_sources`, and each alias of one, an alias of its new source.
@@ -263,14 +298,23 @@ void record_library_sources(LibraryRegistry& registry, const Syntax& name,
 
 void import_library(TopLevelContext& context, const Syntax& import_set) {
   const Expander& expander = context.get_expander();
-  for (const auto& [name, entry] : resolve_import_set(context, import_set)) {
-    Arena& arena = expander.get_arena();
-    const Syntax* identifier = arena.create(make_identifier(arena.copy_text(name)));
+  LibraryRegistry& registry = context.get_libraries();
+  const bool is_program = context.get_library_name()->empty();
+  registry.begin_change();
+  for (auto& [name, imported] : resolve_import_set(context, import_set)) {
+    const TopLevelEntry& entry = imported.entry;
+    const Syntax* identifier = &create_identifier(context, name);
     // A built-in never replaces the user's own name, so the order of the imports does not matter.
     const bool is_builtin = entry.denotation == find_builtin_denotation(name);
     if (is_builtin && is_bound(expander.get_scope().find_denotation(*identifier))) continue;
     context.add_import(*identifier, entry.denotation);
+    if (!is_program || !registry.exports.contains(imported.library_key) ||
+        is_keyword_denotation(entry.denotation))
+      continue;
+    imported.library_path = registry.versions.at(imported.library_key).back().path;
+    registry.program_imports[&expander.get_scope()][name] = imported;
   }
+  if (is_program) rebind_replaced_imports(context);
 }
 
 void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,

@@ -37,6 +37,14 @@ struct VariableAlias {
   GlobalVariable* detached_flag = nullptr;  ///< Once this is defined, the alias no longer follows.
 };
 
+struct ImportedName {
+  TopLevelEntry entry;
+  std::string library_key;
+  std::string export_name;
+  std::string library_path;
+};
+using ImportMap = std::map<std::string, ImportedName, std::less<>>;
+
 /// The libraries that one process has defined.
 struct LibraryDefinitions {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
@@ -44,6 +52,8 @@ struct LibraryDefinitions {
   std::map<std::string, SourceHashes> sources;
   std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
   std::map<GlobalVariable*, VariableAlias> aliases;
+  /// The variables and procedures that each program has imported from these libraries.
+  std::map<const Scope*, ImportMap> program_imports;
   /// Those whose new version has replaced an export that their importers cannot follow until they
   /// are loaded again: a built-in, another library's variable, or one of two names of a variable.
   std::set<std::string> incompatible_libraries;

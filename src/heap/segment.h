@@ -15,6 +15,8 @@ namespace alate {
 class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
  public:
   virtual std::span<const Value> get_words() const = 0;
+  /// The first call scans it, and the segments that it reaches.
+  virtual bool may_reach_environment_or_cell() const = 0;
 
   /// Called when a process writes to `object`, which is in this segment. A read-only segment throws
   /// its read-only error. If this returns, the writer gets a copy of the whole segment, and

@@ -4,6 +4,7 @@
 
 #include "data/arithmetic.h"
 #include "data/equality.h"
+#include "heap/segment.h"
 #include "objects/cell_activity.h"
 #include "objects/combination.h"
 #include "value/error.h"
@@ -45,6 +46,17 @@ std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
     default:
       throw SchemeError("the operation does not apply to a cell");
   }
+}
+
+std::atomic<bool> counts_link_stores = false;
+std::atomic<int64_t> link_store_count = 0;
+
+bool may_reach_environment_or_cell(Value content) {
+  if (!is_shared_pointer(content)) return false;
+  const NodeObject& owner = find_owner(content);
+  return is_shared_cell(content) ||
+         (owner.get_type() == ObjectType::kSegment &&
+          static_cast<const Segment&>(owner).may_reach_environment_or_cell());
 }
 
 }  // namespace
@@ -91,8 +103,14 @@ void SharedCell::store_state(CellState state) {
   mark_if_collecting(state.content);
   get_content();  // Marks the old content, which a reader may have loaded but not marked yet.
   version_.store(-1, std::memory_order_relaxed);
-  content_.store(state.content, std::memory_order_release);
+  content_.store(state.content);  // Ordered before the load of counts_link_stores.
   version_.store(state.version, std::memory_order_release);
+  if (counts_link_stores && may_reach_environment_or_cell(state.content)) ++link_store_count;
+}
+
+int64_t SharedCell::get_link_store_count() {
+  if (!counts_link_stores) counts_link_stores = true;
+  return link_store_count;
 }
 
 bool SharedCell::try_begin_update() {

@@ -63,6 +63,10 @@ class SharedCell final : public BoundObject {
   /// The process that this thread is running, or last ran.
   static inline thread_local constinit Value running_pid = kFalse;
 
+  /// Increases after a cell of this node gets a content that may reach an environment or a cell.
+  /// Counting starts at the first call.
+  static int64_t get_link_store_count();
+
   SharedCell(ObjectType type, std::string_view name, bool is_movable = false)
       : BoundObject(type, 0, name), is_movable_(is_movable) {}
 

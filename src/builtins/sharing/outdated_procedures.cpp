@@ -7,6 +7,7 @@
 #include "base/mix_bits.h"
 #include "builtins/language/top_level.h"
 #include "codec/flat_graph.h"
+#include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
 #include "codec/variable_names.h"
@@ -34,7 +35,9 @@ enum Slot : uint8_t {
   kSentDefinitions,
   /// The same for definitions that the process itself has stored. It applies to other cells.
   kStoredDefinitions,
-  kCurrentContents,  ///< From the key of a cell to list_top_keys of its latest valid content.
+  /// From the key of a cell to list_top_keys of its latest valid content, and from that of a large
+  /// segment to the SharedCell::get_link_store_count at which all of its cells were valid.
+  kCurrentContents,
 };
 
 enum RecordSlot : uint8_t {
@@ -87,6 +90,11 @@ Value list_top_keys(Heap& heap, Value content) {
   return heap.make_object(ObjectType::kVector, keys);
 }
 
+void store_cache_entry(Heap& heap, HashTableRef cache, Value key, Value entry) {
+  if (cache.get_size() >= kMaxCachedCellCount) cache.delete_all(heap);
+  cache.store_value(heap, key, entry);
+}
+
 /// The times of different nodes are not comparable.
 Value get_clock_key() { return make_hash_key(get_local_node_id(), 0); }
 
@@ -95,8 +103,9 @@ Value hash_definition(Value value) { return make_hash_key(compute_equal_hash(val
 Value make_index_key(size_t index) { return Value::from_fixnum(static_cast<int64_t>(index)); }
 
 /// Whether slot `index` of `environment` may be a copy of a definition that `record` has replaced.
-/// Otherwise it differs from `current` only by writes to the data.
-bool may_predate_definition(EnvironmentRef environment, size_t index, Value record, Value current) {
+/// Otherwise a difference from `binding` is attributed to writes to the data.
+bool may_predate_definition(EnvironmentRef environment, size_t index, Value record,
+                            BindingRef binding) {
   const Instant copy_time =
       SegmentInstance::find_containing(environment)->get_primary().creation_time;
   if (load_slot(record, kClockKey) == get_clock_key() &&
@@ -107,7 +116,8 @@ bool may_predate_definition(EnvironmentRef environment, size_t index, Value reco
   const Value hash = hash_definition(copy);
   if (std::ranges::count(get_list_elements(load_slot(record, kReplacedHashes)), hash) == 0)
     return false;
-  if (hash != hash_definition(current) || is_shared_cell(copy)) return true;
+  const Value current = binding.get_content();
+  if (!binding.is_sent() || is_frozen(current) || is_shared_cell(copy)) return true;
   return copy.is_closure() && current.is_closure() &&
          !is_equal(ClosureRef(copy).get_code().get_value(),
                    ClosureRef(current).get_code().get_value());
@@ -136,7 +146,7 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
     if (record == kAbsent || copy == kUnbound) continue;
     const BindingRef binding =
         top_level.get_bindings().get_binding(heap, load_slot(record, kBindingIndex).get_fixnum());
-    if (!may_predate_definition(environment, index, record, binding.get_content())) continue;
+    if (!may_predate_definition(environment, index, record, binding)) continue;
     if (!is_equal(heap, copy, binding.get_content())) return names[index];
     // The next definition must warn too.
     binding.set_storing_cell(heap, intern_symbol(cell.get_subject()));
@@ -147,6 +157,10 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
 /// Checks the cells of this node that `value` reaches. If `is_exact` is false, any object of a
 /// large segment counts as reaching all that the segment does.
 void check_reached_cells(CallContext& call, Value value, bool is_exact) {
+  Heap& heap = call.get_heap();
+  const HashTableRef cache(load_slot(call.get_process_local(get_state_key()), kCurrentContents));
+  const Value store_count = Value::from_fixnum(SharedCell::get_link_store_count());
+  std::vector<Value> segment_keys;
   boost::unordered_flat_set<Value> visited;
   std::vector<Value> pending;
   const auto add_pending = [&](Value object) {
@@ -165,6 +179,9 @@ void check_reached_cells(CallContext& call, Value value, bool is_exact) {
     const Value object = pending.back();
     pending.pop_back();
     if (has_type(object, ObjectType::kSegment)) {
+      const Value key = make_content_key(object);
+      if (cache.find_value(heap, key) == store_count) continue;
+      segment_keys.push_back(key);
       std::ranges::for_each(SegmentInstance::find_containing(object)->get_cell_exits(),
                             add_pending);
     } else if (!is_shared_cell(object)) {
@@ -175,7 +192,8 @@ void check_reached_cells(CallContext& call, Value value, bool is_exact) {
           require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_content()));
     }
   }
-  call.get_heap().charge_fuel(visited.size());
+  for (const Value key : segment_keys) store_cache_entry(heap, cache, key, store_count);
+  heap.charge_fuel(visited.size());
 }
 
 }  // namespace
@@ -237,8 +255,7 @@ Value require_current_procedures(CallContext& call, BoundObject& cell, Value con
                     cell.get_subject(), get_symbol_name(name)),
         {content});
   });
-  if (current_contents.get_size() >= kMaxCachedCellCount) current_contents.delete_all(heap);
-  current_contents.store_value(heap, cell_key, list_top_keys(heap, content));
+  store_cache_entry(heap, current_contents, cell_key, list_top_keys(heap, content));
   return content;
 }
 

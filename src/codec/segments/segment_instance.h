@@ -80,6 +80,10 @@ class alignas(16) SegmentInstance final : public Segment {
   };
   /// What it may reach, also through other segments. The first call scans them.
   Reach get_reach() const;
+  bool may_reach_environment_or_cell() const override {
+    const Reach reach = get_reach();
+    return reach.has_environment || reach.has_shared_cell;
+  }
   /// The shared cells that it points to, and the objects of other segments that may reach one. The
   /// first call scans it. Not for a writable instance.
   const std::vector<Value>& get_cell_exits() const;

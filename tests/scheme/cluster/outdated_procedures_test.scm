@@ -81,6 +81,15 @@
 (vector-set! spreads 0 3)
 (check-equal ((unbox model)) 2)
 
+;; A large value that has been sent with valid cells raises once one gets an outdated procedure.
+(define (get-shock) 1)
+(define sent-shock (run-on (get-server 1) (lambda () (lambda () (get-shock)))))
+(define (get-shock) 2)
+(define (send-portfolio) (await (async (lambda () (pair? portfolio)))))
+(check-equal (list (send-portfolio) (send-portfolio)) '(#t #t))
+(set-box! model sent-shock)
+(check-outdated (send-portfolio))
+
 ;; A cell that a task has made is a part of its result, which keeps its definitions.
 (define (get-margin) 1)
 (define task-model (run-on (get-server 1) (lambda () (box (lambda () (get-margin))))))
