@@ -9,8 +9,10 @@
   relays can reorder the two.
 - **Cost:** During such an outage, that join sends a request to every peer, and waits up to 3.5 s more for one that has failed
   unnoticed.
-- **Not fixed:** If no peer reaches both sides, the other side omits the member
-  (`GroupScenario.JoinOnAnIsolatedServerFailsLookups`, an expected failure). No message can pass, so either the join or every
-  lookup of every group must be refused while a server is unreachable. A quorum of servers for both would refuse them for 5
-  minutes after the power loss of the larger of two machines, and a daemon's join would raise. It was not built.
-- **Tests:** `tests/cases/messages/group_join_during_partition_not_listed.py`, `GroupScenario.JoinReachesTheOtherSideThroughAPeer`
+- **Fix without such a peer:** No message can pass, so one side must refuse. A join raises node-down unless half of the machines that may be
+  alive know of it, and a lookup needs more than half. The tie favors the join, so that the loss of one of two machines ends no process that
+  is restarted on the other and joins. Machines are counted, not servers, so that the loss of a large one of three refuses nothing.
+- **Cost of that:** After the silent loss of one of two machines, lookups of every group raise for up to 5 minutes. A join on an isolated node raises.
+- **Limit:** After 5 minutes, each side takes the other for dead.
+- **Tests:** `tests/cases/messages/group_join_during_partition_not_listed.py`, `GroupScenario.JoinReachesTheOtherSideThroughAPeer`,
+  `JoinOnAnIsolatedNodeIsNotConfirmed`, `LookupOnAnIsolatedServerHasNoResult`, `EvenSplitConfirmsJoinsAndFailsLookups`, `tests/cases/messages/isolated_group_join_is_not_confirmed.py`

@@ -12,5 +12,4 @@ Found by models, the developers who narrowed the exemptions of `tests/faults` an
 | A dataset keeps one holder in memory instead of two, until the servers next change. Its files are intact. | See [the late substitute](bug-late-substitute-keeps-one-holder.md). |
 | A client keeps the snapshot of a move from a client that has crashed. | By design, in one seed: the source may have committed, so the snapshot stays for as long as the process's own client runs. |
 
-After these fixes, 7 of about 96,000 seeds failed. None was traced, and a change of timing ends their replay: late reports (57558, 63788, 81271, 84551),
-a false node-down (15845), a failed job operation (93769), and lists of servers that did not converge (72080). Each may also be an error of its check.
+After these fixes, 7 of about 96,000 seeds failed. See [their causes](bug-seven-simulator-seeds.md).

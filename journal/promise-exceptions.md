@@ -11,7 +11,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X3 | A dataset task or `job-result` fails in a split | Bug. Several causes are fixed, and [it did not reproduce](bug-splits-and-floods-not-reproduced.md) on idle machines. |
 | X4 | A job without effects fails for good in a split | [Fixed](bug-known-job-fails-in-split.md). |
 | X5 | Dataset work stays delayed after a split | Bug, without a test. |
-| X6 | Node-down after up to 10 s when every server stops | Bug. Puts, submissions, drops and listings now raise within 4.5 s, but a task takes up to 8 s: `late_error_when_every_server_is_paused`. |
+| X6 | Node-down after up to 10 s when every server stops | Bug. Puts, submissions, drops and listings now raise within 4.5 s, and a task within 5 s: `late_error_when_every_server_is_paused`. |
 | X7 | A lost plain `send` is reported late or not at all | Limit. A client that exits is now told. |
 | X8 | A mailbox dies with its process | Limit. |
 | X9 | A gap after a report; a plain `recv` names no sender | Limit. |
@@ -26,7 +26,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X18 | Node-down for a live process after its former node crashes | Limit. |
 | X19 | What cannot migrate | Limit. |
 | X20 | A migrating or overloaded watcher sees a report late | Limit. |
-| X21 | `group-members` omits unreachable members | Bug. It now raises, except in `JoinOnAnIsolatedServerFailsLookups` and after 5 minutes. |
+| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes. |
 | X22 | Some large structures are copied per send | Limit. |
 | X23 | Read-only closures keep a redefined built-in | Limit. A frozen closure still does. |
 | X24 | Many separate `alate node` processes fail at scale | Bug, without a test. |
@@ -89,5 +89,5 @@ No fix was attempted. Each case is an expected failure, and passes with `--contr
 | --- | --- | --- |
 | `lost_update_through_setter_after_second_read` | The total is 101 instead of 201 or an error. | A store through a setter is checked only against the process's last read. |
 | `lost_update_through_message_from_parameter` | The total is 1 instead of 101 or an error. | A message carries only the reads of its own expression. |
-| `late_error_when_every_server_is_paused` | `with-dataset` raises after 7 to 8 s in about half of the clients. So does a plain `async`. | Not traced. The duration is that of two failure timeouts in sequence. |
+| `late_error_when_every_server_is_paused` | `with-dataset` raises after 7 to 8 s in about half of the clients. So does a plain `async`. | [Fixed](bug-late-error-when-every-server-is-paused.md). |
 | `equal_long_ring_refused_after_drop` | The put raises a dataset error. | A tombstone has only the digest, which is not canonical for that value. |

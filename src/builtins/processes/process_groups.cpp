@@ -1,5 +1,3 @@
-#include <variant>
-
 #include "builtins/tasks/task_support.h"
 #include "data/lists.h"
 #include "node/components/group_component.h"
@@ -29,12 +27,21 @@ Value set_membership(CallContext& call, Value name) {
       return call.collect_and_retry(CollectionKind::kMajor);
     check_client_group_limit();
   }
-  const auto completion = await_result<std::monostate>([&](auto on_done) {
-    std::invoke(kIsMember ? &GroupComponent::join_group : &GroupComponent::leave_group,
-                get_group_component(), written_name, get_global_id(get_current_pid()),
-                [=] { on_done({}); });
+  const auto is_confirmed = await_result<bool>([&](auto on_done) {
+    const GlobalId pid = get_global_id(get_current_pid());
+    if constexpr (kIsMember) {
+      get_group_component().join_group(written_name, pid, on_done);
+    } else {
+      get_group_component().leave_group(written_name, pid, [=] { on_done(true); });
+    }
   });
-  return completion ? kUnspecified : call.suspend();
+  if (!is_confirmed) return call.suspend();
+  if (!*is_confirmed) {
+    throw make_failure_error(
+        {FailureKind::kNodeDownUnknown, "cannot confirm the join of group " + written_name +
+                                            ": fewer than half of the machines are reachable"});
+  }
+  return kUnspecified;
 }
 
 Value list_members(CallContext& call, Value name) {
@@ -58,7 +65,7 @@ Value list_members(CallContext& call, Value name) {
 constexpr Builtin kGroupBuiltins[] = {
     {"(group-join! name)",
      "Adds the calling process to the cluster-wide group `name`, which is any datum, until it "
-     "leaves or exits.",
+     "leaves or exits. Raises a node-down error if too few machines are reachable to confirm that.",
      invoke_builtin<set_membership<true>>},
     {"(group-leave! name)", "Removes the calling process from the group.",
      invoke_builtin<set_membership<false>>},

@@ -144,6 +144,8 @@ class Endpoint {
   bool has_received_from(NodeId peer) const;
   /// Whether `peer` has exited, or has been unreachable for kAbandonmentTimeout.
   bool is_abandoned(NodeId peer) const;
+  /// The time since `peer` timed out, or zero if it has answered or exited since then.
+  Duration get_unreachable_duration(NodeId peer) const;
   /// The peers that this node has had a channel with, unless they are abandoned.
   std::vector<NodeId> list_peers() const;
   /// Whether some peer is unreachable, but not abandoned.

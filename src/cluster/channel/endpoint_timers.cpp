@@ -116,6 +116,11 @@ bool Endpoint::has_received_from(NodeId peer) const {
   return channel != nullptr && channel->peer_timestamp_ms != 0;
 }
 
+Duration Endpoint::get_unreachable_duration(NodeId peer) const {
+  const auto silence = silent_peers_.find(peer);
+  return silence == silent_peers_.end() ? Duration() : now_ - silence->second;
+}
+
 bool Endpoint::is_abandoned(NodeId peer) const {
   const auto silence = silent_peers_.find(peer);
   return silence == silent_peers_.end() ? has_exited(peer)

@@ -1,6 +1,8 @@
 #include "cluster/groups/group_presence.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "cluster/groups/group_table.h"
 
@@ -26,16 +28,25 @@ void GroupPresence::set_relayed_presence(NodeId node, GroupBucket bucket, bool h
 void GroupPresence::clear_presence(NodeId node) {
   buckets_by_node_.erase(node);
   relayed_changes_.erase(node);
+  imported_silence_times_.erase(node);
 }
 
-void GroupPresence::record_member_change(const Member& member) {
-  std::erase_if(failure_times_,
-                [this](const auto& entry) { return endpoint_.has_exited(entry.first); });
-  if (member.state == MemberState::kDown) {
-    failure_times_.try_emplace(member.id, endpoint_.get_now());
-  } else {
-    failure_times_.erase(member.id);
-  }
+void GroupPresence::import_silence_duration(NodeId client, Duration duration) {
+  if (duration > Duration() && !endpoint_.has_received_from(client))
+    imported_silence_times_[client] = endpoint_.get_now() - duration;
+}
+
+Duration GroupPresence::get_silence_duration(NodeId client) const {
+  const auto imported = imported_silence_times_.find(client);
+  return imported == imported_silence_times_.end() ? endpoint_.get_unreachable_duration(client)
+                                                   : endpoint_.get_now() - imported->second;
+}
+
+const std::map<NodeId, Instant>& GroupPresence::get_down_times() const {
+  const uint64_t version = membership_.get_table_version();
+  if (std::exchange(down_times_version_, version) != version)
+    down_times_ = membership_.list_down_times();
+  return down_times_;
 }
 
 std::vector<NodeId> GroupPresence::list_hosts(std::string_view name) const {
@@ -67,30 +78,46 @@ std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
 
 bool GroupPresence::may_be_alive(NodeId node) const {
   if (membership_.may_answer(node)) return true;
-  if (endpoint_.is_abandoned(node)) return false;
+  if (endpoint_.has_exited(node) || get_silence_duration(node) >= kAbandonmentTimeout) return false;
   const Member* member = membership_.find_member(node);
   if (member != nullptr && !member->is_client &&
       (member->state >= MemberState::kLeaving || membership_.is_replaced(node))) {
     return false;
   }
-  const auto failure = failure_times_.find(node);
-  return failure == failure_times_.end() ||
+  const auto failure = get_down_times().find(node);
+  return failure == get_down_times().end() ||
          endpoint_.get_now() - failure->second < kAbandonmentTimeout;
 }
 
 bool GroupPresence::has_unreachable_server() const {
-  return std::ranges::any_of(failure_times_,
+  return std::ranges::any_of(get_down_times(),
                              [this](const auto& entry) { return may_be_alive(entry.first); });
 }
 
 std::vector<NodeId> GroupPresence::list_unreachable_servers() const {
   std::vector<NodeId> servers;
-  for (const auto& [server, time] : failure_times_) servers.push_back(server);
+  for (const auto& [server, time] : get_down_times()) servers.push_back(server);
   for (const Member* server : membership_.get_servers()) servers.push_back(server->id);
   std::erase_if(servers, [this](NodeId server) {
     return membership_.may_answer(server) || !may_be_alive(server);
   });
   return servers;
+}
+
+std::strong_ordering GroupPresence::compare_machine_counts(
+    const std::function<bool(NodeId)>& is_reached) const {
+  std::set<std::string_view> machines;
+  std::set<std::string_view> reached_machines;
+  const auto count_server = [&](const Member& server) {
+    if (!may_be_alive(server.id)) return;
+    machines.insert(server.machine);
+    if (is_reached(server.id)) reached_machines.insert(server.machine);
+  };
+  for (const Member* server : membership_.get_servers()) count_server(*server);
+  for (const auto& [node, time] : get_down_times()) {
+    if (const Member* server = membership_.find_member(node)) count_server(*server);
+  }
+  return 2 * reached_machines.size() <=> machines.size();
 }
 
 }  // namespace alate

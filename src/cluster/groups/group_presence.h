@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <compare>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -27,7 +29,10 @@ class GroupPresence {
   /// highest `version` counts, and none removes a bucket that `node` has announced itself.
   void set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members, uint64_t version);
   void clear_presence(NodeId node);
-  void record_member_change(const Member& member);
+  /// Another server has not reached `client` for `duration`. clear_presence() discards that.
+  void import_silence_duration(NodeId client, Duration duration);
+  /// Includes an imported duration. Zero if `client` is not known to be unreachable.
+  Duration get_silence_duration(NodeId client) const;
 
   /// The nodes that may be alive and may have members of the group `name`.
   std::vector<NodeId> list_hosts(std::string_view name) const;
@@ -39,6 +44,9 @@ class GroupPresence {
   bool has_unreachable_server() const;
   /// Those servers, and the live ones that this node does not reach.
   std::vector<NodeId> list_unreachable_servers() const;
+  /// Compares the number of machines with a server that satisfies `is_reached` with the number of
+  /// other machines with a server that may be alive.
+  std::strong_ordering compare_machine_counts(const std::function<bool(NodeId)>& is_reached) const;
 
  private:
   struct RelayedChange {
@@ -46,11 +54,16 @@ class GroupPresence {
     bool has_members = false;
   };
 
+  /// Of the servers that gossip reports as down.
+  const std::map<NodeId, Instant>& get_down_times() const;
+
   const Endpoint& endpoint_;
   const Membership& membership_;
   std::map<NodeId, boost::unordered_flat_set<GroupBucket>> buckets_by_node_;
   std::map<NodeId, std::map<GroupBucket, RelayedChange>> relayed_changes_;
-  std::map<NodeId, Instant> failure_times_;  // Of the servers that gossip reports as down.
+  std::map<NodeId, Instant> imported_silence_times_;
+  mutable std::map<NodeId, Instant> down_times_;
+  mutable uint64_t down_times_version_ = 0;  // Of the membership table.
 };
 
 }  // namespace alate

@@ -7,11 +7,14 @@
 namespace alate {
 namespace {
 
-/// The reply has, for each node, its id, whether it is a client, and a list of buckets.
+/// The reply has, for each node, its id, whether it is a client, the seconds for which it has been
+/// unreachable, and a list of buckets.
 constexpr std::string_view kExportMethod = "groups.export_presence";
-/// The request is a list of servers, and the request of kChangeMethod for them.
+/// The request is a list of servers, and the request of kChangeMethod for them. The reply is the
+/// concatenation of their replies.
 constexpr std::string_view kRelayMethod = "groups.relay_presence";
 /// The request is a node, whether it is a client, a bucket, whether it has members, and a version.
+/// The reply is the id of the server.
 constexpr std::string_view kChangeMethod = "groups.change_presence";
 
 }  // namespace
@@ -31,7 +34,7 @@ PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& members
                            std::bind_front(&PresenceExchange::handle_relay_request, this));
   requests.register_method(Bytes(kChangeMethod), [this](ReplyAddress address, ByteView change) {
     apply_change(change);
-    requests_.send_reply(address, {});
+    requests_.send_reply(address, encode_fields(endpoint_.get_node_id()));
   });
 }
 
@@ -39,7 +42,9 @@ Bytes PresenceExchange::export_table() const {
   Bytes table;
   ByteWriter writer(table);
   for (const auto& [node, buckets] : presence_.list_entries()) {
-    writer.write_raw(encode_fields(node, is_client_node(membership_, node)));
+    const auto silence_seconds =
+        static_cast<uint32_t>(presence_.get_silence_duration(node) / std::chrono::seconds(1));
+    writer.write_raw(encode_fields(node, is_client_node(membership_, node), silence_seconds));
     write_fixed_list(writer, buckets);
   }
   return table;
@@ -49,10 +54,13 @@ void PresenceExchange::merge_table(ByteView table) {
   for (ByteReader reader(table); !reader.is_at_end();) {
     const auto node = reader.read_fixed<NodeId>();
     const bool is_client = reader.read_byte() != 0;
+    const std::chrono::seconds silence_duration(reader.read_fixed<uint32_t>());
     const auto buckets = read_fixed_list<GroupBucket>(reader);
     if (node == endpoint_.get_node_id() || endpoint_.has_exited(node)) continue;
     for (const GroupBucket bucket : buckets) presence_.set_presence(node, bucket, true);
-    track_node(node, is_client);
+    if (!is_client) continue;
+    presence_.import_silence_duration(node, silence_duration);
+    on_client_(node);
   }
 }
 
@@ -64,12 +72,7 @@ void PresenceExchange::apply_change(ByteView change) {
   const bool has_members = reader.read_byte() != 0;
   if (endpoint_.has_exited(node)) return;
   presence_.set_relayed_presence(node, bucket, has_members, reader.read_fixed<uint64_t>());
-  track_node(node, is_client);
-}
-
-void PresenceExchange::track_node(NodeId node, bool is_client) {
-  if (is_client) return on_client_(node);
-  if (const Member* server = membership_.find_member(node)) presence_.record_member_change(*server);
+  if (is_client) on_client_(node);
 }
 
 void PresenceExchange::import_table() {
@@ -88,11 +91,10 @@ void PresenceExchange::import_table() {
   });
 }
 
-void PresenceExchange::relay_presence(GroupBucket bucket, bool has_members,
-                                      std::function<void()> on_done) {
-  if (!has_members && relayed_buckets_.erase(bucket) == 0) return on_done();
+void PresenceExchange::relay_presence(GroupBucket bucket, bool has_members, RelayCallback on_done) {
+  if (!has_members && relayed_buckets_.erase(bucket) == 0) return on_done({});
   const std::vector<NodeId> servers = presence_.list_unreachable_servers();
-  if (servers.empty()) return on_done();
+  if (servers.empty()) return on_done({});
   if (has_members) relayed_buckets_.insert(bucket);
   std::vector<NodeId> peers;
   for (const Member* server : membership_.get_servers()) peers.push_back(server->id);
@@ -105,23 +107,45 @@ void PresenceExchange::relay_presence(GroupBucket bucket, bool has_members,
   send_requests(peers, kRelayMethod, request, std::move(on_done));
 }
 
+TimerId PresenceExchange::schedule_client_probes() {
+  static constexpr std::chrono::milliseconds kProbeDelay{500};
+  return endpoint_.start_timer(kProbeDelay, [this] {
+    if (endpoint_.get_now() < next_probe_time_) return;
+    next_probe_time_ = endpoint_.get_now() + kProbeDelay;
+    for (const auto& [client, member] : membership_.get_clients()) {
+      if (!membership_.is_down(client)) endpoint_.call_when_acknowledged(client, [](bool) {});
+    }
+  });
+}
+
 void PresenceExchange::handle_relay_request(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const auto servers = read_fixed_list<NodeId>(reader);
   send_requests(servers, kChangeMethod, reader.get_remaining(),
-                [this, address] { requests_.send_reply(address, {}); });
+                [this, address](const std::set<NodeId>& informed_servers) {
+                  Bytes reply;
+                  for (const NodeId server : informed_servers) reply += encode_fields(server);
+                  requests_.send_reply(address, reply);
+                });
 }
 
 /// Skips the `nodes` that are down.
 void PresenceExchange::send_requests(const std::vector<NodeId>& nodes, std::string_view method,
-                                     ByteView request, std::function<void()> on_done) {
-  const auto arrive = make_completion_barrier(nodes.size(), std::move(on_done));
+                                     ByteView request, RelayCallback on_done) {
+  const auto informed_servers = std::make_shared<std::set<NodeId>>();
+  const auto arrive = make_completion_barrier(
+      nodes.size(),
+      [informed_servers, on_done = std::move(on_done)] { on_done(*informed_servers); });
   for (const NodeId node : nodes) {
     if (membership_.is_down(node)) {
       arrive();
     } else {
-      requests_.send_request(node, method, request,
-                             [arrive](std::optional<ByteView>) { arrive(); });
+      requests_.send_request(
+          node, method, request, [arrive, informed_servers](std::optional<ByteView> reply) {
+            for (ByteReader reader(reply.value_or(ByteView())); !reader.is_at_end();)
+              informed_servers->insert(reader.read_fixed<NodeId>());
+            arrive();
+          });
     }
   }
 }

@@ -12,6 +12,9 @@ namespace alate {
 /// replaces that.
 class PresenceExchange {
  public:
+  /// Gets the servers that have applied a relayed change.
+  using RelayCallback = std::function<void(const std::set<NodeId>&)>;
+
   /// `on_client` gets each client whose presence arrives.
   PresenceExchange(Endpoint& endpoint, const Membership& membership, RequestService& requests,
                    GroupPresence& presence, std::function<void(NodeId)> on_client);
@@ -23,16 +26,17 @@ class PresenceExchange {
   /// Asks every reachable peer to tell the unreachable servers whether this node has members in
   /// `bucket`. Calls `on_done` when each has done so or failed, or at once if there is nothing to
   /// tell.
-  void relay_presence(GroupBucket bucket, bool has_members, std::function<void()> on_done);
+  void relay_presence(GroupBucket bucket, bool has_members, RelayCallback on_done);
+  /// For a join that may wait for a server's failure timeout. The timeouts of the clients that
+  /// would then relay it run concurrently, unless the timer is cancelled.
+  TimerId schedule_client_probes();
 
  private:
   Bytes export_table() const;
   void merge_table(ByteView table);
   void apply_change(ByteView change);
-  /// Starts the timeout after which an unreachable `node` no longer counts.
-  void track_node(NodeId node, bool is_client);
   void send_requests(const std::vector<NodeId>& nodes, std::string_view method, ByteView request,
-                     std::function<void()> on_done);
+                     RelayCallback on_done);
   void handle_relay_request(ReplyAddress address, ByteView request);
 
   Endpoint& endpoint_;
@@ -41,6 +45,7 @@ class PresenceExchange {
   GroupPresence& presence_;
   std::function<void(NodeId)> on_client_;
   std::set<GroupBucket> relayed_buckets_;  // Those whose last relayed change was a join.
+  Instant next_probe_time_;
   uint64_t last_version_ = 0;
   bool is_importing_ = false;
 };

@@ -85,6 +85,7 @@ struct ProcessGroups::Lookup {
   std::set<NodeId> sources;
   std::set<NodeId> hosts;
   bool has_registrar_reply = false;
+  bool has_unreachable_server = false;
   size_t pending_count = 0;
   bool needs_restart = false;
 };
@@ -107,34 +108,48 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
                            std::bind_front(&ProcessGroups::publish_arrival, this));
 }
 
-void ProcessGroups::add_member(const std::string& name, GlobalId pid,
-                               std::function<void()> on_done) {
-  if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
+void ProcessGroups::add_member(const std::string& name, GlobalId pid, JoinCallback on_done) {
+  const auto is_confirmed = std::make_shared<bool>(false);
+  std::function<void()> arrive;
+  if (on_done) {
+    arrive = make_completion_barrier(
+        2, [is_confirmed, on_done = std::move(on_done)] { on_done(*is_confirmed); });
+  }
   const uint64_t version = signal_service_.get_route(pid).version;
-  if (!on_done && version > 0) arrival_table_.add_arrival(name, pid, version);
-  publish_record(name, {pid, {endpoint_.get_node_id(), version}}, on_done);
+  if (!arrive && version > 0) arrival_table_.add_arrival(name, pid, version);
+  publish_record(name, {pid, {endpoint_.get_node_id(), version}}, arrive);
   const Member& self = membership_.get_self();
   const bool is_unlisted = self.is_client || self.state == MemberState::kLeaving;
   // The servers that listed this one by gossip no longer do once it is leaving.
   if (std::exchange(is_unlisted_with_members_, is_unlisted) != is_unlisted)
     informed_servers_.clear();
-  announce_self([this, bucket = compute_group_bucket(name), on_done = std::move(on_done)] {
-    relay_bucket(
-        bucket, on_done ? on_done : [] {});
+  const GroupBucket bucket = compute_group_bucket(name);
+  const TimerId probe_timer =
+      announced_buckets_.contains(bucket) ? TimerId() : exchange_.schedule_client_probes();
+  announce_self([this, bucket, probe_timer, is_confirmed, arrive] {
+    endpoint_.cancel_timer(probe_timer);
+    relay_bucket(bucket, [is_confirmed, arrive](bool has_quorum) {
+      *is_confirmed = has_quorum;
+      if (arrive) arrive();
+    });
   });
 }
 
-void ProcessGroups::relay_bucket(GroupBucket bucket, const std::function<void()>& on_done) {
-  if (announced_buckets_.contains(bucket) || !member_counts_.contains(bucket)) return on_done();
-  exchange_.relay_presence(bucket, /*has_members=*/true, [this, bucket, on_done] {
-    if (member_counts_.contains(bucket)) announced_buckets_.insert(bucket);
-    on_done();
-  });
+void ProcessGroups::relay_bucket(GroupBucket bucket, const JoinCallback& on_done) {
+  if (announced_buckets_.contains(bucket) || !member_counts_.contains(bucket)) return on_done(true);
+  const auto check_quorum = [this, bucket, on_done](const std::set<NodeId>& relayed_servers) {
+    const bool has_quorum = std::is_gteq(presence_.compare_machine_counts([&](NodeId server) {
+      return membership_.may_answer(server) || relayed_servers.contains(server);
+    }));
+    if (has_quorum && member_counts_.contains(bucket)) announced_buckets_.insert(bucket);
+    on_done(has_quorum);
+  };
+  exchange_.relay_presence(bucket, /*has_members=*/true, check_quorum);
 }
 
 void ProcessGroups::relay_empty_bucket(GroupBucket bucket, const std::function<void()>& on_done) {
   if (member_counts_.contains(bucket)) return on_done();
-  exchange_.relay_presence(bucket, /*has_members=*/false, on_done);
+  exchange_.relay_presence(bucket, /*has_members=*/false, [on_done](const auto&) { on_done(); });
 }
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
@@ -325,7 +340,8 @@ void ProcessGroups::list_members(const std::string& name, MembersCallback on_don
 
 void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool is_registrar,
                                     const std::vector<Location>& arrivals) {
-  Bytes request = encode_fields(is_registrar, !lookup->has_registrar_reply);
+  Bytes request =
+      encode_fields(is_registrar, !lookup->has_registrar_reply || lookup->has_unreachable_server);
   ByteWriter writer(request);
   write_fixed_list(writer, arrivals);
   ++lookup->pending_count;
@@ -362,6 +378,7 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   const NodeId self = endpoint_.get_node_id();
   lookup->merge_records(self, *cache_.find_records(self, lookup->name));
   for (const NodeId node : list_sources()) lookup->sources.insert(node);
+  lookup->has_unreachable_server = !presence_.list_unreachable_servers().empty();
 
   auto arrivals = lookup->take_missed_arrivals();
   for (const auto& [node, locations] : arrivals) {
@@ -393,7 +410,10 @@ bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
     live_count += endpoint_.has_exited(server->id) ? 0 : 1;
     answer_count += lookup.answered_nodes.count(server->id);
   }
-  return answer_count > 0 && 2 * answer_count >= live_count;
+  if (answer_count == 0 || 2 * answer_count < live_count) return false;
+  const auto has_answered = [&](NodeId server) { return lookup.answered_nodes.contains(server); };
+  return !lookup.has_unreachable_server ||
+         std::is_gt(presence_.compare_machine_counts(has_answered));
 }
 
 bool ProcessGroups::has_heard_from_clients() const {
@@ -435,7 +455,6 @@ void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
 }
 
 void ProcessGroups::handle_member_change(const Member& member) {
-  presence_.record_member_change(member);
   has_seen_server_ |= !member.is_client;
   if (member.id == endpoint_.get_node_id()) {
     last_change_time_ = endpoint_.get_now();

@@ -34,16 +34,20 @@ namespace alate {
 ///    lookup that does not reach such a node has no result while that node may be alive.
 /// 7. The other servers learn that through any peer that reaches both, and a new server from an
 ///    older one.
+/// 8. A join is confirmed only if half of the machines that may be alive know that, and a lookup
+///    needs answers from more than half, so the two sets intersect.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
   using MembersCallback = std::function<void(const std::optional<std::set<GlobalId>>&)>;
+  /// Gets false if too few machines know of the join. The process is a member in either case.
+  using JoinCallback = std::function<void(bool is_confirmed)>;
 
   ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
                 SignalService& signal_service);
 
   // For processes of this node. `on_done` may be null, and runs once lookups reflect the change.
-  void add_member(const std::string& name, GlobalId pid, std::function<void()> on_done = nullptr);
+  void add_member(const std::string& name, GlobalId pid, JoinCallback on_done = nullptr);
   void remove_member(const std::string& name, GlobalId pid,
                      std::function<void()> on_done = nullptr);
   /// A member has migrated to `location`.
@@ -72,7 +76,7 @@ class ProcessGroups final : public Service {
   void publish_tombstone(const std::string& name, const Location& record,
                          std::function<void()> on_done);
   void announce_self(std::function<void()> on_done);
-  void relay_bucket(GroupBucket bucket, const std::function<void()>& on_done);
+  void relay_bucket(GroupBucket bucket, const JoinCallback& on_done);
   void relay_empty_bucket(GroupBucket bucket, const std::function<void()>& on_done);
   void add_client(NodeId client);
   /// False on a server that has just joined. Its cache would hide the clients that others know.

@@ -56,6 +56,15 @@ std::vector<Member> MemberTable::list_failed_members() const {
   return members;
 }
 
+std::map<NodeId, Instant> MemberTable::list_down_times() const {
+  std::map<NodeId, Instant> down_times;
+  for (const NodeId node : down_nodes_) {
+    const Record& record = records_.at(node);
+    if (record.member.state == MemberState::kDown) down_times.emplace(node, record.change_time);
+  }
+  return down_times;
+}
+
 bool MemberTable::merge_member(const Member& member, Instant change_time) {
   const auto [entry, is_new] = records_.try_emplace(member.id);
   const Member* stored = &entry->second.member;

@@ -26,6 +26,8 @@ class MemberTable {
   /// The members that failed or stopped without a complete drain, and whose name no later one has
   /// taken.
   std::vector<Member> list_failed_members() const;
+  /// When each member in the state kDown entered it, which may precede this node's start.
+  std::map<NodeId, Instant> list_down_times() const;
   bool is_down(NodeId node) const { return !down_nodes_.empty() && down_nodes_.contains(node); }
   bool is_draining(NodeId node) const {
     return !draining_nodes_.empty() && draining_nodes_.contains(node);

@@ -15,6 +15,7 @@ constexpr Duration kMinSuspicionTimeout = 1s;
 constexpr Duration kSuspicionTimeoutPerServer = 1500us;
 /// A healthy suspect has refuted by then, and is not probed.
 constexpr Duration kSuspectProbeDelay = 200ms;
+constexpr Duration kJoinRefutationTimeout = 250ms;
 constexpr Duration kMinAntiEntropyDelay = 1s;
 constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
@@ -218,23 +219,34 @@ std::set<NodeId> Membership::select_unreplaced_down_servers() const {
 
 void Membership::request_refutations() {
   for (const NodeId server : select_unreplaced_down_servers()) {
-    if (endpoint_.is_unreachable(server)) continue;
-    send_records(server, FrameType::kRecords, {server});
-    send_frame(server, FrameType::kDigest,
-               servers_.encode_digest());  // It may have refuted before.
+    if (!endpoint_.is_unreachable(server)) request_refutation(server);
   }
+}
+
+void Membership::request_refutation(NodeId server) {
+  send_records(server, FrameType::kRecords, {server});
+  send_frame(server, FrameType::kDigest, servers_.encode_digest());  // It may have refuted before.
 }
 
 void Membership::handle_admission(NodeId source, ByteReader& reader) {
   is_subscription_unanswered_ = false;
   if (self_.is_client) report_unlisted_servers(source, reader);
   handle_records(source, reader);
-  if (join_state_ != JoinState::kJoining) return;
+  if (join_state_ != JoinState::kJoining || std::exchange(is_admitted_, true)) return;
+  std::set<NodeId> down_servers = select_unreplaced_down_servers();
+  std::erase_if(down_servers, [this](NodeId server) { return get_name(server) == self_.name; });
+  if (self_.is_client || down_servers.empty()) return finish_join(source);
+  // The seed may be partitioned from servers that this one reaches.
+  for (const NodeId server : down_servers) request_refutation(server);
+  endpoint_.start_timer(kJoinRefutationTimeout, [this, source] { finish_join(source); });
+}
+
+void Membership::finish_join(NodeId seed) {
   found_cluster();
   if (self_.is_client && select_unreplaced_down_servers().size() >= get_servers().size())
     request_refutations();
   // The seed is the first neighbor: it floods a server's record and has a client's subscription.
-  if (neighbors_.insert(source).second) endpoint_.watch_peer(source);
+  if (neighbors_.insert(seed).second) endpoint_.watch_peer(seed);
 }
 
 void Membership::handle_records(NodeId source, ByteReader& reader) {
@@ -429,7 +441,10 @@ void Membership::handle_peer_exit(NodeId peer) {
 }
 
 void Membership::handle_peer_reachable(NodeId peer) {
-  if (servers_.find_member(peer) == nullptr) return;
+  const Member* server = servers_.find_member(peer);
+  if (server == nullptr) return;
+  // No server may have this record, and an earlier request was lost with the epoch.
+  if (self_.is_client && server->state == MemberState::kDown) request_refutation(peer);
   if (self_.is_client) schedule_neighbor_update();
   if (is_update_source(peer)) return resynchronize_with(peer);
   if (self_.is_client) return;

@@ -47,6 +47,7 @@ class Membership final : public Service {
   /// The vector is valid until the endpoint is next driven; so is every Member pointer.
   const std::vector<const Member*>& get_servers() const { return servers_.get_live_members(); }
   std::vector<Member> list_failed_servers() const { return servers_.list_failed_members(); }
+  std::map<NodeId, Instant> list_down_times() const { return servers_.list_down_times(); }
   /// Increases whenever the record of a server changes.
   uint64_t get_table_version() const { return servers_.get_version(); }
   /// This node, a server seen in the last day, or a client that has sent a frame here; else null.
@@ -115,7 +116,9 @@ class Membership final : public Service {
   void admit_member(const Member& member);
   void report_unlisted_servers(NodeId source, ByteReader records);
   std::set<NodeId> select_unreplaced_down_servers() const;
+  void request_refutation(NodeId server);
   void handle_admission(NodeId source, ByteReader& reader);
+  void finish_join(NodeId seed);
   void handle_records(NodeId source, ByteReader& reader);
 
   void apply_record(const Member& member, Duration age = {});
@@ -164,6 +167,7 @@ class Membership final : public Service {
   TimerId subscriber_timer_;
   TimerId anti_entropy_timer_;
   Duration anti_entropy_delay_{};  // Doubles while nothing changes.
+  bool is_admitted_ = false;
   bool is_neighbor_update_pending_ = false;
   bool is_merge_paused_ = false;
   bool is_subscription_unanswered_ = false;  // One has failed since the last admission.

@@ -76,6 +76,14 @@ std::vector<NodeId> LocationRegistry::select_registrars(NodeId home) const {
   return registrars;
 }
 
+std::vector<NodeId> LocationRegistry::select_reachable_registrars(NodeId home) const {
+  std::vector<NodeId> registrars = select_registrars(home);
+  std::erase_if(registrars, [this](NodeId node) { return endpoint_.is_unreachable(node); });
+  // Asking this node instead means that every lookup ends through a reply.
+  if (registrars.empty()) registrars.push_back(endpoint_.get_node_id());
+  return registrars;
+}
+
 void LocationRegistry::announce_routes(NodeId registrar, NodeId home, ByteView routes) {
   endpoint_.send_frame(registrar, ServiceId::kLocations, encode_fields(FrameType::kAnnounce, home),
                        Lane::kNormal, routes);
@@ -118,7 +126,7 @@ std::optional<Route> LocationRegistry::find_route(GlobalId pid, NodeId last_node
 
 void LocationRegistry::call_if_registrars_are_silent(GlobalId pid, Duration timeout,
                                                      std::function<void()> callback) {
-  const std::vector<NodeId> registrars = select_registrars(pid.node);
+  const std::vector<NodeId> registrars = select_reachable_registrars(pid.node);
   // This node has replied to itself, so kLateReplyTimeout applies.
   if (std::ranges::count(registrars, endpoint_.get_node_id()) > 0) return;
   for (const NodeId registrar : registrars) endpoint_.probe_peer(registrar);
@@ -134,10 +142,7 @@ const LocationRegistry::Lookup& LocationRegistry::find_or_start_lookup(const Loo
   std::shared_ptr<Lookup>& lookup = lookups_[key];
   if (lookup != nullptr) return *lookup;
   const auto pid = std::get<GlobalId>(key);
-  std::vector<NodeId> registrars = select_registrars(pid.node);
-  std::erase_if(registrars, [this](NodeId node) { return endpoint_.is_unreachable(node); });
-  // Asking this node instead means that every lookup ends through a reply.
-  if (registrars.empty()) registrars.push_back(endpoint_.get_node_id());
+  const std::vector<NodeId> registrars = select_reachable_registrars(pid.node);
   lookup = std::make_shared<Lookup>(Lookup{.pending_count = registrars.size()});
 
   const auto end_lookup = [this, lookup, key] {

@@ -65,6 +65,7 @@ class LocationRegistry final : public Service {
   std::vector<NodeId> select_registrars(NodeId home) const;
   const Lookup& find_or_start_lookup(const LookupKey& key);
   Bytes answer_lookup(GlobalId pid) const;
+  std::vector<NodeId> select_reachable_registrars(NodeId home) const;
   void announce_routes(NodeId registrar, NodeId home, ByteView routes);
   /// `node` caches a lookup for a node that it cannot reach, but which may still move processes. It
   /// gets the announcements for `home` until that lookup has expired.

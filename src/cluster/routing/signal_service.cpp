@@ -35,6 +35,10 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .reporter = reporter_,
                .retries = retries_,
                .watches{endpoint, requests,
+                        [this](GlobalId pid, NodeId node) {
+                          return resolver_.is_frozen(pid) &&
+                                 resolver_.get_frozen_process(pid).bounced_nodes.contains(node);
+                        },
                         std::bind_front(&SignalService::fail_unconfirmed_watch, this)},
                .leases{endpoint, host, std::bind_front(&SignalService::abandon_early_signal, this)},
                .registry{endpoint, membership, requests,

@@ -1,5 +1,6 @@
 #include "cluster/routing/watch_table.h"
 
+#include <algorithm>
 #include <boost/container/flat_map.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
@@ -76,10 +77,12 @@ struct WatchTable::Entries {
 };
 
 WatchTable::WatchTable(Endpoint& endpoint, RequestService& requests,
+                       std::function<bool(GlobalId, NodeId)> has_bounced,
                        std::function<void(const RoutedSignal&, NodeId)> fail_watch)
     : endpoint_(endpoint),
       requests_(requests),
       entries_(std::make_unique<Entries>()),
+      has_bounced_(std::move(has_bounced)),
       fail_watch_(std::move(fail_watch)) {}
 
 WatchTable::~WatchTable() = default;
@@ -157,12 +160,23 @@ void WatchTable::await_confirmations(NodeId former_node, std::vector<Entry> entr
     }
     if (watchers.empty()) return;
     if (!is_acknowledged) return schedule_failure();
-    Bytes request;
-    ByteWriter writer(request);
-    write_fixed_list(writer, watchers);
-    requests_.send_request(former_node, kAwaitReleaseMethod, request,
-                           [schedule_failure](std::optional<ByteView>) { schedule_failure(); });
+    await_release(former_node, watchers, schedule_failure);
   });
+}
+
+void WatchTable::await_release(NodeId former_node, const std::vector<GlobalId>& watchers,
+                               const std::function<void()>& on_done) {
+  Bytes request;
+  ByteWriter writer(request);
+  write_fixed_list(writer, watchers);
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    // The next migration of a watcher has returned the released confirmation to the hold.
+    const auto has_bounced = [&](GlobalId watcher) { return has_bounced_(watcher, former_node); };
+    if (!reply || std::ranges::none_of(watchers, has_bounced)) return on_done();
+    endpoint_.start_timer(kRoundTripDelay,
+                          [=, this] { await_release(former_node, watchers, on_done); });
+  };
+  requests_.send_request(former_node, kAwaitReleaseMethod, request, handle_reply);
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {

@@ -26,8 +26,9 @@ class WatchTable {
   static constexpr std::string_view kAwaitReleaseMethod = "signals.await-release";
 
   /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
-  /// answer.
+  /// answer. `has_bounced` tells whether a frozen process has bounced a signal from a node.
   WatchTable(Endpoint& endpoint, RequestService& requests,
+             std::function<bool(GlobalId, NodeId)> has_bounced,
              std::function<void(const RoutedSignal&, NodeId)> fail_watch);
   ~WatchTable();
 
@@ -55,10 +56,13 @@ class WatchTable {
   void expire_unconfirmed_watches();
   bool is_still_unconfirmed(const Entry& entry) const;
   void await_confirmations(NodeId former_node, std::vector<Entry> entries);
+  void await_release(NodeId former_node, const std::vector<GlobalId>& watchers,
+                     const std::function<void()>& on_done);
 
   Endpoint& endpoint_;
   RequestService& requests_;
   std::unique_ptr<Entries> entries_;
+  std::function<bool(GlobalId, NodeId)> has_bounced_;
   std::function<void(const RoutedSignal&, NodeId)> fail_watch_;
 };
 

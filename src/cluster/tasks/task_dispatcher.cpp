@@ -427,6 +427,8 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   if (task.is_claimed && !group->is_idempotent && is_enabled(Safeguard::kClaimFinality)) {
     return fail("had begun an outside effect; (idempotent proc) allows a rerun");
   }
+  if (services_.endpoint.is_unreachable(node) && !services_.endpoint.has_exited(node))
+    fail_if_servers_are_silent(group, location.index);
   if (!task.live_attempts.empty()) return;
   if (cause != ResultKind::kAbandoned && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
@@ -434,6 +436,29 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   group->may_have_caused_effects |= task.had_claim;
   start_attempt(*group, location.index, node);
   ++counters_.rerun_count;
+}
+
+// Each further server that a client tried would take another failure timeout.
+void TaskDispatcher::fail_if_servers_are_silent(const TaskGroupPtr& group, size_t index) {
+  Endpoint& endpoint = services_.endpoint;
+  const auto are_servers_silent = [this, &endpoint, start_time = group->start_time] {
+    return !is_reconnecting() &&
+           std::ranges::none_of(services_.membership.get_servers(), [&](const Member* server) {
+             return endpoint.has_answered_since(server->id, start_time);
+           });
+  };
+  const NodeId lost_node = group->tasks[index].lost_node;
+  if (!services_.servers.is_on_client() || std::exchange(group->has_timed_out_attempt, true) ||
+      endpoint.has_answered_since(lost_node, group->start_time) || !are_servers_silent())
+    return;
+  for (const Member* server : services_.membership.get_servers()) endpoint.probe_peer(server->id);
+  const Duration age = endpoint.get_now() - group->start_time;
+  const Duration delay = std::max<Duration>(kFailureTimeout - age, {}) + kPlacementTimeout;
+  endpoint.start_timer(delay, [=, this] {
+    if (are_servers_silent())
+      fail_group(group, index,
+                 Failure{FailureKind::kNodeDownNotApplied, "no server is reachable", lost_node});
+  });
 }
 
 bool TaskDispatcher::is_reconnecting() const {

@@ -101,6 +101,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
                                 std::optional<Failure> fetch_failure);
   void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
   void handle_lost_attempt(const AttemptLocation& location, ResultKind cause, NodeId node);
+  /// On a client: fails `group` at `index` if no server has answered since its start, or does soon.
+  void fail_if_servers_are_silent(const TaskGroupPtr& group, size_t index);
   /// After a sleep, a node learns in one burst of the epochs that live peers have ended, and its
   /// network may take a while to return. Neither is evidence against a peer or a task.
   bool is_reconnecting() const;

@@ -89,6 +89,7 @@ struct TaskGroup {
   bool is_done = false;
   /// If false in a group that has failed, running the group again repeats no outside effect.
   bool may_have_caused_effects = false;
+  bool has_timed_out_attempt = false;
   bool has_lost_joined_node =
       false;  ///< A task went on after a node with its processes had failed.
   size_t completed_count = 0;

@@ -22,7 +22,7 @@ GroupComponent::GroupComponent(Node& node)
               node.get_component<SignalComponent>().get_signal_service()) {}
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid,
-                                std::function<void()> on_done) {
+                                ProcessGroups::JoinCallback on_done) {
   if (const LockedProcess process = get_runtime().processes.find_process(make_pid(pid))) {
     const auto [entry, is_first] = memberships_.try_emplace(pid);
     if (is_first) {

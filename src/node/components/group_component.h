@@ -25,7 +25,7 @@ class GroupComponent {
   void list_members(const std::string& name, MembersCallback on_done);
 
   // `pid` is a process of this node. `on_done` is as in ProcessGroups.
-  void join_group(const std::string& name, GlobalId pid, std::function<void()> on_done);
+  void join_group(const std::string& name, GlobalId pid, ProcessGroups::JoinCallback on_done);
   void leave_group(const std::string& name, GlobalId pid, std::function<void()> on_done);
   /// Roughly what the memberships of this node occupy, here and in each cache.
   size_t get_membership_bytes() const { return membership_bytes_; }

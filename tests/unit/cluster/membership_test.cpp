@@ -229,13 +229,12 @@ TEST(Membership, MergesWithADownServerThatKnowsOnlyFormerServers) {
   ASSERT_TRUE(network.run_until_converged(1s));
   network.isolate_node(servers[1]->get_id());
   network.run_for(10s);
-  // This excludes server 1 from the seeds of `successor`, so that the two never have a channel.
+  // This excludes server 1 from the seeds of `successor`, and from the refutations of its join.
   servers[1]->is_crashed = true;
   const SimulatedNode& successor = *network.add_servers(1)[0];
-  network.run_for(1us);
-  servers[1]->is_crashed = false;
   ASSERT_TRUE(
       network.run_until([&] { return successor.membership.is_down(servers[1]->get_id()); }, 1s));
+  servers[1]->is_crashed = false;
   network.crash_node(*servers[0]);
   EXPECT_TRUE(network.run_until_converged(20s));
 }

@@ -90,7 +90,7 @@ void SimulatedNetwork::stop_node(SimulatedNode& node) {
 
 void SimulatedNetwork::resume_node(SimulatedNode& node) {
   node.is_paused = node.is_stalled = false;
-  node.resume_time_ = now_;
+  if (!node.is_crashed) node.resume_time_ = now_;
   for (const auto& action : std::exchange(node.deferred_actions_, {})) run_on_node(node, action);
 }
 

@@ -36,6 +36,7 @@ class SimulatedNode final : private PacketSink {
   NodeId get_id() const { return endpoint.get_node_id(); }
   bool is_running() const { return !is_crashed && !is_paused; }
   bool has_run_since(Instant time) const { return is_running() && resume_time_ <= time; }
+  bool has_resumed_since(Instant time) const { return resume_time_ > time; }
 
   Endpoint endpoint;
   Membership membership;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -12,12 +10,19 @@ constexpr char kGroupName[] = "workers";
 
 class GroupScenario : public ScriptedScenario {
  protected:
-  void set_membership(GlobalId pid, bool is_member) {
-    bool is_done = false;
+  /// Returns whether the change was confirmed.
+  bool try_set_membership(GlobalId pid, bool is_member) {
+    std::optional<bool> result;
     simulation_.run_process(pid, [&](ModelNode& node, ModelProcess& process) {
-      node.set_membership(process, kGroupName, is_member, [&] { is_done = true; });
+      node.set_membership(process, kGroupName, is_member,
+                          [&](bool is_confirmed) { result = is_confirmed; });
     });
-    ASSERT_TRUE(network_.run_until([&] { return is_done; }));
+    EXPECT_TRUE(network_.run_until([&] { return result.has_value(); }));
+    return result.value_or(false);
+  }
+
+  void set_membership(GlobalId pid, bool is_member) {
+    EXPECT_TRUE(try_set_membership(pid, is_member));
   }
 
   GlobalId create_member(NodeId node) {
@@ -82,9 +87,9 @@ TEST_F(GroupScenario, JoinDuringAPauseIsRepeatedOncePerServer) {
   network_.pause_node(client);
   network_.run_for(5s);
   bool is_done = false;
-  get_node(first_client_).set_membership(get_process(member), kGroupName, true, [&] {
-    is_done = true;
-  });
+  get_node(first_client_)
+      .set_membership(get_process(member), kGroupName, true,
+                      [&](bool is_confirmed) { is_done = is_confirmed; });
   const uint64_t byte_count = client.endpoint.get_counters().sent_byte_count;
   network_.resume_node(client);
   ASSERT_TRUE(network_.run_until([&] { return is_done; }));
@@ -209,7 +214,7 @@ TEST_F(GroupScenario, JoinInAnAnnouncedBucketWaitsForTheCaches) {
   ASSERT_EQ(compute_group_bucket(other_group), compute_group_bucket(kGroupName));
   simulation_.run_process(create_process(second_client_),
                           [&](ModelNode& node, ModelProcess& process) {
-                            node.set_membership(process, other_group, true, [] {});
+                            node.set_membership(process, other_group, true, [](bool) {});
                           });
   fill_cache();
   stall_links_to_servers(second_client_);
@@ -286,14 +291,57 @@ TEST_F(GroupScenario, JoinReachesTheOtherSideThroughAPeer) {
   network_.heal_partitions();
 }
 
-// An expected failure: no node can tell the other side, and a join needs no quorum.
-TEST_F(GroupScenario, JoinOnAnIsolatedServerFailsLookups) {
+TEST_F(GroupScenario, JoinOnAnIsolatedNodeIsNotConfirmed) {
+  for (const NodeId node : {get_server(3), second_client_}) {
+    for (const Duration delay : {0s, 10s}) {
+      network_.isolate_node(node);
+      network_.run_for(delay);
+      const GlobalId pid = create_process(node);
+      const Instant start_time = network_.get_now();
+      EXPECT_FALSE(try_set_membership(pid, true));
+      EXPECT_LT(network_.get_now() - start_time, 5s);
+      EXPECT_FALSE(try_set_membership(pid, true));
+      network_.heal_partitions();
+      network_.run_for(20s);
+      EXPECT_EQ(list_members(first_client_), Members{pid});
+      set_membership(pid, true);
+      set_membership(pid, false);
+      network_.run_for(1s);
+    }
+  }
+}
+
+TEST_F(GroupScenario, LookupOnAnIsolatedServerHasNoResult) {
   network_.isolate_node(get_server(3));
   network_.run_for(10s);
-  create_member(get_server(3));
-  const bool has_result = list_members(first_client_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_result), "has_result");
+  const Members expected{create_member(get_server(0))};
+  EXPECT_EQ(list_members(get_server(1)), expected);
+  EXPECT_EQ(list_members(get_server(3)), std::nullopt);
   network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, EvenSplitConfirmsJoinsAndFailsLookups) {
+  for (const NodeId client : {first_client_, second_client_}) network_.isolate_node(client);
+  for (size_t index = 0; index < 4; ++index)
+    network_.partition_pair(get_server(index / 2), get_server(2 + index % 2));
+  network_.run_for(10s);
+  create_member(get_server(0));
+  EXPECT_EQ(list_members(get_server(3)), std::nullopt);
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, NewServersDoNotRestartTheAbandonmentTimeout) {
+  for (const NodeId node : {second_client_, get_server(3)}) {
+    create_member(node);
+    network_.crash_node(get_node(node).get_node());
+    network_.run_for(150s);
+    // Enough that one of them becomes the registrar.
+    for (int count = 0; count < 16; ++count) simulation_.add_server();
+    network_.run_for(kAbandonmentTimeout - 165s);
+    EXPECT_EQ(list_members(first_client_), std::nullopt);
+    network_.run_for(30s);
+    EXPECT_EQ(list_members(first_client_), Members());
+  }
 }
 
 TEST_F(GroupScenario, ExitOverridesAFormerNodesRecord) {

@@ -45,13 +45,16 @@ class GroupWorkload final : public Workload {
     Phase& phase = phases_[process.pid];
     if (phase % 2 != 0) return;
     const auto finish = world_.begin_operation(node, "progress: a change of a group never ended");
-    node.set_membership(process, kGroupName, ++phase % 4 == 1,
-                        [this, &phase, finish, pid = process.pid] {
-                          ++phase;
-                          announced_pids_.erase(pid);
-                          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
-                          finish();
-                        });
+    node.set_membership(
+        process, kGroupName, ++phase % 4 == 1,
+        [this, &phase, finish, pid = process.pid, host = node.get_member().id](bool is_confirmed) {
+          history_.check(is_confirmed || may_be_unreachable(host) || faults_.exceeds_one_failure(),
+                         "groups: a join on a connected node failed");
+          ++phase;
+          announced_pids_.erase(pid);
+          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
+          finish();
+        });
   }
 
   bool may_be_unreachable(NodeId node) const {

@@ -42,8 +42,6 @@ void ModelWorld::record_node_down(const History::ProcessPair& pair, Instant star
     involved_nodes.insert(transit_nodes[pid].begin(), transit_nodes[pid].end());
   }
   const bool is_refused = destination != kNoNode && nodes.at(destination)->get_member().is_draining;
-  // The open bug of SignalScenario.ServerThatJoinsInASplitReachesBothSides.
-  if (outages.has_joined_in_partition(involved_nodes, start)) return;
   history.check(is_refused || outages.has_outage(involved_nodes, start),
                 "P5: a reachable process was reported as node-down");
 }
@@ -248,10 +246,11 @@ void ModelNode::receive_messages(ModelProcess& process) {
 }
 
 void ModelNode::set_membership(ModelProcess& process, const std::string& name, bool is_member,
-                               std::function<void()> on_done) {
+                               ProcessGroups::JoinCallback on_done) {
   extend_host_deadline(process, node_.get_id(), kMaxLeaveDelay);
   process.group_names.erase(name);
-  if (!is_member) return groups_.remove_member(name, process.pid, std::move(on_done));
+  if (!is_member)
+    return groups_.remove_member(name, process.pid, std::bind_front(std::move(on_done), true));
   process.group_names.insert(name);
   groups_.add_member(name, process.pid, std::move(on_done));
 }

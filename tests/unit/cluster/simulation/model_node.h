@@ -123,7 +123,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   /// Answers every pending call, and raises every reported loss.
   void receive_messages(ModelProcess& process);
   void set_membership(ModelProcess& process, const std::string& name, bool is_member,
-                      std::function<void()> on_done);
+                      ProcessGroups::JoinCallback on_done);
   void exit_process(ModelProcess& process);
 
  private:

@@ -29,10 +29,12 @@ void OutageHistory::sample_nodes() {
   std::map<std::string, const SimulatedNode*> latest_servers;
   for (const auto& node : network_.get_nodes()) {
     const Member& member = node->membership.get_self();
-    if (node->membership.get_join_state() != JoinState::kJoining)
-      join_times_.try_emplace(member.id, previous_time);
     if (!member.is_client) latest_servers[member.name] = node.get();
-    if (!node->is_running()) extend_interval(node_outages_[member.id], {}, interval);
+    if (!node->is_running()) {
+      // A node that has run between two samples has answered its peers.
+      extend_interval(node_outages_[member.id], {},
+                      node->has_resumed_since(previous_time) ? Duration() : interval);
+    }
     if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
       extend_interval(quorum_outages_[member.id], {}, interval);
   }
@@ -65,18 +67,6 @@ bool OutageHistory::has_outage(const std::set<NodeId>& nodes, Instant start) con
   return false;
 }
 
-bool OutageHistory::has_joined_in_partition(const std::set<NodeId>& nodes, Instant start) const {
-  const auto is_recent = [start](Instant time) { return time + kFailureReportTimeout >= start; };
-  const auto has_joined = [&](NodeId node) {
-    const auto time = join_times_.find(node);
-    if (time == join_times_.end()) return node != kNoNode;
-    return time->second != Instant() && is_recent(time->second);  // Not before the first sample.
-  };
-  return std::ranges::any_of(nodes, has_joined) &&
-         std::ranges::any_of(link_outages_,
-                             [&](const auto& entry) { return is_recent(entry.second.end); });
-}
-
 bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
   if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start)) return true;
   std::set<std::string> machines;
@@ -87,7 +77,20 @@ bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
          has_recent_interval(link_outages_, make_link_key(node, member.id), start)))
       machines.insert(member.machine);
   }
-  return machines.size() >= 2;
+  if (machines.size() != 1) return machines.size() > 1;
+  bool has_partitioned_pair = false;
+  for (const auto& first : network_.get_nodes()) {
+    for (const auto& second : network_.get_nodes()) {
+      const Member& left = first->membership.get_self();
+      const Member& right = second->membership.get_self();
+      if (left.is_client || right.is_client || left.machine == right.machine ||
+          machines.contains(left.machine) || machines.contains(right.machine))
+        continue;
+      if (!has_outage({left.id, right.id}, start)) return false;
+      has_partitioned_pair = true;
+    }
+  }
+  return has_partitioned_pair;
 }
 
 bool OutageHistory::is_unreachable_for(NodeId node, NodeId peer, Duration duration) const {

@@ -27,10 +27,9 @@ class OutageHistory {
   /// Whether one of `nodes`, or a link between two of them, has been unavailable since `start`.
   bool has_outage(const std::set<NodeId>& nodes, Instant start) const;
   /// Whether `node` has been stopped or without a quorum since `start`, or has been denied a server
-  /// or the disk of each of two machines, which can have every copy of a value.
+  /// or the disk of each of two machines, which can have every copy of a value. The
+  /// outage of one machine suffices if no two of the others reach each other.
   bool has_storage_outage(NodeId node, Instant start) const;
-  /// Whether one of `nodes` has joined since `start` while some link was unavailable.
-  bool has_joined_in_partition(const std::set<NodeId>& nodes, Instant start) const;
   /// Whether `peer` has been stopped, or cut off from `node`, for all of the last `duration`.
   bool is_unreachable_for(NodeId node, NodeId peer, Duration duration) const;
 
@@ -48,7 +47,6 @@ class OutageHistory {
   Instant sample_time_;
   std::map<NodeId, Interval> node_outages_;
   std::map<std::pair<NodeId, NodeId>, Interval> link_outages_;
-  std::map<NodeId, Instant> join_times_;
   std::map<NodeId, Interval> quorum_outages_;
   std::map<std::string, Interval> machine_outages_;
 };

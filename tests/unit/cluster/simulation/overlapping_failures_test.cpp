@@ -52,6 +52,46 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfTheRegistrarsCras
   EXPECT_TRUE(wait_for_report(watcher, 5s));
 }
 
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfOnlyASkippedRegistrarAnswers) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(get_server(0));
+  const Endpoint& endpoint = get_node(first_client_).get_node().endpoint;
+  network_.partition_pair(first_client_, get_server(3));
+  network_.run_for(10s);
+  network_.stall_link(get_server(1), get_server(0), 1s);
+  prepare_migration(target, get_server(1));
+  start_monitor(watcher, target);
+  network_.run_for(100ms);
+  crash_node(get_server(0));
+  const Instant deadline = network_.get_now() + 5s;
+  network_.run_for(2800ms);
+  for (const size_t index : {1, 2}) crash_node(get_server(index));
+  ASSERT_TRUE(network_.run_until([&] { return endpoint.is_unreachable(get_server(0)); }));
+  network_.heal_partitions();
+  EXPECT_TRUE(wait_for_report(watcher, deadline - network_.get_now()));
+}
+
+TEST_F(OverlappingFailures, MonitorSurvivesAnAbortedMigrationThatAnotherOneFollows) {
+  const GlobalId watcher = create_process(get_server(0));
+  const GlobalId target = create_process(get_server(1));
+  start_monitor(watcher, target);
+  network_.run_for(1s);
+  crash_node(get_server(3));
+  for (const size_t index : {3, 2}) {
+    simulation_.run_process(
+        create_process(get_server(0)), [&](ModelNode& node, ModelProcess& process) {
+          node.start_watch(process, SignalKind::kMigrate, watcher, get_server(index));
+        });
+  }
+  migrate_process(target, get_server(2));
+  send_message(target, create_process(get_server(0)));  // Carries the new route.
+  network_.run_for(2500ms);
+  network_.stall_link(get_server(2), get_server(0), 2s);
+  network_.run_for(10s);
+  EXPECT_EQ(world_.last_nodes.at(watcher), get_server(2));
+  EXPECT_EQ(get_process(watcher).watches.size(), 1);
+}
+
 TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfBothNodesOfAMoveCrash) {
   const GlobalId watcher = create_process(first_client_);
   start_monitor(watcher, create_settling_target(watcher));

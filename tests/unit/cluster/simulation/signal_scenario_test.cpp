@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -196,7 +194,6 @@ TEST_F(SignalScenario, AcceptedGossipDoesNotBreakAWorkingChannel) {
   network_.stop_node(server);
 }
 
-// An expected failure: it believes its seed's gossip until the other side has refuted that.
 TEST_F(SignalScenario, ServerThatJoinsInASplitReachesBothSides) {
   for (size_t index = 0; index < 4; ++index)
     network_.partition_pair(get_server(index / 2), get_server(2 + index % 2));
@@ -210,7 +207,7 @@ TEST_F(SignalScenario, ServerThatJoinsInASplitReachesBothSides) {
     server.start_watch(process, SignalKind::kMigrate, process.pid, get_server(index));
   }
   network_.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world_.node_down_count, 0), "node_down_count");
+  EXPECT_EQ(world_.node_down_count, 0);
 }
 
 }  // namespace

@@ -27,6 +27,22 @@ TEST_F(StrandedClient, FindsTheServersThatItsLastServerReportedAsDown) {
   EXPECT_TRUE(network_.run_until_converged(10s));
 }
 
+TEST_F(StrandedClient, DiscardsDownRecordsThatNoOtherServerHasSeen) {
+  for (size_t index = 1; index < 4; ++index) {
+    network_.partition_pair(get_server(index), get_server(0));
+    network_.partition_pair(get_server(index), first_client_);
+  }
+  network_.stop_node(get_node(second_client_).get_node());
+  network_.run_for(20s);
+  network_.crash_node(get_node(get_server(0)).get_node());
+  network_.heal_partitions();
+  // The client subscribes to the first two, while its request for a refutation is lost.
+  network_.partition_pair(get_server(3), first_client_);
+  network_.run_for(20s);
+  network_.heal_partitions();
+  EXPECT_TRUE(network_.run_until_converged(10s));
+}
+
 TEST_F(StrandedClient, AnswersAProcessThatHasLeftItsLastServer) {
   const GlobalId watcher = create_process(get_server(0));
   const GlobalId target = create_process(first_client_);

@@ -47,6 +47,24 @@ void expect_tasks_to_survive(const Sleep& sleep) {
     expect_one_effect_per_task(cluster, group);
 }
 
+TEST(TaskOutcomes, NewTaskFailsWithinFiveSecondsIfEveryServerIsPaused) {
+  TaskCluster cluster(24, 3);
+  for (TaskNode* server : cluster.servers) cluster.network.pause_node(server->node);
+  const TaskGroupPtr group = cluster.submit_tasks({}, 1);
+  ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownNotApplied);
+}
+
+TEST(TaskOutcomes, NewTaskSucceedsIfOneServerIsNotPaused) {
+  for (size_t index = 0; index < 6; ++index) {
+    TaskCluster cluster(6, 3);
+    for (TaskNode* server : cluster.servers) {
+      if (server != cluster.servers[index]) cluster.network.pause_node(server->node);
+    }
+    expect_success(cluster, cluster.submit_tasks({}, 1));
+  }
+}
+
 TEST(TaskOutcomes, TasksFinishWithOneEffectEachAfterTheirClientSlept) {
   // Before the start, before the claim, during it, after it, and just before the result.
   for (const Duration start_delay : {0ms, 100ms, 1001ms, 1500ms, 5900ms}) {
