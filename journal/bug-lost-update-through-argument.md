@@ -5,7 +5,7 @@
 - **Cause:** Both analyses stopped at parameters.
 - **Fix:** Each named procedure has a summary of the parameters that it stores or sends. A caller puts the reads of those arguments in a
   process-local entry, which the callee takes at its entry. Calls in tail position stay tail calls.
-- **Cost:** A setter of an unshared cell takes about 1.5 ns more per call, and a sender whose argument names an assigned variable about 90 ns.
+- **Cost:** A setter of an unshared cell takes about 1.5 ns more per call, and a call that passes reads about 90 ns.
   A call of a setter now raises wherever the same store at the call would.
 - **Rejected:** Checking the argument of a setter that reads the cell itself. The atomic `(set! cache (alist-cons key value cache))` would raise
   whenever the computation of `value` had consulted the cache. A procedure that is passed as a value has no summary, so only the last read is checked.

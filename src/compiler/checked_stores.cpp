@@ -383,7 +383,10 @@ class StoreChecker {
   /// The same for the value of `store`, if the caller may have read its cell.
   std::vector<Variable*> list_stored_argument_reads(const Expression& store) {
     if (!is_overwriting_store(store)) return {};
-    if (store.variable && !graph_.is_outer_variable(store.variable, procedure_.lambda)) return {};
+    const CellName cell = find_stored_cell(store).value_or(kUnnamedBox);
+    if (parameter_uses_.is_created_by_binding(cell) &&
+        !graph_.is_outer_variable(cell.variable, procedure_.lambda))
+      return {};
     return list_argument_reads(*store.operands.back());
   }
 
@@ -392,12 +395,14 @@ class StoreChecker {
     const ExpressionBuilder builder = get_builder(call);
     Expression* binding = builder.make_expression(kLet);
     std::vector<Expression*> statements;
-    for (size_t index = 0; index < call.get_arguments().size(); ++index) {
+    std::vector<Variable*> variables(call.get_arguments().size());
+    for (Variable*& variable : variables) variable = builder.make_variable("argument");
+    for (size_t index = 0; index < variables.size(); ++index) {
       Expression*& argument = call.operands[index + 1];
       const std::set<CellName>& cells = summary.uses[index].stored_cells;
       const auto forwarded =
           cells.empty() ? std::vector<Variable*>() : list_argument_reads(*argument);
-      Variable* variable = builder.make_variable("argument");
+      Variable* variable = variables[index];
       ReadSet reads;
       if (graph_.find_node(&argument)) {
         reads = append_tracked_binding(*binding, variable, argument, tests);
@@ -413,16 +418,32 @@ class StoreChecker {
         reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForStore};
-      statements.push_back(make_conditional_put(builder, key, reads, forwarded));
+      statements.push_back(
+          make_conditional_put(builder, key, reads, forwarded,
+                               make_sharing_test(builder, summary.uses[index], variables)));
     }
     statements.push_back(&call);
     return finish_let(binding, builder.make_sequence(std::move(statements)));
   }
 
-  /// Passes `reads` and `forwarded`, unless no cell has been read or shared for either.
+  /// Returns a test that is true if a call with `arguments` may have `use` on a shared cell.
+  static Expression* make_sharing_test(const ExpressionBuilder& builder, const ParameterUse& use,
+                                       const std::vector<Variable*>& arguments) {
+    Expression* cell = nullptr;
+    if (use.box_index && *use.box_index < arguments.size()) {
+      cell = builder.make_reference(arguments[*use.box_index]);
+    } else if (use.stored_cells.size() == 1 && use.stored_cells.begin()->global) {
+      cell = make_global_peek(builder, *use.stored_cells.begin());
+    }
+    return cell ? builder.make_builtin_call("%shared-cell?", {cell}) : builder.make_constant(kTrue);
+  }
+
+  /// Passes `reads` and `forwarded`, unless no cell has been read or shared for either, or
+  /// `sharing_test` is false.
   static Expression* make_conditional_put(const ExpressionBuilder& builder,
                                           const ArgumentReadKey& key, const ReadSet& reads,
-                                          const std::vector<Variable*>& forwarded) {
+                                          const std::vector<Variable*>& forwarded,
+                                          Expression* sharing_test) {
     ReadSet extended_reads = reads;
     for (const auto& [start, cell] : reads.named_reads)
       extended_reads.add_reads({.intervals = {{start, nullptr}}});
@@ -434,8 +455,10 @@ class StoreChecker {
       is_empty = builder.make_if(builder.make_reference(variable), builder.make_constant(kFalse),
                                  is_empty);
     }
-    return builder.make_if(is_empty, builder.make_constant(kFalse),
-                           key.make_put(builder, std::move(arguments)));
+    return builder.make_if(
+        is_empty, builder.make_constant(kFalse),
+        builder.make_if(sharing_test, key.make_put(builder, std::move(arguments)),
+                        builder.make_constant(kFalse)));
   }
 
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {

@@ -37,6 +37,16 @@ bool sends_argument(const ParameterSummary& summary) {
   return std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
 }
 
+/// Returns code for the value of `load` if that is a shared cell, and otherwise for #f.
+Expression* make_shared_cell_filter(const ExpressionBuilder& builder, Expression* load) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* result =
+      builder.make_if(builder.make_builtin_call("%shared-cell?", {builder.make_reference(cell)}),
+                      builder.make_reference(cell), builder.make_constant(kFalse));
+  return builder.make_if(builder.make_builtin_call("null?", {make_read_clock_load(builder)}),
+                         builder.make_constant(kFalse), builder.make_let({cell}, {load}, result));
+}
+
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
@@ -68,9 +78,12 @@ class MessageRewriter {
   using Scope = std::unordered_map<const Variable*, Initializer>;
   /// What the value of one message depends on.
   struct Sources {
-    std::vector<Expression*> arguments;  ///< Cells, and references to Initializer::reads.
+    std::vector<Expression*> arguments;  ///< References to Initializer::reads.
+    std::vector<CellName> cells;
     std::set<const GlobalVariable*> globals;
-    bool names_cells = true;  ///< Whether `arguments` include the cells that initializers read.
+    bool names_cells = true;  ///< Whether `cells` include those that initializers read.
+    /// The read of one matters only if the send shares it, which takes a procedure.
+    bool names_unshared_variables = true;
   };
 
   void rewrite_expression(Expression& expression, Scope& scope) {
@@ -136,12 +149,15 @@ class MessageRewriter {
 
   /// Passes the sources of each argument that the callee of `call` sends.
   void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) const {
+    // The parameters of a recursion are loop variables.
+    if (summary.procedure_name == procedure_->name) return;
     const ExpressionBuilder builder(arena_, call.position);
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> statements;
     for (const auto& [index, use] : summary.uses) {
       if (!use.is_sent) continue;
-      const std::vector<Expression*> sources = list_sources(arguments[index], scope);
+      const std::vector<Expression*> sources =
+          list_sources(arguments[index], scope, {.names_unshared_variables = use.is_captured});
       if (sources.empty()) continue;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
@@ -161,7 +177,7 @@ class MessageRewriter {
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> sources;
     for (Initializer& argument : std::span(arguments).subspan(index - 1))
-      std::ranges::copy(list_sources(argument, scope), std::back_inserter(sources));
+      std::ranges::copy(list_sources(argument, scope, {}), std::back_inserter(sources));
     if (sources.empty()) return;
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
     Expression* attachment =
@@ -197,13 +213,7 @@ class MessageRewriter {
   Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell,
                              const Scope& scope) const {
     if (!may_be_cell(cell)) return nullptr;
-    if (cell.global) {
-      if (cell.is_box && cell.global->is_assigned) return nullptr;
-      Expression* load = builder.make_expression(kGlobalCell);
-      load->global = const_cast<GlobalVariable*>(cell.global);
-      // The load itself would raise if the variable is not defined yet.
-      return builder.make_builtin_call("%peek-global", {builder.make_lambda({}, load)});
-    }
+    if (cell.global) return make_global_peek(builder, cell);
     if (!scope.contains(cell.variable) || (cell.is_box && cell.variable->is_assigned))
       return nullptr;
     Expression* load = builder.make_expression(cell.is_box ? kLocalReference : kLocalCell);
@@ -250,17 +260,18 @@ class MessageRewriter {
       add_reads(builder, initializer, sources);
       omit_unused_reads(*initializer.value, summary, scope, sources.arguments.back());
     }
+    sources.names_unshared_variables |= contains_expression(
+        *initializer.value, [](const Expression& part) { return is_non_atomic_store(part); });
     visit_expressions(*initializer.value, [&](const Expression& part) {
       if (part.global) sources.globals.insert(part.global);
       const std::optional<CellName> cell = find_read_cell(part);
       if (!cell || !sources.names_cells || summary.cells.erase(*cell) == 0) return;
-      if (Expression* load = make_cell_load(builder, *cell, scope))
-        sources.arguments.push_back(load);
+      sources.cells.push_back(*cell);
     });
   }
 
   /// Names the cells that the definitions of Sources::globals read.
-  void add_definitions(const ExpressionBuilder& builder, Sources& sources) const {
+  void add_definitions(Sources& sources) const {
     const DefinitionReads reads = find_definition_reads(sources.globals);
     std::vector cells(reads.cells.begin(), reads.cells.end());
     // In the order of names, so that the code is deterministic.
@@ -268,15 +279,14 @@ class MessageRewriter {
     for (const CellName& cell : cells) {
       // Naming any other variable would share it when the procedure is sent.
       if (procedure_ != &root_ && !reads.reached_globals.contains(cell.global)) continue;
-      if (Expression* load = make_cell_load(builder, cell, {})) sources.arguments.push_back(load);
+      sources.cells.push_back(cell);
     }
   }
 
   /// Returns an expression for each source that `sent_value` depends on.
   std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope,
-                                        bool names_cells = true) const {
+                                        Sources sources) const {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
-    Sources sources{.names_cells = names_cells};
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
     for (auto pending = list_free_variables(*sent_value.value); !pending.empty();) {
@@ -292,7 +302,13 @@ class MessageRewriter {
         add_reads(builder, initializer, sources);
       }
     }
-    add_definitions(builder, sources);
+    add_definitions(sources);
+    for (const CellName& cell : sources.cells) {
+      Expression* load = make_cell_load(builder, cell, scope);
+      if (!load) continue;
+      const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
+      sources.arguments.push_back(may_be_unshared ? load : make_shared_cell_filter(builder, load));
+    }
     return std::move(sources.arguments);
   }
 
@@ -300,7 +316,8 @@ class MessageRewriter {
   void rewrite_message(Expression*& operand, Scope& scope, bool names_cells) const {
     const ExpressionBuilder builder(arena_, operand->position);
     Initializer message{operand};
-    const std::vector<Expression*> sources = list_sources(message, scope, names_cells);
+    const std::vector<Expression*> sources =
+        list_sources(message, scope, {.names_cells = names_cells});
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
     Expression* call =
@@ -340,6 +357,10 @@ class MessageRewriter {
 std::span<Expression*> get_sent_operands(Expression& expression) {
   const size_t index = find_message_index(expression);
   return index == 0 ? get_task_operands(expression) : std::span(&expression.operands[index], 1);
+}
+
+bool starts_processes(const Expression& expression) {
+  return find_procedure_index(expression) != 0;
 }
 
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {

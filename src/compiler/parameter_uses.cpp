@@ -69,7 +69,9 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
   for (size_t index = 0; !expression.is_lambda() && index < expression.variables.size(); ++index) {
     const Variable* variable = expression.variables[index];
     Expression* value = values_[variable].emplace_back(expression.operands[index]);
-    if (variable->is_assigned || !value->is_lambda()) continue;
+    if (variable->is_assigned) continue;
+    if (get_called_builtin_name(*value) == "box") new_boxes_.insert(variable);
+    if (!value->is_lambda()) continue;
     procedures_[variable] = value;
     if (expression.kind != kLabels) add_procedure(value);
   }
@@ -94,7 +96,7 @@ void ParameterUseAnalysis::add_flows(Expression& expression) {
 
 void ParameterUseAnalysis::add_uses(Expression& expression) {
   for (Expression* operand : get_sent_operands(expression))
-    propagate_use(*operand, {.is_sent = true});
+    propagate_use(*operand, {.is_sent = true, .is_captured = starts_processes(expression)});
   if (is_overwriting_store(expression)) {
     propagate_use(*expression.operands.back(),
                   {.stored_cells = {find_stored_cell(expression).value_or(kUnnamedBox)}});
@@ -111,11 +113,16 @@ void ParameterUseAnalysis::propagate_use(Expression& value, const ParameterUse& 
     for (const Variable* variable : list_free_variables(expression)) {
       ParameterUse& known_use = uses_[variable];
       bool is_new = use.is_sent && !std::exchange(known_use.is_sent, true);
+      is_new |= use.is_captured && !std::exchange(known_use.is_captured, true);
       for (const CellName& cell : use.stored_cells)
         is_new |= known_use.stored_cells.insert(cell).second;
       if (is_new) std::ranges::copy(values_[variable], std::back_inserter(pending));
     }
   }
+}
+
+bool ParameterUseAnalysis::is_created_by_binding(const CellName& cell) const {
+  return cell.variable && (!cell.is_box || new_boxes_.contains(cell.variable));
 }
 
 ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
@@ -128,12 +135,17 @@ ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) cons
   for (size_t index = 0; index < lambda.variables.size(); ++index) {
     const auto use = uses_.find(lambda.variables[index]);
     if (use == uses_.end() || !accepts_reads(use->first)) continue;
-    if (use->second.is_sent) summary.uses[index].is_sent = true;
+    if (use->second.is_sent)
+      summary.uses[index] = {.is_sent = true, .is_captured = use->second.is_captured};
     for (const CellName& cell : use->second.stored_cells) {
       if (!cell.variable || is_visible(cell.variable)) {
         summary.uses[index].stored_cells.insert(cell);
-      } else if (cell.is_box) {
+      } else if (!is_created_by_binding(cell)) {
         summary.uses[index].stored_cells.insert(kUnnamedBox);
+        const auto box = std::ranges::find(lambda.variables, cell.variable);
+        if (box != lambda.variables.end() && accepts_reads(*box) &&
+            use->second.stored_cells.size() == 1)
+          summary.uses[index].box_index = box - lambda.variables.begin();
       }
     }
   }

@@ -41,6 +41,8 @@ class ParameterUseAnalysis {
 
   /// Whether callers may pass reads for `parameter`.
   bool accepts_reads(const Variable* parameter) const { return parameters_.contains(parameter); }
+  /// Whether the binding of the local variable that names `cell` creates it.
+  bool is_created_by_binding(const CellName& cell) const;
   /// Returns the uses of the arguments of `call`, which may be any expression.
   ParameterSummary summarize_call(const Expression& call) const;
   /// For a lambda. The result has no local variables, except free ones of `lambda`.
@@ -57,6 +59,7 @@ class ParameterUseAnalysis {
 
   std::unordered_map<const Variable*, Expression*> procedures_;
   std::unordered_set<const Variable*> parameters_;
+  std::unordered_set<const Variable*> new_boxes_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
   std::unordered_map<const Variable*, ParameterUse> uses_;
 };

@@ -89,6 +89,14 @@ Expression* ReadSet::make_store_argument(const ExpressionBuilder& builder, CellN
   return reads;
 }
 
+Expression* make_global_peek(const ExpressionBuilder& builder, const CellName& cell) {
+  if (cell.is_box && cell.global->is_assigned) return nullptr;
+  Expression* load = builder.make_expression(ExpressionKind::kGlobalCell);
+  load->global = const_cast<GlobalVariable*>(cell.global);
+  // The load itself would raise if the variable is not defined yet.
+  return builder.make_builtin_call("%peek-global", {builder.make_lambda({}, load)});
+}
+
 Expression* make_read_clock_load(const ExpressionBuilder& builder) {
   return builder.make_builtin_call(
       "%get-dynamic", {builder.make_integer(static_cast<size_t>(DynamicRegister::kReadClock))});

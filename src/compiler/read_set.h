@@ -31,6 +31,9 @@ struct ReadSet {
   std::vector<std::pair<Variable*, CellName>> named_reads;
 };
 
+/// Returns code for the top-level `cell` if it is shared or has been read, and otherwise for #f.
+/// Returns nullptr if that code would itself be a read.
+Expression* make_global_peek(const ExpressionBuilder& builder, const CellName& cell);
 Expression* make_read_clock_load(const ExpressionBuilder& builder);
 
 }  // namespace alate

@@ -54,7 +54,9 @@ struct ExitSummary {
 /// What a procedure does with values that depend on one parameter; see compiler/parameter_uses.h.
 struct ParameterUse {
   std::set<CellName> stored_cells;
+  std::optional<size_t> box_index;  ///< Of the parameter that is the only stored cell, if one is.
   bool is_sent = false;
+  bool is_captured = false;  ///< Whether it is sent with the procedure of a new process or task.
 };
 
 struct ParameterSummary {

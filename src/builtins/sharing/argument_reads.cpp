@@ -2,8 +2,9 @@
 // first entries of DynamicRegister::kProcessLocals, from just before the call until the callee's
 // entry.
 
+#include <boost/container/small_vector.hpp>
+
 #include "compiler/parameter_uses.h"
-#include "data/lists.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 /// Bounds the reads that a chain of calls accumulates. Those of the latest calls are kept.
 constexpr size_t kMaxForwardedCount = 16;
+
+using ValueBuffer = boost::container::small_vector<Value, kMaxForwardedCount>;
 
 enum EntrySlot : uint8_t { kProcedureName, kIndex, kReads };
 
@@ -24,23 +27,25 @@ Value get_local_key() {
 /// of the former, or #f.
 Value take_argument_reads(CallContext& call, Value procedure_name, Value index) {
   Value reads = kFalse;
-  std::vector<Value> locals;
-  for (const Value local : ListElements(call.get_dynamic(DynamicRegister::kProcessLocals))) {
-    const Value entry = get_cdr(local);
-    const bool is_entry = get_car(local) == get_local_key();
-    if (is_entry && load_slot(entry, kProcedureName) != procedure_name) continue;
-    if (is_entry && load_slot(entry, kIndex) == index) {
+  ValueBuffer kept_locals;
+  Value locals = call.get_dynamic(DynamicRegister::kProcessLocals);
+  for (; locals.is_pair() && get_car(get_car(locals)) == get_local_key();
+       locals = get_cdr(locals)) {
+    const Value entry = get_cdr(get_car(locals));
+    if (load_slot(entry, kProcedureName) != procedure_name) continue;
+    if (load_slot(entry, kIndex) == index) {
       reads = load_slot(entry, kReads);
     } else {
-      locals.push_back(local);
+      kept_locals.push_back(get_car(locals));
     }
   }
-  call.set_dynamic(DynamicRegister::kProcessLocals, call.get_heap().make_list(locals));
+  for (const Value local : kept_locals) locals = call.get_heap().make_pair(local, locals);
+  call.set_dynamic(DynamicRegister::kProcessLocals, locals);
   return reads;
 }
 
 void put_argument_reads(CallContext& call, Value procedure_name, Value index, RestArguments parts) {
-  std::vector<Value> reads;
+  ValueBuffer reads;
   std::ranges::copy_if(parts, std::back_inserter(reads),
                        [](Value part) { return !part.is_false() && !VectorRef::matches(part); });
   for (const Value part : parts) {
@@ -53,7 +58,9 @@ void put_argument_reads(CallContext& call, Value procedure_name, Value index, Re
   take_argument_reads(call, procedure_name, index);
   Heap& heap = call.get_heap();
   const Value entry = heap.make_object(
-      ObjectType::kVector, {procedure_name, index, heap.make_object(ObjectType::kVector, reads)});
+      ObjectType::kVector,
+      {procedure_name, index,
+       heap.make_object(ObjectType::kVector, std::span(reads.data(), reads.size()))});
   call.set_dynamic(DynamicRegister::kProcessLocals,
                    heap.make_pair(heap.make_pair(get_local_key(), entry),
                                   call.get_dynamic(DynamicRegister::kProcessLocals)));

@@ -103,6 +103,19 @@
 (check-message 'stored (lambda (receiver) (send-second receiver total 1)))
 (check-message 'stored (lambda (receiver) (send-value (self) total) (send-value receiver 1)))
 
+;; The callee's send is the first of the cell.
+(let* ((count 0) (old count))
+  (send-value (self) (lambda () (set! count (+ old 1))))
+  (let* ((store! (recv))
+         (parent (self))
+         (other-count 0)
+         (other-old other-count)
+         (writer (spawn (lambda () (let ((thunk (recv))) (recv) (send parent (try-store thunk)))))))
+    (send-value writer (lambda () (set! other-count (+ other-old 1))))
+    (set! other-count 100)
+    (send writer 'start)
+    (check-equal (list (try-store store!) (recv)) '(stored conflict))))
+
 ;; A task captures the parameter.
 (define (store-in-task value)
   (await (async (lambda () (try-store (lambda () (set! total (+ value 1))))))))
