@@ -20,6 +20,7 @@ constexpr size_t kMappedChunkWords = (Chunk::kMappedSize - sizeof(Chunk)) / size
 void Collector::collect(CollectionKind kind, RootScanner& roots) {
   PrivateHeap& old = *heap_.old_;
   kind_ = kind;
+  const int64_t initial_old_epoch = old.move_epoch_;
   Chunk* condemned_chunks = nullptr;
   if (kind == CollectionKind::kMajor) {
     condemned_begin_ = shared_space_base + kSharedSpaceSize;
@@ -47,12 +48,31 @@ void Collector::collect(CollectionKind kind, RootScanner& roots) {
     heap_.overlay_->visit_applied_values([this](Value& slot) { visit(slot); });
   scan_survivors();
   if (!ephemerons_.empty()) process_ephemerons();
+  if (old.segment_use_) update_identities(initial_old_epoch);
   if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
 
   if (kind == CollectionKind::kMajor) {
     PrivateHeap::free_chunks(condemned_chunks);
     finish_major_collection(roots);
   }
+}
+
+void Collector::update_identities(int64_t initial_old_epoch) {
+  SegmentUse& use = *heap_.old_->segment_use_;
+  use.young_identities.set_epoch(heap_.get_young_epoch());
+  use.old_identities.set_epoch(initial_old_epoch);
+  const auto move_survivors = [&](ObjectIdentities& identities) {
+    const auto hashes = identities.take_hashes();
+    use.old_identities.set_epoch(heap_.get_old_epoch());
+    for (const auto& [object, hash] : hashes) {
+      if (!is_reachable(object)) continue;
+      const Value* words = object.get_address();
+      const Value survivor = words[0] == kForwarded ? words[1] : object;
+      if (!is_in_shared_space(survivor)) use.old_identities.add_hash(survivor, hash);
+    }
+  };
+  if (kind_ == CollectionKind::kMajor) move_survivors(use.old_identities);
+  move_survivors(use.young_identities);
 }
 
 void Collector::compact_heap(RootScanner& roots) {

@@ -57,6 +57,8 @@ class Collector {
   bool is_reachable(Value value) const;
   void wake_ephemerons(Value key);
   void process_ephemerons();
+  /// `initial_old_epoch` is that of the old generation before this collection.
+  void update_identities(int64_t initial_old_epoch);
   void sweep_large_objects();
   void finish_major_collection(RootScanner& roots);
   void replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root);

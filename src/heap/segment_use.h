@@ -6,6 +6,7 @@
 #include <optional>
 
 #include <memory>
+#include "heap/object_identities.h"
 #include "heap/referrer_index.h"
 #include "heap/segment_overlay.h"
 
@@ -22,6 +23,9 @@ struct SegmentUse {
   boost::container::flat_set<const Segment*> segments_to_copy;
   std::optional<SegmentOverlay> overlay;
   std::unique_ptr<ReferrerIndex> referrer_index;
+  /// Of the objects in large task captures.
+  ObjectIdentities young_identities;
+  ObjectIdentities old_identities;
   bool has_shared_cell = false;  ///< Whether the process has shared a cell on this node.
 
   // The history from which src/codec decides whether to move a large graph into a segment.

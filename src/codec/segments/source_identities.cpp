@@ -11,19 +11,22 @@ namespace alate {
 std::vector<SourceIdentity> list_source_identities(Heap& heap, const GraphCopy& copy,
                                                    const GraphCopy::SourceLog& log) {
   std::vector<SourceIdentity> identities;
-  const auto add_identity = [&](Value source, uint64_t offset, uint64_t space, uint64_t address) {
-    if (!is_number(source) && !source.is_closure() && !EnvironmentRef::matches(source))
-      identities.push_back({offset, mix_bits(mix_bits(space) + address)});
+  const auto has_identity = [](Value source) {
+    return !is_number(source) && !source.is_closure() && !EnvironmentRef::matches(source);
   };
+  SegmentUse& use = heap.get_segment_use();
+  use.young_identities.set_epoch(heap.get_young_epoch());
+  use.old_identities.set_epoch(heap.get_old_epoch());
   for (const auto& [address, offset] : log) {
     const Value source = Value::from_address(address, get_pointer_tag(*address));
-    add_identity(source, offset,
-                 heap.is_young(source) ? heap.get_young_epoch() : heap.get_old_epoch(),
-                 source.get_bits());
+    ObjectIdentities& generation =
+        heap.is_young(source) ? use.young_identities : use.old_identities;
+    if (has_identity(source)) identities.push_back({offset, generation.obtain_hash(source)});
   }
   for (const auto& [source, offset] : copy.get_segment_object_copies()) {
     const SegmentInstance& segment = *SegmentInstance::find_containing(source);
-    add_identity(source, offset.get_bits(), segment.id, segment.get_offset(source));
+    const uint64_t hash = mix_bits(mix_bits(segment.id) + segment.get_offset(source));
+    if (has_identity(source)) identities.push_back({offset.get_bits(), hash});
   }
   return identities;
 }

@@ -8,7 +8,7 @@ namespace alate {
 /// Identifies the original of one object of a FlatGraph.
 struct SourceIdentity {
   uint64_t offset;  ///< In bytes, in the graph; may be tagged.
-  /// Differs for distinct objects in the cluster. It changes when a collection may move the object.
+  /// Differs for distinct objects in the cluster. It rarely changes for one object.
   uint64_t hash;
 };
 
