@@ -1,0 +1,22 @@
+;; A loop that calls a setter of a private box is as fast if one operand was read once, before the
+;; loop, from a shared variable. The control does not share the variable.
+;; case: exclusive severity=3
+(define rate 1.)
+(set! rate 2.)
+(define (get-rate) rate)
+(define (store-value! cell value) (set-box! cell value))
+(define (accumulate-rate count)
+  (let ((total (box 0.)) (rate (get-rate)))
+    (do ((index 0 (+ index 1))) ((= index count) (unbox total))
+      (store-value! total (+ (unbox total) rate)))))
+(define (measure-jiffies)
+  (apply min (map (lambda (index)
+                    (let ((start (current-jiffy)))
+                      (accumulate-rate 20000000)
+                      (- (current-jiffy) start)))
+                  (iota 5))))
+(define baseline (measure-jiffies))
+(unless (get-environment-variable "CASE_CONTROL") (await (async (lambda () rate))))
+(define ratio (/ (measure-jiffies) (inexact baseline)))
+(format #t "expected: ratio <= 8~%actual: ~a~%" ratio)
+(exit (<= ratio 8))
