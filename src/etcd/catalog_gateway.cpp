@@ -133,7 +133,10 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
       return record != peer.second.records.end() && record->second.is_inactive;
     });
   }
-  for (const CatalogMember& member : own_status.member_list.members) {
+  std::vector<CatalogMember> members = own_status.member_list.members;
+  if (const StoreId store_id = own_status.member_list.removed_store_id; store_id != 0)
+    members.push_back({.store_id = store_id, .is_learner = true});
+  for (const CatalogMember& member : members) {
     CatalogStatus::Member& entry = status.members.emplace_back();
     entry.store_id = member.store_id;
     entry.role = member.is_learner ? Role::kLearner : Role::kVoter;
@@ -148,7 +151,8 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
     entry.contact = CatalogStatus::Contact::kLive;
-    entry.learner_revision = store.learner_revision;
+    // Until a new learner is ready, a recovery there uses its former replica.
+    if (store.health.is_ready) entry.learner_revision = store.learner_revision;
     entry.is_inactive =
         store.is_inactive || (member.store_id == store_id_ && is_recorded_as_inactive_);
     // Without a quorum no member serves, so a hung one cannot be told from the others.

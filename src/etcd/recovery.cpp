@@ -107,6 +107,7 @@ std::map<StoreId, std::string> read_member_addresses(const StoreDirectory& direc
 }  // namespace
 
 RecoveryReport recover_catalog(const StoreDirectory& directory) {
+  directory.restore_former_etcd_files();
   if (!fs::exists(directory.get_etcd_path() / "member")) {
     throw std::runtime_error(directory.get_data_path().string() +
                              " has no replica of the catalog; recover on a voter or a learner");

@@ -19,6 +19,7 @@ namespace alate {
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = size_t{256} << 10;
+constexpr uint64_t kLogSegmentBytes = 64'000'000;
 constexpr char kGatewayPrefix[] = "gateway";
 
 namespace {
@@ -216,6 +217,9 @@ bool StoreDirectory::has_etcd_log() const {
 void StoreDirectory::save_state(const SupervisorState& state,
                                 const SupervisorState& saved_state) const {
   const bool has_new_identity = state.identity != saved_state.identity;
+  std::error_code ignored;
+  // A crash may have interrupted the deletion below.
+  if (saved_state.member.has_log) fs::remove_all(get_former_etcd_path(), ignored);
   // load_state() ignores the member file until the identity has a cluster id.
   if (has_new_identity || state.member != saved_state.member) {
     replace_stamped_file_durably(get_member_path(), [&](uint64_t birth_time) {
@@ -227,6 +231,34 @@ void StoreDirectory::save_state(const SupervisorState& state,
   // It follows the member file, so that it never names a run that the disk lacks.
   if (!state.member.runs.empty() && state.member.runs != saved_state.member.runs)
     save_last_run(state);
+  if (state.member.has_log) fs::remove_all(get_former_etcd_path(), ignored);
+}
+
+void StoreDirectory::retire_etcd_files() const {
+  const fs::path former_path = get_former_etcd_path();
+  const bool was_disk_full = is_disk_full();  // The previous attempt may have failed for that.
+  // If both exist, the files at etcd's path are of a member that never caught up.
+  if (fs::exists(get_etcd_path()) && !fs::exists(former_path))
+    fs::rename(get_etcd_path(), former_path);
+  fs::remove_all(get_etcd_path());
+  std::error_code error;
+  const uint64_t database_bytes = fs::file_size(former_path / "member/snap/db", error);
+  // The new member allocates two log segments, and the database may have grown.
+  const uint64_t required_bytes = 2 * database_bytes + 3 * kLogSegmentBytes;
+  if (error || was_disk_full || fs::space(get_data_path()).available < required_bytes)
+    fs::remove_all(former_path);
+}
+
+void StoreDirectory::restore_former_etcd_files() const {
+  if (!fs::exists(get_former_etcd_path()) || read_optional_member().has_log) return;
+  fs::remove_all(get_etcd_path());
+  fs::rename(get_former_etcd_path(), get_etcd_path());
+}
+
+void StoreDirectory::delete_etcd_files() const {
+  std::error_code ignored;
+  for (const fs::path& path : {get_etcd_path(), get_former_etcd_path()})
+    fs::remove_all(path, ignored);
 }
 
 void StoreDirectory::sync_etcd_directories() const {
@@ -262,7 +294,6 @@ std::vector<fs::path> StoreDirectory::list_etcd_files() const {
 }
 
 bool StoreDirectory::is_disk_full() const {
-  constexpr uint64_t kLogSegmentBytes = 64'000'000;
   constexpr uint64_t kMinInodeCount = 8;  // For its sockets and its temporary files.
   struct statvfs disk {};
   if (::statvfs(get_data_path().c_str(), &disk) != 0) return false;

@@ -13,6 +13,7 @@ namespace alate {
 ///   data/identity.json    StoreIdentity
 ///   data/member.json      LocalMemberState, with a checksum
 ///   data/etcd/            etcd's data directory, if the store is a member
+///   data/etcd.former/     that of its previous membership, until the new member has caught up
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
 ///   last_run.json         LastRunRecord, by which a rollback of data/ is recognized
@@ -54,6 +55,13 @@ class StoreDirectory {
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
+  /// Frees etcd's path for a new member. If space allows, the last complete replica is kept for a
+  /// recovery, until save_state() records LocalMemberState::has_log.
+  void retire_etcd_files() const;
+  /// Replaces the files of a member that has not caught up with those that were kept, if any.
+  void restore_former_etcd_files() const;
+  /// Includes those that were kept. Ignores failures.
+  void delete_etcd_files() const;
   /// Sorted, and without temporary files.
   std::vector<std::filesystem::path> list_etcd_files() const;
   /// Whether etcd could not allocate another segment of its log, or create a snapshot.
@@ -70,6 +78,7 @@ class StoreDirectory {
  private:
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
   std::filesystem::path get_former_identity_path() const { return root_ / "former_identity.json"; }
+  std::filesystem::path get_former_etcd_path() const { return get_data_path() / "etcd.former"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
   std::filesystem::path get_last_run_path() const { return root_ / "last_run.json"; }
   bool is_rolled_back(const SupervisorState& state) const;

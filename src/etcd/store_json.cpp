@@ -7,7 +7,7 @@
 namespace alate {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogMember, etcd_id, store_id, key, is_learner)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members, removed_store_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run, is_inactive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
@@ -49,6 +49,8 @@ void remove_unused_fields(json& content) {
   for (json& entry : content["records"]) {  // Pairs of a store id and a PeerRecord.
     if (!entry[1].value("is_inactive", false)) entry[1].erase("is_inactive");
   }
+  if (json& list = content["member_list"]; list["removed_store_id"] == 0)
+    list.erase("removed_store_id");
   if (!content.value("is_copy", false)) content.erase("is_copy");
 }
 

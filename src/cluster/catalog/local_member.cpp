@@ -104,6 +104,8 @@ void LocalMember::forget_former_address(const std::string& address) {
 
 void LocalMember::forget_address(StoreId store_id) {
   state_.member.former_addresses.erase(store_id);
+  if (state_.member.member_list.removed_store_id == store_id)
+    state_.member.member_list.removed_store_id = 0;
   if (store_id == state_.identity.store_id || peers_.contains(store_id) ||
       state_.member.member_list.has_store(store_id)) {
     return;
@@ -133,13 +135,28 @@ void LocalMember::handle_etcd_health(const EtcdHealth& health, uint64_t log_inde
   member.has_log = true;
   if (!is_verified_) health_.is_serving = health_.is_leader = false;
   is_trusted_ |= health_.is_serving;
-  if (health_.is_leader) member.member_list = member_list;
+  if (health_.is_leader)
+    member.member_list = {member_list.term, member_list.members, find_removed_store(member_list)};
   if (const std::pair position(health.term, log_index);
       position != recorded_position_ && now >= next_progress_time_) {
     recorded_position_ = position;
     next_progress_time_ = now + kProgressInterval;
     ++member.runs.back().progress;
   }
+}
+
+StoreId LocalMember::find_removed_store(const MemberList& new_list) const {
+  const auto is_on_other_machine = [this](StoreId store_id) {
+    const auto record = state_.member.records.find(store_id);
+    return record != state_.member.records.end() && record->second.machine != options_.machine;
+  };
+  if (std::ranges::any_of(new_list.members, is_on_other_machine, &CatalogMember::store_id))
+    return 0;
+  const MemberList& old_list = state_.member.member_list;
+  for (const CatalogMember& member : old_list.members) {
+    if (is_on_other_machine(member.store_id)) return member.store_id;
+  }
+  return is_on_other_machine(old_list.removed_store_id) ? old_list.removed_store_id : 0;
 }
 
 void LocalMember::handle_etcd_failure(Instant now) {
@@ -263,7 +280,10 @@ bool LocalMember::should_run_etcd() const {
 }
 
 bool LocalMember::should_delete_etcd_files() const {
-  return phase_ == MemberPhase::kSpare && saved_state_.member.key == 0 && find_leader() != nullptr;
+  if (phase_ != MemberPhase::kSpare || saved_state_.member.key != 0 || is_joining_) return false;
+  const SupervisorStatus* const leader = find_leader();
+  return leader != nullptr &&
+         std::ranges::count(leader->settled_tokens, make_status().get_token()) != 0;
 }
 
 bool LocalMember::may_replicate_with(StoreId store_id) const {

@@ -51,8 +51,8 @@ class LocalMember {
   void handle_verification(bool is_intact);
   /// The owner has stopped etcd for good, and synced its files, which have `digest`.
   void handle_clean_stop(uint64_t digest);
-  /// For a decommissioned store, whose machine may now start another cluster. Does nothing while
-  /// the store is live or a member.
+  /// For a decommissioned store, whose machine may now start another cluster. The address stays
+  /// while the store is live or a member.
   void forget_address(StoreId store_id);
   /// The store at `address` has a cluster id, so it cannot bootstrap a cluster.
   void forget_former_address(const std::string& address);
@@ -71,6 +71,7 @@ class LocalMember {
   bool is_trusted() const { return is_trusted_; }
   /// If false, the member does not serve until handle_verification().
   bool is_verified() const { return is_verified_; }
+  /// Whether the leader has removed this store, and has complete members without it.
   bool should_delete_etcd_files() const;
   /// Whether etcd may exchange Raft messages with that of `store_id`.
   bool may_replicate_with(StoreId store_id) const;
@@ -86,6 +87,8 @@ class LocalMember {
   /// The live peer that leads, or null.
   const SupervisorStatus* find_leader() const;
   bool can_elect_leader(const SupervisorStatus& own_status) const;
+  /// The MemberList::removed_store_id of `new_list`, which follows the current list.
+  StoreId find_removed_store(const MemberList& new_list) const;
   void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
   bool may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const;

@@ -34,6 +34,9 @@ struct CatalogMember {
 struct MemberList {
   uint64_t term = 0;
   std::vector<CatalogMember> members;
+  /// If all members are on one machine: the last one on another, until it is decommissioned. Puts
+  /// still need a copy there.
+  StoreId removed_store_id = 0;
 
   const CatalogMember* find_member(MemberKey key) const {
     const auto member = std::ranges::find(members, key, &CatalogMember::key);

@@ -79,6 +79,27 @@ TEST_F(LocalMemberTest, VoterWithoutAQuorumIsSettledOnlyOnceItsRunIsSaved) {
   EXPECT_TRUE(member_->is_settled(member_->make_status(), now_));
 }
 
+TEST_F(LocalMemberTest, RemovedStoreOfTheSecondMachineIsListedUntilItRejoinsOrIsDecommissioned) {
+  const MemberList only_voter{4, {{1, kSelf, kOwnKey}}};
+  const MemberList with_learner{4, {{1, kSelf, kOwnKey}, {2, kPeer, 22, /*is_learner=*/true}}};
+  voter_.member.member_list = with_learner;
+  voter_.member.records[kPeer].machine = "b";
+  start_member(voter_);
+  advance_time(1s);
+  member_->handle_verification(true);
+  const auto observe_members = [&](const MemberList& list) {
+    member_->handle_etcd_health({.is_ready = true, .is_serving = true, .is_leader = true}, 1, list,
+                                now_);
+    return member_->make_status().member_list.removed_store_id;
+  };
+  EXPECT_EQ(observe_members(only_voter), kPeer);
+  EXPECT_EQ(observe_members(only_voter), kPeer);
+  EXPECT_EQ(observe_members(with_learner), 0);
+  EXPECT_EQ(observe_members(only_voter), kPeer);
+  member_->forget_address(kPeer);
+  EXPECT_EQ(observe_members(only_voter), 0);
+}
+
 TEST_F(LocalMemberTest, EmptyFirstAddressAdoptsTheClusterOfAPeer) {
   start_member({{9}}, {"a:1", "b:1"});
   receive_status(member_->make_status(), "a:1");
@@ -212,6 +233,9 @@ TEST_F(LocalMemberTest, OldDiskStaysRetiredAcrossRestartsAndRejoinsUnderANewKey)
 
   make_peer_leader();
   peer_.member_list.members.erase(peer_.member_list.members.begin());
+  receive_status(peer_);
+  EXPECT_FALSE(member_->should_delete_etcd_files());
+  peer_.settled_tokens = {member_->make_status().get_token()};
   receive_status(peer_);
   EXPECT_TRUE(member_->should_delete_etcd_files());
   const MemberKey new_key = member_->make_status().key;
