@@ -90,6 +90,23 @@ class Supervisor final : public CatalogSupervisor {
       member_.handle_etcd_failure(Clock::now());
     }
     reconcile_state();
+    maintain_disk();
+  }
+
+  /// A disk that hangs must not block the gateway. A later run of etcd follows the deletion,
+  /// because its state is saved on the same thread.
+  void maintain_disk() {
+    if (status_.health.is_serving) is_disk_full_ = false;
+    if (status_.health.is_serving || has_stopped_ || std::exchange(is_maintaining_disk_, true))
+      return;
+    disk_thread_.post_task([this, should_delete = member_.should_delete_etcd_files()] {
+      if (std::error_code ignored; should_delete)
+        std::filesystem::remove_all(directory_.get_etcd_path(), ignored);
+      thread_.post_task([this, is_disk_full = directory_.is_disk_full()] {
+        is_maintaining_disk_ = false;
+        is_disk_full_ = is_disk_full;
+      });
+    });
   }
 
   void reconcile_state() {
@@ -117,7 +134,7 @@ class Supervisor final : public CatalogSupervisor {
     if (const CatalogMember* self = status.member_list.find_member(status.key);
         self != nullptr && self->is_learner)
       status.learner_revision = observation_.revision;
-    status.is_disk_full = !status.health.is_serving && directory_.is_disk_full();
+    status.is_disk_full = !status.health.is_serving && is_disk_full_;
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
     if (member_.is_verified() && change.kind == ChangeKind::kNone)
       etcd_.get_verifier().reset_result();
@@ -201,8 +218,6 @@ class Supervisor final : public CatalogSupervisor {
       log_error("etcd_failed", {{"reason", error.what()}});
       member_.handle_etcd_failure(now);
     }
-    if (std::error_code ignored; member_.should_delete_etcd_files())
-      std::filesystem::remove_all(directory_.get_etcd_path(), ignored);
   }
 
   /// Whether `change` may discard an intact replica, or copy the leader's database to another.
@@ -314,6 +329,8 @@ class Supervisor final : public CatalogSupervisor {
   Instant observation_time_;
   Instant drain_start_time_ = Clock::now();
   bool is_saving_ = false;
+  bool is_maintaining_disk_ = false;
+  bool is_disk_full_ = false;
   bool has_save_failed_ = false;
   bool has_replaced_corrupt_member_ = false;
   bool is_stopping_ = false;
