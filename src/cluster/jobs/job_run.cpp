@@ -177,7 +177,7 @@ void JobRun::stop_thunk() {
 }
 
 bool JobRun::is_repeatable() const {
-  if (phase_ >= Phase::kStoringOutcome) return false;
+  if (!was_thunk_repeatable_) return false;
   return !needs_claim_ && !(group_ && group_->tasks[0].exclusivity == Exclusivity::kDatasetPut);
 }
 

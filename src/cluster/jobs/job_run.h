@@ -147,6 +147,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   std::map<TimerId, ReplyAddress> waiters_;
 
   JobRecord outcome_;
+  bool was_thunk_repeatable_ = true;  // When it ended.
   SharedBytes stored_result_;
   std::string space_failure_;           // Set while the disks have no space for the result.
   StorageQuota::Charge result_charge_;  // Set once the result has had to wait.

@@ -40,6 +40,7 @@ void JobRun::handle_thunk_exit() {
 }
 
 void JobRun::finish_job(JobState state, std::string failure, Payload result) {
+  was_thunk_repeatable_ = is_repeatable();
   set_phase(Phase::kStoringOutcome);
   stop_thunk();
   outcome_ = make_ended_record(get_status(), state, std::move(failure));
