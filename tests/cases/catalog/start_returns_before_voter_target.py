@@ -7,10 +7,12 @@ from harness import IS_CONTROL, Cluster, check_equal
 
 ROUND_COUNT = 12
 
-cluster = Cluster("abcd", has_namespaces=True)
+# The puts are serial, so that each is a log entry. They are fastest on one machine.
+cluster = Cluster("a", has_namespaces=True)
 cluster.connect_client().run_setup(f"""
   (for-each (lambda (index) (dataset-put! index index))
             (iota {10 if IS_CONTROL else 11000}))""", 120)
+cluster.start_machines("bcd")
 for index in range(ROUND_COUNT):
     try:
         cluster.start_machines("e", is_empty=True)
