@@ -10,5 +10,6 @@
   cannot write, as larger ones always did, until it returns or is decommissioned.
 - **Limit:** "The catalog works without the learner" is kept where the learner is known not to run: it has been drained or stopped,
   or its host refuses connections. Only one disk exists then. Jobs and drops do not wait: `backup_of_lagging_learner_loses_job.py`
-  requires both to work while the learner's etcd is stalled, and markers do not hold running jobs.
+  requires both to work while the learner's etcd is stalled, and markers do not hold running jobs. That breaks no promise: two
+  machines must survive a power loss, which `only_voter_survives_power_loss.py` checks, but the loss of a disk is covered only from three.
 - **Tests:** `put_on_only_voter_is_lost.py`, `put_with_stalled_learner_is_lost.py` and `put_works_without_learner.py` in `tests/cases/catalog`.

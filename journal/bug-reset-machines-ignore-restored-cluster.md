@@ -6,6 +6,8 @@
 - **Cause:** They look like a first start unless a member dials them, and the recovery erased the members' addresses.
 - **Fix:** A member saves its own address, and the recovery keeps that and the others'. The recovered store dials each until a store with a cluster id
   answers there, or its store is decommissioned. So a copy that is recovered beside the running original leaves it alone.
-- **Cost:** Two fields in `member.json`. A backup by 0.2.0 lacks the copied machine's own address. Machines that start before the recovered one
-  still make a new cluster: nothing distinguishes that from a reset of the whole cluster.
+- **Cost:** Two fields in `member.json`. A backup by 0.2.0 lacks the copied machine's own address.
+- **Still open:** Machines that start before the recovered one, and list only each other, make a new cluster. They have the same files, options
+  and messages as after a reset of the whole cluster, when they must do so. Nor may they change clusters later, because that would lose
+  their own puts, and let a restored copy take over a running cluster. `reset_machines_start_before_recovered_one.py` is an expected failure.
 - **Test:** `reset_machines_ignore_restored_cluster.py` and `restored_copy_disturbs_original.py` in `tests/cases/catalog`.

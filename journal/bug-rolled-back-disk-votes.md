@@ -8,6 +8,13 @@
   as a copy, which does not vote until every member has met it or a quorum has replaced it. This covers a rollback of a data volume,
   and a restore of `DIR/data` on a file system without birth times.
 - **Cost:** One unsynced write with each save of `member.json`.
-- **Still open:** A rollback of all of `DIR`. b and c then have the same inputs as in a history without the put, in which they must
-  resume by themselves. Telling the two apart needs a counter outside the machine's storage, or every voter at each restart.
+- **Still open:** A rollback of all of `DIR`. No fix exists for a rollback of the whole machine. Take two histories in which b stops, c
+  stops, a is later lost, and b and c start:
+  1. c stayed stopped. b and c are a majority with their disks, so they must resume by themselves, and accept a put of an unused name.
+  2. c ran in between, confirmed a put of that name with a, and was rolled back. The second put must be refused.
+
+  b and c have the same files and get the same messages in both, so they act alike and break one of the two promises.
+- **Rejected:** Waiting for each voter that was running when this one stopped fails history 1, which needs no faulty disk. One more
+  record outside `DIR` is rolled back with the machine, and the service may write nowhere else. A hardware counter is not available on most hosts.
+  The inode change time would pass the case, but a real rollback restores it too.
 - **Tests:** `tests/cases/catalog/rolled_back_disk_votes.py`; `rolled_back_state_directory_votes.py` is an expected failure.
