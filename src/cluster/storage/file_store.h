@@ -77,7 +77,8 @@ class FileStore {
   void clear_caches();
 
   /// Stores `content` for `user`. `on_done` may run during the call. With `allows_one_machine`, a
-  /// machine with a majority of the voters suffices while no other is reachable.
+  /// machine with a majority of the voters suffices while no other is reachable. Without it, the
+  /// other must be known to have stopped.
   void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done,
                   bool allows_one_machine = false) {
     prepare_write(user, content, std::move(on_done), allows_one_machine)({});

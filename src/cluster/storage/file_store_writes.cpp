@@ -101,10 +101,19 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     std::ranges::sort(new_targets, {}, &Target::rank);
     std::ranges::move(new_targets, std::back_inserter(targets_));
     if (is_enabled(Safeguard::kWriteQuorum)) required_count_ = stores.get_required_machine_count();
+    if (is_one_machine_sufficient()) required_count_ = 1;
+  }
+
+  bool is_one_machine_sufficient() const {
     const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
-    if (allows_one_machine_ && machines.size() == 1 &&
-        has_voter_majority(context_, *machines.begin()))
-      required_count_ = 1;
+    if (machines.size() != 1 || !has_voter_majority(context_, *machines.begin())) return false;
+    // A live learner without a server can keep the second copy of a record, but not a replica.
+    const auto is_live_elsewhere = [&](const CatalogStatus::Member& member) {
+      return member.contact == CatalogStatus::Contact::kLive && !machines.contains(member.machine);
+    };
+    return allows_one_machine_ ||
+           (!check_second_copy(context_, "write a file") &&
+            std::ranges::none_of(context_.host.get_catalog_members(), is_live_elsewhere));
   }
 
   void fail_write() {
