@@ -48,6 +48,7 @@ struct SampleRow {
   bool has_colon = false;          // After the first label only, as in "Source: vendor".
   bool starts_with_key = false;    // Its first cell ends with a colon, as in "Account:,ABC".
   bool starts_with_empty_cell = false;
+  bool starts_with_date_name = false;
   std::string_view identifier_prefix;  // Its first cell without the final digits: "T" for "T17".
 
   bool has_only_common_names() const {
@@ -93,8 +94,10 @@ bool is_common_column_name(std::string_view text) {
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
   SampleRow row{.field_count = fields.size(), .starts_with_empty_cell = fields[0].text.empty()};
   row.is_comment = !fields[0].is_quoted && fields[0].text.starts_with("# ");
-  row.identifier_prefix =
-      fields[0].text.substr(0, fields[0].text.find_last_not_of("0123456789") + 1);
+  const std::string_view key = fields[0].text;
+  if (!key.empty() && is_ascii_digit(key.back()))
+    row.identifier_prefix = key.substr(0, key.find_last_not_of("0123456789") + 1);
+  row.starts_with_date_name = boost::algorithm::iends_with(key, "date");
   std::set<std::string_view> texts;
   for (size_t index = 0; index < fields.size(); ++index) {
     if (fields[index].text.empty()) continue;
@@ -346,7 +349,7 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
       if (rows[other].has_dates()) break;
       const bool labels_dates =
           rows[other + 1].date_mask[1] &&
-          (!rows[other].starts_with_label ||
+          (other > 1 || rows[other].identifier_prefix.empty() ||
            rows[other].identifier_prefix != rows[other + 1].identifier_prefix);
       if (rows[other].has_only_names() && (is_separate(other) || labels_dates))
         throw_unclear_header(rows[0], rows[other]);
@@ -365,7 +368,8 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
     const bool labels_second_column = leads_to_numbers(rows, index + 1) || row.common_name_mask[1];
     const bool is_unambiguous =
         rows[0].starts_with_key ||
-        (rows[index + 1].date_mask[0] && (rows[0].has_colon || labels_second_column));
+        (rows[index + 1].date_mask[0] &&
+         (rows[0].has_colon || row.starts_with_date_name || labels_second_column));
     if (is_narrower || rows[0].is_comment
             ? is_separate(index) || is_marked || (rows[0].is_comment && labels_values)
             : data_width == 2 && (is_separate(index) || (labels_values && is_unambiguous))) {
