@@ -9,6 +9,8 @@ using Kind = MemberChange::Kind;
 
 /// etcd admits one learner at a time, so one that does not catch up must make room.
 constexpr std::chrono::minutes kCatchUpTimeout{2};
+/// Installing a snapshot on a busy disk can silence a learner, and would silence the next one too.
+constexpr std::chrono::seconds kLearnerSilenceTimeout = kVoterReplacementDelay;
 
 }  // namespace
 
@@ -69,6 +71,10 @@ void VoterPlanner::observe_members(Candidates& candidates, const MemberList& mem
   }
   for (Candidate& candidate : candidates) {
     if (candidate.is_learner()) learner_times_[candidate.store_id] = now;
+    if (candidate.is_learner() && candidate.status != nullptr) {
+      learner_silence_deadline_ =
+          candidate.status->health.is_ready ? now : now + kLearnerSilenceTimeout;
+    }
     if (!candidate.is_voter()) continue;
     Instant& serving_time = serving_times_.try_emplace(candidate.member->key, now).first->second;
     if (candidate.is_serving()) serving_time = now;
@@ -181,6 +187,8 @@ MemberChange VoterPlanner::plan_addition(const Candidates& candidates, Instant n
   if (learner != candidates.end()) {
     if (!learner->should_vote) {
       const bool must_leave = missing != candidates.end() || learner->is_decommissioned;
+      if (must_leave && learner->status == nullptr && now < learner_silence_deadline_)
+        return {Kind::kWait};
       return {must_leave ? Kind::kRemove : Kind::kNone, *learner->member};
     }
     if (now - change_time_ >= kCatchUpTimeout && !learner->status->health.is_ready)

@@ -85,6 +85,7 @@ class VoterPlanner {
   Instant change_time_;  // When `member_list_` was first seen.
   std::map<MemberKey, Instant> serving_times_;
   std::map<StoreId, Instant> learner_times_;  // So that a store that fails to join lets others try.
+  Instant learner_silence_deadline_;
 };
 
 }  // namespace alate

@@ -140,6 +140,15 @@ TEST_F(VoterPlannerTest, LearnerThatDoesNotCatchUpMakesRoom) {
   EXPECT_EQ(apply_changes(10min), "-b+c^c+d^d");
 }
 
+TEST_F(VoterPlannerTest, LearnerThatIsCatchingUpOutlastsABriefSilence) {
+  start_stores("bcd");
+  slow_learners_ = {'b'};
+  EXPECT_EQ(apply_changes(), "+b...");
+  stores_.erase('b');
+  EXPECT_EQ(apply_changes(3s), "...");
+  EXPECT_EQ(apply_changes(kVoterReplacementDelay), "-b+c^c+d^d");
+}
+
 TEST_F(VoterPlannerTest, DrainMovesLeadershipAndKeepsTheVote) {
   start_stores("bcd");
   apply_changes();
