@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/log.h"
@@ -30,6 +31,7 @@ constexpr Duration kAttachRetryInterval = 20ms;
 constexpr Duration kUseCheckInterval = 2s;
 /// A router that is not stopped by a signal may only be waiting for a core.
 constexpr Duration kMaxStallTime = 1500ms;
+constexpr Duration kLastFramesTimeout = 1s;
 constexpr int kRouterNiceness = -10;
 
 RouterServerOptions make_server_options(const ClusterDirectory& directory,
@@ -86,16 +88,24 @@ void serve_cluster(const ClusterDirectory& directory) {
     stopper.emplace(directory, *supervisor);
   }
   RouterServer server(options);
+  std::promise<void> frames_forwarded;
+  const std::future<void> forwarding_end = frames_forwarded.get_future();
   std::optional<TerminationWatcher> termination_watcher;
   if (stopper) {
     stopper->start_catalog();
-    termination_watcher.emplace([&] { stopper->stop_catalog(); });
+    termination_watcher.emplace([&] {
+      stopper->stop_catalog();
+      server.stop();
+      forwarding_end.wait_for(kLastFramesTimeout);
+    });
   }
   write_startup_report(kReadyReport);
   finish_startup_reports();
   log_info("router_ready", {{"os_pid", ::getpid()}});
   stop_when_unused(server, [&] { return is_cluster_in_use(directory, configuration); });
   server.run();
+  server.forward_last_frames();
+  frames_forwarded.set_value();
   if (configuration.client_pid != 0) std::filesystem::remove_all(directory.get_path());
 }
 

@@ -48,6 +48,14 @@ void RouterServer::run() {
   }
 }
 
+void RouterServer::forward_last_frames() {
+  // It gives peers time to read those frames before their connections close.
+  constexpr Duration kLingerTime = std::chrono::milliseconds(20);
+  forward_frames(Duration::zero());
+  for (const Instant deadline = Clock::now() + kLingerTime; Clock::now() < deadline;)
+    forward_frames(deadline - Clock::now());
+}
+
 bool RouterServer::forward_frames(Duration timeout, Urgency urgency) {
   reactor_.wait_for_events(reactor_.prepare_wait(timeout, urgency));
   const bool had_events = reactor_.dispatch_events();

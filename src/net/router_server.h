@@ -27,6 +27,8 @@ class RouterServer final : private LocalNodes {
 
   /// Forwards frames until stop().
   void run();
+  /// After run(): forwards the last frames of exited nodes, which announce their exits.
+  void forward_last_frames();
   /// Thread-safe.
   void stop();
 
