@@ -8,6 +8,9 @@ namespace {
 
 using enum ExpressionKind;
 
+/// Keeps the code linear in the length of a chain of variables that are each passed to a sender.
+constexpr size_t kMaxArgumentVariableCount = 32;
+
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
   const std::string_view name = get_called_builtin_name(expression);
@@ -84,6 +87,7 @@ class MessageRewriter {
     bool names_cells = true;  ///< Whether `cells` include those that initializers read.
     /// The read of one matters only if the send shares it, which takes a procedure.
     bool names_unshared_variables = true;
+    size_t max_variable_count = SIZE_MAX;  ///< The nearest local variables are followed first.
   };
 
   void rewrite_expression(Expression& expression, Scope& scope) {
@@ -109,9 +113,8 @@ class MessageRewriter {
                              : bind_reads(expression, index, initializer.reads);
     }
     if (const size_t index = find_message_index(expression)) {
-      // `reply` itself finds the reads from before the first send of a cell.
       rewrite_message(expression.operands[index], scope,
-                      get_called_builtin_name(expression) != "reply");
+                      get_called_builtin_name(expression) == "reply");
     }
     if (find_procedure_index(expression) != 0) rewrite_task_call(expression, scope);
     if (const auto summary = parameter_uses_.summarize_call(expression); sends_argument(summary))
@@ -157,7 +160,9 @@ class MessageRewriter {
     for (const auto& [index, use] : summary.uses) {
       if (!use.is_sent) continue;
       const std::vector<Expression*> sources =
-          list_sources(arguments[index], scope, {.names_unshared_variables = use.is_captured});
+          list_sources(arguments[index], scope,
+                       {.names_unshared_variables = use.is_captured,
+                        .max_variable_count = kMaxArgumentVariableCount});
       if (sources.empty()) continue;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
@@ -289,9 +294,10 @@ class MessageRewriter {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
-    for (auto pending = list_free_variables(*sent_value.value); !pending.empty();) {
-      const auto entry = scope.find(pending.back());
-      pending.pop_back();
+    std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
+    for (size_t index = 0; index < pending.size() && visited.size() < sources.max_variable_count;
+         ++index) {
+      const auto entry = scope.find(pending[index]);
       if (entry == scope.end() || !visited.insert(entry->first).second) continue;
       auto& [variable, initializer] = *entry;
       if (initializer.value) {
@@ -303,7 +309,8 @@ class MessageRewriter {
       }
     }
     add_definitions(sources);
-    for (const CellName& cell : sources.cells) {
+    for (std::set<CellName> loaded_cells; const CellName& cell : sources.cells) {
+      if (!loaded_cells.insert(cell).second) continue;
       Expression* load = make_cell_load(builder, cell, scope);
       if (!load) continue;
       const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
@@ -313,15 +320,17 @@ class MessageRewriter {
   }
 
   /// Attaches the sources of the message `operand` to it.
-  void rewrite_message(Expression*& operand, Scope& scope, bool names_cells) const {
+  void rewrite_message(Expression*& operand, Scope& scope, bool is_reply) const {
+    // `reply` itself finds the reads from before the first send of a cell.
     const ExpressionBuilder builder(arena_, operand->position);
     Initializer message{operand};
     const std::vector<Expression*> sources =
-        list_sources(message, scope, {.names_cells = names_cells});
+        list_sources(message, scope, {.names_cells = !is_reply});
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
     Expression* call =
-        builder.make_builtin_call("%attach-last-reads", {builder.make_reference(variable)});
+        builder.make_builtin_call(is_reply ? "%attach-reply-reads" : "%attach-last-reads",
+                                  {builder.make_reference(variable)});
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));

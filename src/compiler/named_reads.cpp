@@ -56,7 +56,12 @@ bool is_statement(const Expression& parent, size_t index) {
 }
 
 bool is_pure_builtin(const BuiltinDefinition& builtin) {
-  if (builtin.name.find('!') != std::string::npos) return false;
+  constexpr std::string_view kObserverNames[] = {"current-second", "current-jiffy",
+                                                 "jiffies-per-second", "current-node", "self"};
+  const std::string& name = builtin.name;
+  if (std::ranges::count(kObserverNames, name) > 0) return true;
+  if (name.find('!') != std::string::npos || name == "error" || name.starts_with("raise"))
+    return false;
   if (builtin.native) return builtin.native->entry.traits->is_computation;
   if (!builtin.form) return builtin.instruction == Opcode::kRecordRef;
   const std::string& file = *builtin.form->position.file;
@@ -67,11 +72,6 @@ bool is_pure_builtin(const BuiltinDefinition& builtin) {
 bool may_redirect_output(std::string_view builtin_name) {
   return builtin_name.starts_with("with-output-to-") || builtin_name == "current-output-port" ||
          builtin_name == "current-error-port";
-}
-
-/// Returns the summary to follow for a call of `callee` from code with the summary `caller`.
-const ReadSummary& get_callee_summary(const ReadSummary& caller, const GlobalVariable& callee) {
-  return caller.is_result_only && !callee.is_assigned ? callee.result_reads : callee.call_reads;
 }
 
 /// Whether the code of `root` or of its callees may do more than compute a result and print.
@@ -86,6 +86,40 @@ bool may_have_effect(const ReadSummary& root) {
     }
   }
   return false;
+}
+
+/// Merges `roots` with the summaries of their callees, and if `follows_definitions`, with those of
+/// the definitions of the variables that they read.
+ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool follows_definitions,
+                            bool includes_omitted_reads = false) {
+  ReadSummary result;
+  ReadSummary omitted_calls;
+  std::unordered_set<const ReadSummary*> visited;
+  for (std::vector pending = roots; !pending.empty();) {
+    const ReadSummary& summary = *pending.back();
+    pending.pop_back();
+    if (!visited.insert(&summary).second) continue;
+    result.has_unknown_callee |= summary.has_unknown_callee;
+    const auto add_cell = [&](const CellName& cell) {
+      if (result.cells.insert(cell).second && follows_definitions && cell.global)
+        pending.push_back(&cell.global->value_reads);
+    };
+    const auto add_callee = [&](const GlobalVariable* callee) {
+      result.callees.insert(callee);
+      pending.push_back(summary.is_result_only && !callee->is_assigned ? &callee->result_reads
+                                                                       : &callee->call_reads);
+    };
+    std::ranges::for_each(summary.cells, add_cell);
+    std::ranges::for_each(summary.callees, add_callee);
+    if (includes_omitted_reads) {
+      std::ranges::for_each(summary.omitted_cells, add_cell);
+      std::ranges::for_each(summary.omitted_callees, add_callee);
+    } else {
+      omitted_calls.callees.insert(summary.omitted_callees.begin(), summary.omitted_callees.end());
+    }
+  }
+  if (may_have_effect(omitted_calls)) return merge_summaries(roots, follows_definitions, true);
+  return result;
 }
 
 }  // namespace
@@ -116,8 +150,7 @@ class NamedReadAnalysis::Search {
     const size_t first_index = is_printing_call(expression) ? 1 : 0;
     for (size_t index = first_index; index < expression.operands.size(); ++index) {
       const Expression& operand = *expression.operands[index];
-      if (summary_.is_result_only && is_statement(expression, index) &&
-          !may_have_effect(analysis_.summarize_direct_reads(operand)))
+      if (summary_.is_result_only && is_statement(expression, index) && try_omit_statement(operand))
         continue;
       if (calls_operands && (find_procedure(operand) || is_procedure_operand(expression, index)))
         add_call(operand);
@@ -146,14 +179,27 @@ class NamedReadAnalysis::Search {
       for (const Expression* part : procedure.operands)
         procedure.is_lambda() ? add_evaluation(*part) : add_call(*part);
     }
-    for (const CellName& cell : std::exchange(summary_.cells, {})) {
-      const bool is_inner = bound_variables_.contains(cell.variable);
-      if (!is_inner || cell.is_box) summary_.cells.insert(is_inner ? kUnnamedBox : cell);
-    }
+    remove_inner_variables(summary_.cells);
+    remove_inner_variables(summary_.omitted_cells);
     return std::move(summary_);
   }
 
  private:
+  bool try_omit_statement(const Expression& statement) {
+    ReadSummary reads = analysis_.summarize_direct_reads(statement);
+    if (may_have_effect(reads)) return false;
+    summary_.omitted_cells.merge(reads.cells);
+    summary_.omitted_callees.merge(reads.callees);
+    return true;
+  }
+
+  void remove_inner_variables(std::set<CellName>& cells) const {
+    for (const CellName& cell : std::exchange(cells, {})) {
+      const bool is_inner = bound_variables_.contains(cell.variable);
+      if (!is_inner || cell.is_box) cells.insert(is_inner ? kUnnamedBox : cell);
+    }
+  }
+
   /// Returns the lambda that `callee` is or always names, or nullptr.
   const Expression* find_procedure(const Expression& callee) const {
     if (is_procedure_kind(callee.kind)) return &callee;
@@ -190,20 +236,8 @@ ReadSummary NamedReadAnalysis::summarize_direct_reads(const Expression& expressi
 ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression,
                                                     ReadFilter filter) const {
   const ReadSummary direct_reads = summarize_direct_reads(expression, filter);
-  ReadSummary result;
+  ReadSummary result = merge_summaries({&direct_reads}, /*follows_definitions=*/false);
   std::set<CellName>& cells = result.cells;
-  std::unordered_set<const ReadSummary*> visited;
-  for (std::vector pending{&direct_reads}; !pending.empty();) {
-    const ReadSummary& summary = *pending.back();
-    pending.pop_back();
-    if (!visited.insert(&summary).second) continue;
-    result.has_unknown_callee |= summary.has_unknown_callee;
-    cells.insert(summary.cells.begin(), summary.cells.end());
-    for (const GlobalVariable* callee : summary.callees) {
-      result.callees.insert(callee);
-      pending.push_back(&get_callee_summary(summary, *callee));
-    }
-  }
   // The unnamed box may be the value of any variable that is read.
   if (cells.contains(kUnnamedBox)) {
     for (const CellName& cell : cells) cells.insert({cell.variable, cell.global, true});
@@ -256,17 +290,8 @@ DefinitionReads find_definition_reads(const std::set<const GlobalVariable*>& glo
         pending.push_back(cell.global);
     }
   }
-  for (std::unordered_set<const ReadSummary*> visited; !summaries.empty();) {
-    const ReadSummary& summary = *summaries.back();
-    summaries.pop_back();
-    if (!visited.insert(&summary).second) continue;
-    for (const GlobalVariable* callee : summary.callees)
-      summaries.push_back(&get_callee_summary(summary, *callee));
-    for (const CellName& cell : summary.cells) {
-      if (cell.global && result.cells.insert(cell).second)
-        summaries.push_back(&cell.global->value_reads);
-    }
-  }
+  result.cells = merge_summaries(summaries, /*follows_definitions=*/true).cells;
+  std::erase_if(result.cells, [](const CellName& cell) { return !cell.global; });
   return result;
 }
 

@@ -38,6 +38,9 @@ struct ReadSummary {
   bool has_effect = false;
   bool redirects_output = false;  ///< Likewise. Printed text may then become part of a result.
   bool is_result_only = false;    ///< Whether it omits the reads that no result depends on.
+  /// Those of the omitted statements, which count again if a callee gains an effect.
+  std::set<CellName> omitted_cells;
+  std::set<const GlobalVariable*> omitted_callees;
 
   bool operator==(const ReadSummary&) const = default;
 };

@@ -185,7 +185,9 @@ void check_argument_reads(CallContext& call, Value cell, Value argument_reads, V
   for (const Value reads : convert_argument<VectorRef>(argument_reads).get_slots()) {
     const auto version =
         log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell)));
-    if (version && last_version && *version < *last_version) throw_lost_update_error(cell);
+    if (!version) continue;
+    if (last_version && *version < *last_version) throw_lost_update_error(cell);
+    return;  // An argument with reads of its own is not checked against those of its operands.
   }
 }
 

@@ -76,6 +76,12 @@ Value attach_last_reads(CallContext& call, Value message, RestArguments sources)
                       export_source_reads(call, message, sources, SIZE_MAX));
 }
 
+/// The first reply after a source's reads carries them, however many they are.
+Value attach_reply_reads(CallContext& call, Value reply, RestArguments sources) {
+  return attach_reads(call.get_heap(), reply,
+                      export_source_reads(call, reply, sources, kMaxCapturedReadBytes));
+}
+
 Value encode_captured_reads(CallContext& call, Value procedure, RestArguments sources) {
   return encode_reads(call.get_heap(),
                       export_source_reads(call, procedure, sources, kMaxCapturedReadBytes));
@@ -101,6 +107,8 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<peek_global>},
     {"(%attach-last-reads message source ...)", "Adds the reads of each `source` to `message`.",
      invoke_builtin<attach_last_reads>},
+    {"(%attach-reply-reads reply source ...)", "The same for each `source` that has few reads.",
+     invoke_builtin<attach_reply_reads>},
     {"(%encode-captured-reads procedure source ...)",
      "Returns the argument of `%inherit-reads!` for a process that runs `procedure`, or #f.",
      invoke_builtin<encode_captured_reads>},
