@@ -8,7 +8,8 @@
 - **Fix:** A capture of at most 4 KB has an identity. The hash of a larger one, of each of its parts and of a large request of a remote
   `box-update!` covers a hash of each original, which the collector preserves in a weak table. The same holds for a job.
 - **Cost:** Each `async` transfers its small capture. A large one takes a table lookup per object, and beyond 8,192 objects it is
-  transferred again after a collection.
+  transferred again after a collection. Private copies are distinct, so 3,000 processes that each capture 56 KB in a task send 169 MB instead of
+  0.75 MB; `processes_resend_one_capture` is an expected failure. Avoiding that needs a transfer that names content apart from identity.
 - **Failed attempts:** Addresses alone change with every major collection, which tripled the traffic of a small heap.
   Copying at the store caused the loss of identity above and [a transfer per store](bug-store-copies-task-capture.md).
 - **Test:** The cases `equal_captures_are_aliased_in_cell`, `equal_large_captures_are_aliased_in_cell`, `equal_captures_of_jobs_are_aliased` and
