@@ -85,7 +85,10 @@ class Supervisor final : public CatalogSupervisor {
     // If every replica has the same corrupt record, a second replacement would not help.
     const bool must_be_replaced = is_corrupt && member_.have_peers_quorum() &&
                                   !std::exchange(has_replaced_corrupt_member_, true);
-    if (etcd_.has_exited() || must_be_replaced) {
+    // The run of a member whose files are unreadable is never saved, so its etcd never exits.
+    const bool cannot_resume = has_save_failed_ && status_.phase == MemberPhase::kWaiting &&
+                               !member_.is_trusted() && member_.have_peers_quorum();
+    if (etcd_.has_exited() || must_be_replaced || cannot_resume) {
       log_error("etcd_failed", {{"log", directory_.get_etcd_log_path().string()}});
       member_.handle_etcd_failure(Clock::now());
     }
@@ -100,8 +103,7 @@ class Supervisor final : public CatalogSupervisor {
     if (status_.health.is_serving || has_stopped_ || std::exchange(is_maintaining_disk_, true))
       return;
     disk_thread_.post_task([this, should_delete = member_.should_delete_etcd_files()] {
-      if (std::error_code ignored; should_delete)
-        std::filesystem::remove_all(directory_.get_etcd_path(), ignored);
+      if (should_delete) directory_.delete_etcd_files();
       thread_.post_task([this, is_disk_full = directory_.is_disk_full()] {
         is_maintaining_disk_ = false;
         is_disk_full_ = is_disk_full;
