@@ -7,6 +7,8 @@
   Why the heartbeat thread does not answer in time was not traced.
 - **Failed attempt:** Growing the buffer of a partial frame by a factor of 64, and letting the heartbeat thread read a
   backlog every 200 microseconds, changed nothing: 16 of 20 runs failed before, and 10 of 12 after.
+  Letting that thread answer the frames that a poll has taken but not handled did not help either: 1 of 16 runs failed before, and 5 of 16 after.
+  With that, the 200 microseconds, and no delay after a poll, 5 of 32 failed.
 - **Test:** `tests/cases/migration/repeated_pauses_fail_large_migration.py`, an expected failure. The link's test keeps
   its timing and its check, and accepts a migration that is not applied; version 0.2.0 breaks the link after both outcomes.
   `slow_link_migration_keeps_link.py` slows the migration by limiting the bandwidth instead, and requires it to succeed.

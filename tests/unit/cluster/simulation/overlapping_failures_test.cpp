@@ -1,5 +1,7 @@
 // A failure report does not wait for two failure timeouts in sequence.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -69,6 +71,25 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfOnlyASkippedRegis
   ASSERT_TRUE(network_.run_until([&] { return endpoint.is_unreachable(get_server(0)); }));
   network_.heal_partitions();
   EXPECT_TRUE(wait_for_report(watcher, deadline - network_.get_now()));
+}
+
+// An expected failure: the watcher's node does not learn of the return, and waits for server 1.
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(get_server(0));
+  network_.partition_pair(first_client_, get_server(0));
+  send_message(create_process(first_client_), target);
+  migrate_process(target, get_server(1));
+  send_message(target, watcher);  // Carries the new route.
+  network_.run_for(50ms);
+  start_monitor(watcher, target);
+  migrate_process(target, get_server(0));
+  ASSERT_EQ(world_.last_nodes.at(target), get_server(0));
+  network_.run_for(3s);
+  network_.partition_pair(first_client_, get_server(1));
+  const bool is_reported = wait_for_report(watcher, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  network_.heal_partitions();
 }
 
 TEST_F(OverlappingFailures, MonitorSurvivesAnAbortedMigrationThatAnotherOneFollows) {
