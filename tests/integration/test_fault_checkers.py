@@ -385,6 +385,13 @@ def build_stale_group(paused_node):
                    [make_fault("pause", 1, 9, [paused_node])])
 
 
+@add_cases(failures.check_false_failures, "laptop", "a")
+def build_group_with_sleeping_client(member_node):
+    return History(make_actor("", make_operation("group-change", 2, 5, UNKNOWN, observer="a"))
+                   + make_actor("member0", node=member_node),
+                   [make_fault("pause", 1, 9, ["laptop"])])
+
+
 @add_cases(processes.check_drains, -1, 1)
 def build_process_on_stopped_node(drain_time):
     return History(make_actor("", node="b", end_time=None),

@@ -83,4 +83,8 @@ def find_blocking_faults(history, operation, ignored_faults=()):
     nodes = find_needed_nodes(history, operation)
     if operation.name in ("effect-map", "group-change"):  # Any server can take part.
         nodes |= history.servers
+    if operation.name == "group-change":  # A lookup also needs the client, if a member is on it.
+        prefix = history.get_round(operation.actor).name + "/member"
+        nodes |= {actor.events[0]["node"] for name, actor in history.actors.items()
+                  if name.startswith(prefix)}
     return [fault for fault in faults if separates_any_pair(fault, nodes)]
