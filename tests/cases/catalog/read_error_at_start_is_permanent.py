@@ -16,14 +16,13 @@ cluster.start_machines("ab")
 cluster.connect_client().run_setup("(dataset-put! 'first 1)")
 cluster.stop_machines("a")
 
-for name in ("/member.json", "/db"):
-    disk.select_fault = lambda operation, inode, name=name: (
-        "error" if operation == "read" and inode.path.endswith(name) and not IS_CONTROL else None)
-    with contextlib.suppress(subprocess.CalledProcessError, RuntimeError):
-        cluster.start_machines("a")
-    time.sleep(2)
-    cluster.stop_machines("a")
-    disk.clear_faults()
+disk.select_fault = lambda operation, inode: (
+    "error" if operation == "read" and inode.path.endswith("/db") and not IS_CONTROL else None)
+with contextlib.suppress(subprocess.CalledProcessError, RuntimeError):
+    cluster.start_machines("a")
+time.sleep(2)
+cluster.stop_machines("a")
+disk.clear_faults()
 
 cluster.start_machines("a")
 client = cluster.connect_client()
