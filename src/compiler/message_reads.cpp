@@ -8,8 +8,11 @@ namespace {
 
 using enum ExpressionKind;
 
-/// Keeps the code linear in the length of a chain of variables that are each passed to a sender.
-constexpr size_t kMaxArgumentVariableCount = 32;
+/// The sends of one procedure follow this many variables in total, and each later send follows its
+/// nearest kMinVariableCount. That keeps the code linear in the length of a chain of sent
+/// variables.
+constexpr size_t kVariableBudget = 8192;
+constexpr size_t kMinVariableCount = 4;
 
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
@@ -50,6 +53,17 @@ Expression* make_shared_cell_filter(const ExpressionBuilder& builder, Expression
                          builder.make_constant(kFalse), builder.make_let({cell}, {load}, result));
 }
 
+/// Returns code for the source of a read of the cell `load` that preceded the clock value `end`.
+Expression* make_earlier_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* is_last_read = builder.make_builtin_call(
+      "eq?", {builder.make_reference(end), make_read_clock_load(builder)});
+  Expression* search = builder.make_builtin_call(
+      "%find-earlier-read", {builder.make_reference(cell), builder.make_reference(end)});
+  return builder.make_let({cell}, {load},
+                          builder.make_if(is_last_read, builder.make_reference(cell), search));
+}
+
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
@@ -68,7 +82,9 @@ class MessageRewriter {
     Scope scope;
     for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
     const Expression* outer_procedure = std::exchange(procedure_, &procedure);
+    const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
     rewrite_expression(procedure, scope);
+    variable_budget_ = outer_budget;
     procedure_ = outer_procedure;
   }
 
@@ -76,6 +92,7 @@ class MessageRewriter {
   struct Initializer {
     Expression* value = nullptr;  ///< Null for a parameter or a free variable.
     Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
+    Variable* end = nullptr;      ///< The read clock after the value. Set together with `reads`.
   };
   /// The visible variables of one procedure.
   using Scope = std::unordered_map<const Variable*, Initializer>;
@@ -87,7 +104,6 @@ class MessageRewriter {
     bool names_cells = true;  ///< Whether `cells` include those that initializers read.
     /// The read of one matters only if the send shares it, which takes a procedure.
     bool names_unshared_variables = true;
-    size_t max_variable_count = SIZE_MAX;  ///< The nearest local variables are followed first.
   };
 
   void rewrite_expression(Expression& expression, Scope& scope) {
@@ -110,7 +126,7 @@ class MessageRewriter {
       const Initializer initializer = scope.extract(expression.variables[index]).mapped();
       if (!initializer.reads) continue;
       expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
-                             : bind_reads(expression, index, initializer.reads);
+                             : bind_reads(expression, index, initializer);
     }
     if (const size_t index = find_message_index(expression)) {
       rewrite_message(expression.operands[index], scope,
@@ -139,7 +155,7 @@ class MessageRewriter {
     }
     call.operands.push_back(inner_call);
     for (size_t index = arguments.size(); index-- > 0;) {
-      if (arguments[index].reads) bind_reads(call, index, arguments[index].reads);
+      if (arguments[index].reads) bind_reads(call, index, arguments[index]);
     }
     return *inner_call;
   }
@@ -150,19 +166,24 @@ class MessageRewriter {
     return arguments;
   }
 
+  bool is_parameter(const Variable* variable) const {
+    return std::ranges::count(procedure_->variables, variable) > 0;
+  }
+
   /// Passes the sources of each argument that the callee of `call` sends.
-  void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) const {
-    // The parameters of a recursion are loop variables.
-    if (summary.procedure_name == procedure_->name) return;
+  void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) {
+    const bool is_recursive = summary.procedure_name == procedure_->name;
     const ExpressionBuilder builder(arena_, call.position);
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> statements;
     for (const auto& [index, use] : summary.uses) {
       if (!use.is_sent) continue;
+      // An argument that a recursion computes is a loop variable.
+      const Expression& argument = *arguments[index].value;
+      if (is_recursive && (argument.kind != kLocalReference || !is_parameter(argument.variable)))
+        continue;
       const std::vector<Expression*> sources =
-          list_sources(arguments[index], scope,
-                       {.names_unshared_variables = use.is_captured,
-                        .max_variable_count = kMaxArgumentVariableCount});
+          list_sources(arguments[index], scope, {.names_unshared_variables = use.is_captured});
       if (sources.empty()) continue;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
@@ -176,7 +197,7 @@ class MessageRewriter {
   }
 
   /// Gives the procedure of `call` the sources of its captures and of the elements of its lists.
-  void rewrite_task_call(Expression& call, Scope& scope) const {
+  void rewrite_task_call(Expression& call, Scope& scope) {
     const ExpressionBuilder builder(arena_, call.position);
     const size_t index = find_procedure_index(call);
     std::vector<Initializer> arguments = list_arguments(call);
@@ -190,11 +211,11 @@ class MessageRewriter {
     procedure = make_attachment(builder, attachment, sources, procedure);
   }
 
-  /// Binds `reads` to the reads of shared cells by initializer `index` of the kLet `binding`.
-  void bind_reads(Expression& binding, size_t index, Variable* reads) const {
+  /// Binds the variables of `initializer`, which is operand `index` of the kLet `binding`.
+  void bind_reads(Expression& binding, size_t index, const Initializer& initializer) const {
     const ExpressionBuilder builder(arena_, binding.position);
     Variable* start = builder.make_variable("clock");
-    Variable* end = builder.make_variable("clock");
+    Variable* end = initializer.end;
     auto offset = static_cast<ptrdiff_t>(index) + 1;
     for (Variable* clock : {end, start}) {
       binding.variables.insert(binding.variables.begin() + offset, clock);
@@ -206,7 +227,7 @@ class MessageRewriter {
     };
     Expression* value = builder.make_if(call_on_interval("eq?"), builder.make_constant(kFalse),
                                         call_on_interval("%encode-reads"));
-    binding.get_body() = builder.make_let({reads}, {value}, binding.get_body());
+    binding.get_body() = builder.make_let({initializer.reads}, {value}, binding.get_body());
   }
 
   bool may_be_cell(const CellName& cell) const {
@@ -229,7 +250,10 @@ class MessageRewriter {
 
   static void add_reads(const ExpressionBuilder& builder, Initializer& initializer,
                         Sources& sources) {
-    if (!initializer.reads) initializer.reads = builder.make_variable("reads");
+    if (!initializer.reads) {
+      initializer.reads = builder.make_variable("reads");
+      initializer.end = builder.make_variable("clock");
+    }
     sources.arguments.push_back(builder.make_reference(initializer.reads));
   }
 
@@ -289,38 +313,46 @@ class MessageRewriter {
   }
 
   /// Returns an expression for each source that `sent_value` depends on.
-  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope,
-                                        Sources sources) const {
+  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources) {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
     std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
-    for (size_t index = 0; index < pending.size() && visited.size() < sources.max_variable_count;
-         ++index) {
+    // For each of Sources::cells, the Initializer::end of the variable that names it, or nullptr.
+    std::vector<Variable*> ends(sources.cells.size());
+    const size_t max_count = std::max(variable_budget_, kMinVariableCount);
+    for (size_t index = 0; index < pending.size() && visited.size() < max_count; ++index) {
       const auto entry = scope.find(pending[index]);
       if (entry == scope.end() || !visited.insert(entry->first).second) continue;
       auto& [variable, initializer] = *entry;
       if (initializer.value) {
         add_initializer(initializer, scope, sources);
+        ends.resize(sources.cells.size(), initializer.end);
         std::ranges::copy(list_free_variables(*initializer.value), std::back_inserter(pending));
-      } else if (parameter_uses_.accepts_reads(variable) &&
-                 std::ranges::count(procedure_->variables, variable) > 0) {
+      } else if (parameter_uses_.accepts_reads(variable) && is_parameter(variable)) {
         add_reads(builder, initializer, sources);
       }
     }
+    variable_budget_ -= std::min(variable_budget_, visited.size());
     add_definitions(sources);
-    for (std::set<CellName> loaded_cells; const CellName& cell : sources.cells) {
+    ends.resize(sources.cells.size());
+    std::set<CellName> loaded_cells;
+    for (size_t index = 0; index < sources.cells.size(); ++index) {
+      const CellName& cell = sources.cells[index];
       if (!loaded_cells.insert(cell).second) continue;
       Expression* load = make_cell_load(builder, cell, scope);
       if (!load) continue;
       const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
-      sources.arguments.push_back(may_be_unshared ? load : make_shared_cell_filter(builder, load));
+      // The filter only saves time, at the cost of larger code.
+      if (!may_be_unshared && variable_budget_ > 0) load = make_shared_cell_filter(builder, load);
+      sources.arguments.push_back(ends[index] ? make_earlier_read(builder, load, ends[index])
+                                              : load);
     }
     return std::move(sources.arguments);
   }
 
   /// Attaches the sources of the message `operand` to it.
-  void rewrite_message(Expression*& operand, Scope& scope, bool is_reply) const {
+  void rewrite_message(Expression*& operand, Scope& scope, bool is_reply) {
     // `reply` itself finds the reads from before the first send of a cell.
     const ExpressionBuilder builder(arena_, operand->position);
     Initializer message{operand};
@@ -334,7 +366,7 @@ class MessageRewriter {
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));
-    if (message.reads) bind_reads(*operand, 0, message.reads);
+    if (message.reads) bind_reads(*operand, 0, message);
   }
 
   /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`
@@ -356,6 +388,7 @@ class MessageRewriter {
   Arena& arena_;
   const Expression& root_;
   const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
+  size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;

@@ -49,6 +49,16 @@ bool is_printing_call(const Expression& expression) {
          });
 }
 
+/// Whether `expression` is a printing call whose value is unspecified.
+bool is_output_call(const Expression& expression) {
+  if (!is_printing_call(expression)) return false;
+  if (get_called_builtin_name(expression) != "format") return true;
+  if (expression.get_arguments().empty()) return false;
+  const Expression& port = *expression.get_arguments()[0];
+  return port.kind != kLiteral ||
+         (port.datum->kind == SyntaxKind::kValue && port.datum->value == kTrue);
+}
+
 /// Whether the value of operand `index` of `parent` is discarded.
 bool is_statement(const Expression& parent, size_t index) {
   if (index + 1 == parent.operands.size()) return false;
@@ -132,6 +142,8 @@ class NamedReadAnalysis::Search {
   void add_evaluation(const Expression& expression) {
     check_stack_depth(expression.position);
     if (is_procedure_kind(expression.kind)) return;
+    if (summary_.is_result_only && is_output_call(expression) && try_omit_statement(expression))
+      return;
     if (get_called_builtin_name(expression) == "unbox") {
       summary_.cells.insert(find_read_cell(expression).value_or(kUnnamedBox));
     } else if (const auto cell = find_read_cell(expression)) {

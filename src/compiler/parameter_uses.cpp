@@ -14,6 +14,12 @@ Expression* find_result_lambda(Expression* expression) {
   return expression->is_lambda() ? expression : nullptr;
 }
 
+bool calls_only_builtins(const Expression& lambda) {
+  return !contains_expression(lambda, [](const Expression& part) {
+    return part.kind == kCall && part.operands[0]->kind != kBuiltin;
+  });
+}
+
 std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
                                             const ArgumentReadKey& key) {
   return {builder.make_symbol(key.procedure_name),
@@ -143,8 +149,9 @@ ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) cons
       } else if (!is_created_by_binding(cell)) {
         summary.uses[index].stored_cells.insert(kUnnamedBox);
         const auto box = std::ranges::find(lambda.variables, cell.variable);
+        // A callee that is not built in may call `lambda` again with another box.
         if (box != lambda.variables.end() && accepts_reads(*box) &&
-            use->second.stored_cells.size() == 1)
+            use->second.stored_cells.size() == 1 && calls_only_builtins(lambda))
           summary.uses[index].box_index = box - lambda.variables.begin();
       }
     }

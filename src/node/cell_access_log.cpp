@@ -171,6 +171,12 @@ class CellAccessLog::Table {
     return get_integer(kSharingTime);
   }
 
+  static int64_t find_sharing_time(const CallContext& call) {
+    if (const int64_t time = get_read_clock(call); time % 2 != 0) return time;
+    const Value state = call.get_process_local(get_table_key());
+    return state.is_false() ? 0 : load_slot(state, kSharingTime).get_fixnum();
+  }
+
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
   using HashesRef = ArrayRef<ObjectType::kBytevector, uint64_t>;
@@ -179,12 +185,6 @@ class CellAccessLog::Table {
   static constexpr size_t kRetainedCount = 4096;
   /// In clock ticks. Only stores consult the log, so the cells that the process writes stay longer.
   static constexpr int64_t kWrittenCellRetention = 1 << 22;
-
-  static int64_t find_sharing_time(const CallContext& call) {
-    if (const int64_t time = get_read_clock(call); time % 2 != 0) return time;
-    const Value state = call.get_process_local(get_table_key());
-    return state.is_false() ? 0 : load_slot(state, kSharingTime).get_fixnum();
-  }
 
   template <typename Element>
   Value allocate_array(size_t capacity) {
@@ -353,6 +353,13 @@ void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
 TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value end) {
   if (!Table::exists(call)) return {};
   return Table(call).list_last_reads(convert_time(start), convert_time(end), get_read_clock(call));
+}
+
+bool CellAccessLog::has_only_unshared_reads(const CallContext& call, const BoundObject& cell,
+                                            Value end) {
+  const Entry entry = Table::get_entry(call, hash_cell(cell));
+  return entry.first_read_time < 0 && entry.creation_time >= convert_time(end) &&
+         Table::find_sharing_time(call) > convert_time(end) && was_read_before_sharing(cell);
 }
 
 void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {

@@ -67,6 +67,8 @@ class CellAccessLog {
   /// Returns the last reads that the process made itself, of the cells that it read after the clock
   /// value `start` and up to `end`. The versions omit its own writes; see add_own_writes.
   static TaskReads list_last_reads(CallContext& call, Value start, Value end);
+  /// Whether the log shows a read of `cell` before a first send that followed the time `end`.
+  static bool has_only_unshared_reads(const CallContext& call, const BoundObject& cell, Value end);
   /// Converts a result of list_last_reads to the present versions.
   static void add_own_writes(const CallContext& call, TaskReads& reads);
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.

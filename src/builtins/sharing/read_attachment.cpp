@@ -30,6 +30,13 @@ Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
   return encode_reads(heap, reads);
 }
 
+Value find_earlier_read(CallContext& call, Value cell, Value end) {
+  if (!is_shared_cell(cell)) return cell;
+  const BoundObject& object = BoundObject::from_value(cell);
+  if (!CellAccessLog::has_only_unshared_reads(call, object, end)) return cell;
+  return encode_reads(call.get_heap(), {{hash_cell(object), 0}});
+}
+
 Value filter_cell(Value value) {
   return is_shared_cell(value) || has_read_flag(value) ? value : kFalse;
 }
@@ -101,6 +108,9 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<encode_interval_reads>},
     {"(%omit-reads reads cell ...)", "Returns a result of `%encode-reads` without each `cell`.",
      invoke_builtin<omit_reads>},
+    {"(%find-earlier-read cell end)",
+     "Returns the read before the first send of `cell` if it was the last at `end`, or `cell`.",
+     invoke_builtin<find_earlier_read>},
     {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
      invoke_builtin<filter_cell>},
     {"(%peek-global thunk)", "As `%filter-cell`, for the only top-level variable of `thunk`.",

@@ -1,9 +1,9 @@
-# A procedure with 150 dependent definitions, each passed to a procedure that sends it, compiles.
+# A procedure with 1,000 dependent definitions, each passed to a procedure that sends it, compiles.
 # The control displays the values instead of sending them.
 # case: severity=3
 from harness import IS_CONTROL, check_equal, run_alate, write_file
 
-STEP_COUNT = 150
+STEP_COUNT = 1000
 steps = "".join(f"""
   (define balance-{index} (+ balance-{index - 1} coupon fee tax))
   (report-step balance-{index - 1} balance-{index} (- balance-{index} balance-{index - 1}))"""

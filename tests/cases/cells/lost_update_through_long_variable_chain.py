@@ -1,0 +1,18 @@
+# A task inherits a read through 40 local variables and an argument. The control has 4.
+# case: severity=1
+from harness import IS_CONTROL, check_equal, run_alate
+
+result = run_alate("eval", f"""
+(define total (box 0))
+(define (get-total) (unbox total))
+(define (overwrite-total! value) (spawn-monitor (lambda () (set-box! total value))) (recv))
+(define (store-in-task! value) (await (async (lambda () (set-box! total value)))))
+(define (run-update)
+  (let* ((old (get-total)) {"(old (+ old 1))" * (4 if IS_CONTROL else 40)})
+    (overwrite-total! 100)
+    (guard (raised (#t #f))
+      (store-in-task! old))
+    (get-total)))
+(overwrite-total! 0)
+(run-update)""")
+check_equal("the total", "100", result.stdout.strip())
