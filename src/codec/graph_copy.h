@@ -32,7 +32,7 @@ class SegmentKindSet {
 };
 
 /// Each atomic `cons` onto a shared cell adds a segment, so a list may span very many. At most this
-/// number travel separately, except in a migration.
+/// number travel separately.
 inline constexpr uint32_t kMaxCellSegmentCount = 32;
 
 /// A send that gives a mutable copy of part of a smaller read-only segment never carries all of it.

@@ -2,7 +2,6 @@
 
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <mutex>
 
 #include "codec/wire/code_blob.h"
@@ -173,20 +172,6 @@ const NodeBlob& obtain_blob(const NodeObject& owner) {
     }
   }
   return *find_attached_blob(owner);
-}
-
-bool fits_blob_limit(std::vector<const NodeObject*> owners, size_t max_blob_count) {
-  std::unique_lock lock(get_blob_table().mutex);
-  const size_t blob_count = get_blob_table().blobs.size();
-  lock.unlock();
-  boost::unordered_flat_set<const NodeObject*> unencoded_owners;
-  for (size_t index = 0; blob_count + unencoded_owners.size() <= max_blob_count; ++index) {
-    if (index == owners.size()) return true;
-    const NodeObject& owner = *owners[index];
-    if (find_attached_blob(owner) == nullptr && unencoded_owners.insert(&owner).second)
-      add_unencoded_dependencies(owner, owners);
-  }
-  return false;
 }
 
 }  // namespace alate

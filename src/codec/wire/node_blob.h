@@ -73,8 +73,4 @@ class NodeBlob : public Blob, public boost::intrusive::list_base_hook<> {
 /// without recursion, its dependencies. Throws SchemeError if one cannot leave this node.
 const NodeBlob& obtain_blob(const NodeObject& owner);
 
-/// Whether this node would have at most `max_blob_count` blobs after obtain_blob for each of
-/// `owners`.
-bool fits_blob_limit(std::vector<const NodeObject*> owners, size_t max_blob_count);
-
 }  // namespace alate

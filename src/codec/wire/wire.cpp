@@ -22,24 +22,6 @@ constexpr ByteView kIndirectMarker = "\x01";
 constexpr char kRefusalMessage[] =
     "a value does not fit in this client's share of the receiving node's --max-memory";
 
-/// A process and a cell move separately, so their objects stay `eq?` only if neither is merged. The
-/// limit bounds the time for which the network thread defines the segments of all moves together.
-bool can_move_without_merging(const GraphCopy& copy, Value root) {
-  constexpr size_t kMaxBlobCount = 32768;
-  std::vector<const NodeObject*> segments;
-  const auto add_segment = [&](Value slot) {
-    if (!is_shared_pointer(slot)) return;
-    if (const SegmentInstance* segment = SegmentInstance::find_containing(slot);
-        segment != nullptr && (segments.empty() || segments.back() != segment)) {
-      segments.push_back(segment);
-    }
-  };
-  add_segment(root);
-  const std::span<const Value> words = copy.get_words();
-  scan_slots(words.data(), words.data() + words.size(), add_segment);
-  return fits_blob_limit(std::move(segments), kMaxBlobCount);
-}
-
 void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
                                      Dependencies& dependencies) {
   std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());
@@ -118,8 +100,7 @@ ByteView resolve_accepted_encoding(const Payload& payload) {
   const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
   heap.charge_fuel(2 * copy.get_words().size());
   try {
-    if (copy.get_cell_segment_count() <= kMaxCellSegmentCount ||
-        (options.is_migration && can_move_without_merging(copy, root))) [[likely]] {
+    if (copy.get_cell_segment_count() <= kMaxCellSegmentCount) [[likely]] {
       GraphWriter(output, dependencies, copy.get_findings().large_segments)
           .write_graph({root, copy.get_words()});
     } else {

@@ -35,7 +35,7 @@ std::map<PayerId, std::string> list_daemon_users() {
 Dependencies append_cell(Payload& snapshot, const SharedCell& cell, const std::string& user) {
   const ScratchHeap scratch;
   const CellState state = cell.get_state();
-  Payload content = encode_value(scratch.get_heap(), state.content, kMigrationOptions);
+  Payload content = encode_value(scratch.get_heap(), state.content, kProxySendOptions);
   ByteWriter writer(snapshot.bytes);
   writer.write_bytes(cell.get_descriptor());
   writer.write_varint(state.version);
