@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/mix_bits.h"
 #include "codec/graph_copy.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
@@ -201,7 +202,9 @@ class CaptureSplitter {
     const bool is_frozen =
         is_large && is_self_contained_ && std::ranges::count(segments_, words_) == 0;
     uint64_t id = 0;
-    for (const size_t index : copied_indexes_) id += source_hashes_[index];
+    for (const size_t index : copied_indexes_) {
+      if (source_hashes_[index] != 0) id = mix_bits(id + source_hashes_[index]);
+    }
     const Value* base =
         is_frozen ? obtain_segment(segments_.emplace_back(words_), id).get_base() : nullptr;
     for (const size_t index : copied_indexes_)

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "base/mix_bits.h"
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
 #include "codec/segments/cell_sharing.h"
@@ -104,7 +105,8 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
                                          cell_segment_count);
   if (!identities.empty()) {
     uint64_t id = 0;
-    for (const SourceIdentity& identity : identities) id += identity.hash;
+    for (const SourceIdentity& identity : identities)
+      id += mix_bits(identity.hash + identity.offset);
     assign_source_identity(*const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen)),
                            id);
   }
