@@ -45,7 +45,13 @@ class ByteQueue {
   }
   void clear() { consume(get_size()); }
 
+  /// Frees large storage if the queue is empty.
+  void release_unused_storage() {
+    if (is_empty() && capacity_ >= kMinReleasedCapacity) *this = {};
+  }
+
  private:
+  static constexpr size_t kMinReleasedCapacity = size_t{256} << 10;
   static constexpr size_t kMaxIdleCapacity = size_t{2} << 20;
 
   void make_space(size_t size) {

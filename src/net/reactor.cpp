@@ -184,6 +184,14 @@ void Reactor::flush_connections(bool (*is_selected)(const Connection&)) {
   });
 }
 
+void Reactor::release_unused_buffers() {
+  for (const auto& [connection, owner] : connections_) {
+    connection->input_.release_unused_storage();
+    connection->normal_output_.release_unused_storage();
+    connection->bulk_output_.release_unused_storage();
+  }
+}
+
 bool Reactor::has_unsent_output() const {
   return std::ranges::any_of(connections_,
                              [](const auto& entry) { return entry.first->has_unsent_output(); });

@@ -52,6 +52,8 @@ class Reactor {
   /// Writes the queued frames of every connection, or of those that `is_selected`.
   void flush_connections(bool (*is_selected)(const Connection&) = nullptr);
   bool has_unsent_output() const;
+  /// Calls ByteQueue::release_unused_storage on the queues of every connection.
+  void release_unused_buffers();
 
  private:
   friend class Connection;

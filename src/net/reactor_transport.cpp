@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
 /// A node that polls this often keeps up with its input.
 constexpr Duration kMinPeekDelay = std::chrono::milliseconds(20);
+/// Shorter than the period of the node collector, which trims the malloc arenas after a burst.
+constexpr Duration kBufferReleaseInterval = std::chrono::milliseconds(500);
 
 void report_control_frame(const RoutedFrame& frame, TransportHandler& handler) {
   switch (frame.kind) {
@@ -104,6 +106,15 @@ void ReactorTransport::receive_from_router(const RoutedFrame& frame) {
   if (is_waiting_) reactor_.interrupt_wait();
 }
 
+void ReactorTransport::release_unused_buffers() {
+  next_release_time_ = last_poll_time_ + kBufferReleaseInterval;
+  reactor_.release_unused_buffers();
+  for (ByteQueue* queue : {&transmitted_frames_, &received_frames_, &reported_frames_})
+    queue->release_unused_storage();
+  const std::lock_guard lock(submission_mutex_);
+  submitted_frames_.release_unused_storage();
+}
+
 bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
   flush_frames();
   if (timeout > Duration::zero()) {
@@ -118,6 +129,7 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
   {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;
+    if (last_poll_time_ >= next_release_time_) release_unused_buffers();
     reactor_.dispatch_events();
     reactor_.flush_connections();
     std::swap(received_frames_, reported_frames_);

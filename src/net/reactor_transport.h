@@ -43,6 +43,8 @@ class ReactorTransport : public Transport {
   void submit_frame(const RoutedFrame& frame);
   /// Needs the lock.
   void transmit_submitted_frames();
+  /// Frees the capacity that a burst has left in empty queues. Only for poll(), with the lock held.
+  void release_unused_buffers();
 
   const NodeId node_id_;
   const std::string address_;
@@ -62,6 +64,7 @@ class ReactorTransport : public Transport {
   size_t peeked_size_ = 0;  // Of `received_frames_`.
   Instant last_poll_time_;
   Instant next_batch_time_;
+  Instant next_release_time_;
   bool is_waiting_ = false;
 };
 

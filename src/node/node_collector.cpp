@@ -87,7 +87,7 @@ class CycleSchedule {
       burst_growth_ += last_cycle_growth_;
       return false;
     }
-    return std::exchange(burst_growth_, 0) >= kMinGrowthSize;
+    return std::exchange(burst_growth_, 0) >= kCostlyGarbageSize;
   }
 
  private:
