@@ -12,5 +12,6 @@
   0.75 MB; `processes_resend_one_capture` is an expected failure. Avoiding that needs a transfer that names content apart from identity.
 - **Failed attempts:** Addresses alone change with every major collection, which tripled the traffic of a small heap.
   Copying at the store caused the loss of identity above and [a transfer per store](bug-store-copies-task-capture.md).
+  Moving the capture of a local `spawn` into a segment avoided the transfer per process, but [merged the copies](bug-large-private-copies-are-aliased-in-cell.md) in a cell.
 - **Test:** The cases `equal_captures_are_aliased_in_cell`, `equal_large_captures_are_aliased_in_cell`, `equal_captures_of_jobs_are_aliased` and
   `remote_updates_alias_equal_vectors`.
