@@ -29,6 +29,7 @@ constexpr Duration kPlacementRetryInterval = 50ms;
 constexpr Duration kReconnectionTimeout = 30s;
 // Of one map. A brief silence of its entry must not cause a lookup for each task.
 constexpr size_t kMaxEarlyLookupCount = 16;
+constexpr Duration kFailedLookupLifetime = 2s;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
@@ -257,7 +258,7 @@ void TaskDispatcher::handle_report(AttemptReport report) {
     if (const std::string& name = *group.tasks[location.index].dataset_name;
         location.index < kMaxEarlyLookupCount && !name.empty() &&
         services_.servers.is_on_client() && !services_.locator.find_record(name)) {
-      services_.locator.look_up_record(name, [](const auto& /*result*/) {});
+      start_early_lookup(location.group, location.index);
     }
     hedger_.handle_silence(group, location.index, *location.attempt, report.node);
   } else if (report.kind == ResultKind::kRecovered) {
@@ -265,6 +266,29 @@ void TaskDispatcher::handle_report(AttemptReport report) {
   } else {
     handle_lost_attempt(location, report.kind, report.node);
   }
+}
+
+void TaskDispatcher::start_early_lookup(const TaskGroupPtr& group, size_t index) {
+  const Instant start_time = services_.endpoint.get_now();
+  const auto record_failure = [=, this](const DatasetLocator::LookupResult& result) {
+    const auto* failure = std::get_if<Failure>(&result);
+    const Instant now = services_.endpoint.get_now();
+    if (failure != nullptr &&
+        (failure->kind == FailureKind::kNodeDownNotApplied || now - start_time >= kCatalogTimeout))
+      group->failed_lookups[index] = {*failure, now};
+  };
+  services_.locator.look_up_record(*group->tasks[index].dataset_name, record_failure);
+}
+
+bool TaskDispatcher::report_failed_lookup(const TaskGroupPtr& group, size_t index) {
+  const auto lookup = group->failed_lookups.find(index);
+  if (lookup == group->failed_lookups.end() || is_reconnecting() ||
+      services_.endpoint.get_now() - lookup->second.time >= kFailedLookupLifetime ||
+      services_.locator.find_record(*group->tasks[index].dataset_name)) {
+    return false;
+  }
+  fail_group(group, index, lookup->second.failure);
+  return true;
 }
 
 void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
@@ -374,14 +398,15 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location, N
   if (fetch_failure && task.misplaced_count == kMaxMisplacedCount)
     return handle_unplaced_attempt(location, std::move(*fetch_failure));
   remove_attempt(location);
-  if (task.live_attempts.empty()) start_attempt(*location.group, location.index);
+  if (task.live_attempts.empty() && !report_failed_lookup(location.group, location.index))
+    start_attempt(*location.group, location.index);
 }
 
 void TaskDispatcher::handle_unplaced_attempt(const AttemptLocation& location, Failure failure) {
   remove_attempt(location);
   Task& task = location.group->tasks[location.index];
   task.bypasses_entry |= !task.dataset_name->empty();
-  if (!task.live_attempts.empty()) return;
+  if (!task.live_attempts.empty() || report_failed_lookup(location.group, location.index)) return;
   const Instant now = services_.endpoint.get_now();
   task.blocked_since = std::min(task.blocked_since, now);
   const bool is_transient = task.dataset_name->empty() ? location.group->pinned_node == kNoNode
@@ -434,6 +459,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
     return fail("was lost too often to be rerun");
   task.had_claim |= std::exchange(task.is_claimed, false);
   group->may_have_caused_effects |= task.had_claim;
+  if (report_failed_lookup(group, location.index)) return;
   start_attempt(*group, location.index, node);
   ++counters_.rerun_count;
 }

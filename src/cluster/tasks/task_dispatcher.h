@@ -99,6 +99,9 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   TaskAttempt remove_attempt(const AttemptLocation& location);
   void handle_misplaced_attempt(const AttemptLocation& location, NodeId node,
                                 std::optional<Failure> fetch_failure);
+  void start_early_lookup(const TaskGroupPtr& group, size_t index);
+  /// Fails `group` if the early lookup of a task has just failed, which a rerun would repeat.
+  bool report_failed_lookup(const TaskGroupPtr& group, size_t index);
   void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
   void handle_lost_attempt(const AttemptLocation& location, ResultKind cause, NodeId node);
   /// On a client: fails `group` at `index` if no server has answered since its start, or does soon.

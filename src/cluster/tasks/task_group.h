@@ -104,6 +104,12 @@ struct TaskGroup {
   TimerId straggler_timer;
   /// By task index, the executors on which a partition kept the task from reading a dataset.
   std::map<size_t, std::vector<NodeId>> partitioned_executors;
+  struct FailedLookup {
+    Failure failure;
+    Instant time;
+  };
+  /// By task index, the lookups that began while an entry was silent, and timed out.
+  std::map<size_t, FailedLookup> failed_lookups;
 
   bool has_unsubmitted_task() const { return !submission_order.empty(); }
   /// Alternates between the datasets, so that all holders of a large map have work.
