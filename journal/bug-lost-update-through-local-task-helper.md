@@ -6,6 +6,4 @@
 - **Fix:** If a variable was bound before the first send of a cell that it names, it stands for the cell's initial version.
 - **Cost:** A comparison per named cell and send, and a lookup if the read clock has advanced.
 - **Failed attempts:** Without the test of the time of the send, a read in a branch that was not taken caused a false conflict.
-- **Still open:** `lost_update_through_getter_before_first_send`. The caller of a getter does not name its cell, and naming it would add it to the closure.
-  No fix was attempted.
 - **Test:** The case `lost_update_through_local_task_helper`.

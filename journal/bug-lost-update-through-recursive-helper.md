@@ -6,4 +6,6 @@
 - **Fix:** The test applies only to a setter that calls nothing but built-ins. A recursion forwards the reads of a parameter that it passes on unchanged.
 - **Cost:** More calls pass reads, at about 90 ns each. An argument that the recursion computes is still not followed, like a loop variable.
 - **Failed attempts:** None.
+- **Still open:** `lost_update_through_loop_variable`. Sends do not follow the variables of a loop, which includes a local procedure that compiles to one.
+  No fix was attempted.
 - **Test:** The case `lost_update_through_recursive_helper`.

@@ -13,6 +13,8 @@ using enum ExpressionKind;
 /// variables.
 constexpr size_t kVariableBudget = 8192;
 constexpr size_t kMinVariableCount = 4;
+/// The sends of one procedure follow this many of Sources::unshared_reads in total.
+constexpr size_t kUnsharedReadBudget = 256;
 
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
@@ -64,6 +66,22 @@ Expression* make_earlier_read(const ExpressionBuilder& builder, Expression* load
                           builder.make_if(is_last_read, builder.make_reference(cell), search));
 }
 
+/// As make_earlier_read, but for #f unless that read preceded the first send of the cell.
+Expression* make_unshared_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* search = builder.make_builtin_call(
+      "%find-unshared-read", {builder.make_reference(cell), builder.make_reference(end)});
+  return builder.make_let(
+      {cell}, {load},
+      builder.make_if(builder.make_reference(cell), search, builder.make_constant(kFalse)));
+}
+
+/// Sorts in the order of names, so that the code is deterministic.
+void sort_loads(std::span<Expression*> loads) {
+  std::ranges::stable_sort(loads, {},
+                           [](const Expression* load) { return format_expression(*load); });
+}
+
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
@@ -83,7 +101,9 @@ class MessageRewriter {
     for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
     const Expression* outer_procedure = std::exchange(procedure_, &procedure);
     const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
+    const size_t outer_read_budget = std::exchange(unshared_read_budget_, kUnsharedReadBudget);
     rewrite_expression(procedure, scope);
+    unshared_read_budget_ = outer_read_budget;
     variable_budget_ = outer_budget;
     procedure_ = outer_procedure;
   }
@@ -100,6 +120,9 @@ class MessageRewriter {
   struct Sources {
     std::vector<Expression*> arguments;  ///< References to Initializer::reads.
     std::vector<CellName> cells;
+    /// Further cells that may have been read before their first send, each with an
+    /// Initializer::end.
+    std::vector<std::pair<CellName, Variable*>> unshared_reads;
     std::set<const GlobalVariable*> globals;
     bool names_cells = true;  ///< Whether `cells` include those that initializers read.
     /// The read of one matters only if the send shares it, which takes a procedure.
@@ -238,10 +261,14 @@ class MessageRewriter {
   /// not visible.
   Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell,
                              const Scope& scope) const {
+    return cell.global || scope.contains(cell.variable) ? make_cell_load(builder, cell) : nullptr;
+  }
+
+  /// The same for a `cell` that the closure reaches already, perhaps through a callee.
+  Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell) const {
     if (!may_be_cell(cell)) return nullptr;
     if (cell.global) return make_global_peek(builder, cell);
-    if (!scope.contains(cell.variable) || (cell.is_box && cell.variable->is_assigned))
-      return nullptr;
+    if (!cell.variable || (cell.is_box && cell.variable->is_assigned)) return nullptr;
     Expression* load = builder.make_expression(cell.is_box ? kLocalReference : kLocalCell);
     load->variable = const_cast<Variable*>(cell.variable);
     ++load->variable->reference_count;
@@ -270,9 +297,7 @@ class MessageRewriter {
       if (Expression* load = make_cell_load(builder, cell, scope)) call->operands.push_back(load);
     }
     if (call->operands.size() == 2) return;
-    // In the order of names, so that the code is deterministic.
-    std::ranges::stable_sort(std::span(call->operands).subspan(2), {},
-                             [](const Expression* load) { return format_expression(*load); });
+    sort_loads(std::span(call->operands).subspan(2));
     reads = builder.make_if(reads, call, builder.make_constant(kFalse));
   }
 
@@ -297,6 +322,27 @@ class MessageRewriter {
       if (!cell || !sources.names_cells || summary.cells.erase(*cell) == 0) return;
       sources.cells.push_back(*cell);
     });
+    if (!sources.names_cells) return;
+    for (const CellName& cell : summary.cells) {
+      if (may_be_cell(cell) && !summary.callees.contains(cell.global))
+        sources.unshared_reads.emplace_back(cell, initializer.end);
+    }
+  }
+
+  /// Adds Sources::unshared_reads to the arguments. Reads after the first send are logged.
+  void add_unshared_reads(const ExpressionBuilder& builder, Sources& sources) {
+    if (sources.unshared_reads.size() > unshared_read_budget_) return;
+    std::vector<Expression*> loads;
+    for (const auto& [cell, end] : sources.unshared_reads) {
+      Expression* load = make_cell_load(builder, cell);
+      if (!load) continue;
+      if (!cell.is_box && !sources.names_unshared_variables)
+        load = make_shared_cell_filter(builder, load);
+      loads.push_back(make_unshared_read(builder, load, end));
+    }
+    unshared_read_budget_ -= loads.size();
+    sort_loads(loads);
+    std::ranges::copy(loads, std::back_inserter(sources.arguments));
   }
 
   /// Names the cells that the definitions of Sources::globals read.
@@ -339,7 +385,10 @@ class MessageRewriter {
     std::set<CellName> loaded_cells;
     for (size_t index = 0; index < sources.cells.size(); ++index) {
       const CellName& cell = sources.cells[index];
-      if (!loaded_cells.insert(cell).second) continue;
+      if (!loaded_cells.insert(cell).second) {
+        if (ends[index]) sources.unshared_reads.emplace_back(cell, ends[index]);
+        continue;
+      }
       Expression* load = make_cell_load(builder, cell, scope);
       if (!load) continue;
       const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
@@ -348,6 +397,7 @@ class MessageRewriter {
       sources.arguments.push_back(ends[index] ? make_earlier_read(builder, load, ends[index])
                                               : load);
     }
+    add_unshared_reads(builder, sources);
     return std::move(sources.arguments);
   }
 
@@ -389,6 +439,7 @@ class MessageRewriter {
   const Expression& root_;
   const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
   size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
+  size_t unshared_read_budget_ = 0;        ///< What remains of its kUnsharedReadBudget.
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;

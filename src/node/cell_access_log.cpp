@@ -171,6 +171,11 @@ class CellAccessLog::Table {
     return get_integer(kSharingTime);
   }
 
+  static bool has_evicted_entries(const CallContext& call) {
+    const Value state = call.get_process_local(get_table_key());
+    return !state.is_false() && load_slot(state, kEvictionTime).get_fixnum() > 0;
+  }
+
   static int64_t find_sharing_time(const CallContext& call) {
     if (const int64_t time = get_read_clock(call); time % 2 != 0) return time;
     const Value state = call.get_process_local(get_table_key());
@@ -358,8 +363,11 @@ TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value e
 bool CellAccessLog::has_only_unshared_reads(const CallContext& call, const BoundObject& cell,
                                             Value end) {
   const Entry entry = Table::get_entry(call, hash_cell(cell));
-  return entry.first_read_time < 0 && entry.creation_time >= convert_time(end) &&
-         Table::find_sharing_time(call) > convert_time(end) && was_read_before_sharing(cell);
+  const bool was_unused =
+      entry.has_own_access ? entry.first_read_time < 0 && entry.creation_time >= convert_time(end)
+                           : !Table::has_evicted_entries(call);
+  return was_unused && Table::find_sharing_time(call) > convert_time(end) &&
+         was_read_before_sharing(cell);
 }
 
 void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {

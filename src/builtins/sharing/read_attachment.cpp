@@ -30,11 +30,16 @@ Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
   return encode_reads(heap, reads);
 }
 
-Value find_earlier_read(CallContext& call, Value cell, Value end) {
+Value find_unshared_read(CallContext& call, Value cell, Value end) {
   if (!is_shared_cell(cell)) return cell;
   const BoundObject& object = BoundObject::from_value(cell);
-  if (!CellAccessLog::has_only_unshared_reads(call, object, end)) return cell;
+  if (!CellAccessLog::has_only_unshared_reads(call, object, end)) return kFalse;
   return encode_reads(call.get_heap(), {{hash_cell(object), 0}});
+}
+
+Value find_earlier_read(CallContext& call, Value cell, Value end) {
+  const Value source = find_unshared_read(call, cell, end);
+  return source.is_false() ? cell : source;
 }
 
 Value filter_cell(Value value) {
@@ -111,6 +116,9 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
     {"(%find-earlier-read cell end)",
      "Returns the read before the first send of `cell` if it was the last at `end`, or `cell`.",
      invoke_builtin<find_earlier_read>},
+    {"(%find-unshared-read cell end)",
+     "As `%find-earlier-read`, but returns #f for a shared `cell` without such a read.",
+     invoke_builtin<find_unshared_read>},
     {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
      invoke_builtin<filter_cell>},
     {"(%peek-global thunk)", "As `%filter-cell`, for the only top-level variable of `thunk`.",
