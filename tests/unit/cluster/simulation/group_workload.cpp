@@ -45,20 +45,26 @@ class GroupWorkload final : public Workload {
     Phase& phase = phases_[process.pid];
     if (phase % 2 != 0) return;
     const auto finish = world_.begin_operation(node, "progress: a change of a group never ended");
-    node.set_membership(
-        process, kGroupName, ++phase % 4 == 1,
-        [this, &phase, finish, pid = process.pid, host = node.get_member().id](bool is_confirmed) {
-          history_.check(is_confirmed || may_be_unreachable(host) || faults_.exceeds_one_failure(),
-                         "groups: a join on a connected node failed");
-          ++phase;
-          announced_pids_.erase(pid);
-          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
-          finish();
-        });
+    node.set_membership(process, kGroupName, ++phase % 4 == 1,
+                        [this, &phase, finish, pid = process.pid, host = node.get_member().id,
+                         start = network_.get_now()](bool is_confirmed) {
+                          history_.check(is_confirmed || may_fail_join(host, start),
+                                         "groups: a join on a connected node failed");
+                          ++phase;
+                          announced_pids_.erase(pid);
+                          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
+                          finish();
+                        });
   }
 
   bool may_be_unreachable(NodeId node) const {
     return faults_.is_affected(node) && faults_.get_profile() != FaultProfile::kRollingRestart;
+  }
+
+  /// Whether an outage since `start` may have denied `host` half of the machines.
+  bool may_fail_join(NodeId host, Instant start) const {
+    return (may_be_unreachable(host) || faults_.exceeds_one_failure()) &&
+           faults_.may_lack_majority(host, start);
   }
 
   /// Whether `pid` has been only on nodes that every unaffected node reaches.
