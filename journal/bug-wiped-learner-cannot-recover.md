@@ -6,5 +6,5 @@
 - **Fix:** A spare deletes them only once the leader has no change left to make. A store that is added again renames them to `etcd.former`,
   which a recovery uses until the new member has caught up.
 - **Cost:** Disk space for two replicas during a replacement.
-- **Limit:** With less free space than twice the database plus 192 MB, the former replica is deleted first.
+- **Limit:** See `bug-learner-with-little-space-cannot-recover.md`.
 - **Test:** `tests/cases/catalog/wiped_learner_cannot_recover.py`

@@ -45,6 +45,23 @@ bool is_access_error(const std::system_error& error) {
          error.code() != std::errc::not_a_directory;
 }
 
+/// Frees the space that etcd has preallocated in `log_path`. The content of the log is unchanged.
+void release_preallocated_space(const fs::path& log_path) try {
+  Bytes block(kBlockBytes, '\0');
+  for (const fs::directory_entry& entry : fs::directory_iterator(log_path)) {
+    const FileDescriptor file = open_private_file(entry.path(), O_RDWR);
+    ssize_t size = 0;
+    for (off_t offset = 0; (size = ::pread(file.get(), block.data(), block.size(), offset)) > 0;
+         offset += size) {
+      if (ByteView(block.data(), size).find_first_not_of('\0') == ByteView::npos &&
+          ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) != 0)
+        return;
+    }
+  }
+} catch (const std::exception& error) {
+  log_error("catalog_files_unreadable", {{"reason", error.what()}});
+}
+
 }  // namespace
 
 uint64_t generate_random_id() {
@@ -236,7 +253,8 @@ void StoreDirectory::save_state(const SupervisorState& state,
 
 void StoreDirectory::retire_etcd_files() const {
   const fs::path former_path = get_former_etcd_path();
-  const bool was_disk_full = is_disk_full();  // The previous attempt may have failed for that.
+  // The previous attempt may have failed for lack of space.
+  const bool was_disk_full = fs::exists(former_path) && is_disk_full();
   // If both exist, the files at etcd's path are of a member that never caught up.
   if (fs::exists(get_etcd_path()) && !fs::exists(former_path))
     fs::rename(get_etcd_path(), former_path);
@@ -244,9 +262,13 @@ void StoreDirectory::retire_etcd_files() const {
   std::error_code error;
   const uint64_t database_bytes = fs::file_size(former_path / "member/snap/db", error);
   // The new member allocates two log segments, and the database may have grown.
-  const uint64_t required_bytes = 2 * database_bytes + 3 * kLogSegmentBytes;
-  if (error || was_disk_full || fs::space(get_data_path()).available < required_bytes)
-    fs::remove_all(former_path);
+  constexpr uint64_t kMarginBytes = 16'000'000;
+  const uint64_t required_bytes = 2 * database_bytes + 2 * kLogSegmentBytes + kMarginBytes;
+  const auto lacks_space = [&] {
+    return fs::space(get_data_path()).available < required_bytes || is_disk_full();
+  };
+  if (!error && lacks_space()) release_preallocated_space(former_path / "member/wal");
+  if (error || was_disk_full || lacks_space()) fs::remove_all(former_path);
 }
 
 void StoreDirectory::restore_former_etcd_files() const {
