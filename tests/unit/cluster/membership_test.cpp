@@ -239,5 +239,23 @@ TEST(Membership, MergesWithADownServerThatKnowsOnlyFormerServers) {
   EXPECT_TRUE(network.run_until_converged(20s));
 }
 
+TEST(Membership, PeriodicProbeMergesWithADownServerThatWasNeverContacted) {
+  SimulatedNetwork network(1);
+  const std::vector<SimulatedNode*> servers = network.add_servers(2);
+  ASSERT_TRUE(network.run_until_converged(1s));
+  network.isolate_node(servers[1]->get_id());
+  network.run_for(10s);
+  // A merge, unlike a join, opens no channel to the servers that are down.
+  SimulatedNode& successor = *network.add_servers(1)[0];
+  network.run_on_node(successor, [&] {
+    successor.membership.found_cluster();
+    successor.membership.join_cluster(servers[0]->get_id());
+  });
+  ASSERT_TRUE(
+      network.run_until([&] { return successor.membership.is_down(servers[1]->get_id()); }, 1s));
+  network.crash_node(*servers[0]);
+  EXPECT_TRUE(network.run_until_converged(20s));
+}
+
 }  // namespace
 }  // namespace alate
