@@ -269,6 +269,7 @@ void TaskDispatcher::handle_report(AttemptReport report) {
 }
 
 void TaskDispatcher::start_early_lookup(const TaskGroupPtr& group, size_t index) {
+  group->tasks[index].has_early_lookup = true;
   const Instant start_time = services_.endpoint.get_now();
   const auto record_failure = [=, this](const DatasetLocator::LookupResult& result) {
     const auto* failure = std::get_if<Failure>(&result);
@@ -435,6 +436,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   // The entry may be cut off from a holder that this node reaches.
   task.bypasses_entry |= !task.dataset_name->empty() && cause == ResultKind::kLost &&
                          !services_.endpoint.is_unreachable(node);
+  task.bypasses_entry |= task.has_early_lookup && cause == ResultKind::kLost;
   task.blocked_since = Instant::max();
   task.exclusivity = Exclusivity::kNone;
   // The executor never got the permit, and no other node was sent one.

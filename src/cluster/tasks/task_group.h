@@ -50,6 +50,8 @@ struct Task {
   bool had_claim = false;   ///< So may an attempt that was lost.
   bool is_complete = false;
   bool bypasses_entry = false;  ///< An entry has failed to find a holder of its dataset.
+  /// A rerun waits for that lookup, and not for another entry that may have failed too.
+  bool has_early_lookup = false;
   /// Only a live attempt may supply its result, because one had effects or output, or was merged.
   bool is_bound = false;
   Exclusivity exclusivity = Exclusivity::kNone;  ///< Unless none, it is not hedged.
