@@ -263,12 +263,14 @@ void StoreDirectory::retire_etcd_files() const {
   const uint64_t database_bytes = fs::file_size(former_path / "member/snap/db", error);
   // The new member allocates two log segments, and the database may have grown.
   constexpr uint64_t kMarginBytes = 16'000'000;
-  const uint64_t required_bytes = 2 * database_bytes + 2 * kLogSegmentBytes + kMarginBytes;
+  const uint64_t required_bytes =
+      (error ? 0 : 2 * database_bytes) + 2 * kLogSegmentBytes + kMarginBytes;
   const auto lacks_space = [&] {
     return fs::space(get_data_path()).available < required_bytes || is_disk_full();
   };
   if (!error && lacks_space()) release_preallocated_space(former_path / "member/wal");
-  if (error || was_disk_full || lacks_space()) fs::remove_all(former_path);
+  if (error == std::errc::no_such_file_or_directory || was_disk_full || lacks_space())
+    fs::remove_all(former_path);
 }
 
 void StoreDirectory::restore_former_etcd_files() const {
