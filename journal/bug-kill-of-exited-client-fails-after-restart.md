@@ -6,5 +6,6 @@
 - **Fix:** It goes to the reachable server that joined first.
 - **Cost:** None.
 - **Limit:** Once every server has restarted, none knows of the exit, and the kill is reported as possibly lost.
+  `kill_of_exited_client_fails_after_full_restart` shows it.
 - **Failed attempts:** None.
 - **Test:** `tests/cases/messages/kill_of_exited_client_fails_after_restart.py`

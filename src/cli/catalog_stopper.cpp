@@ -13,7 +13,7 @@ CatalogStopper::CatalogStopper(const ClusterDirectory& directory, CatalogSupervi
 
 CatalogStopper::~CatalogStopper() {
   if (!thread_.joinable()) return;
-  stop_reason_ = StopReason::kFailure;  // The router has failed, or has outlived its nodes.
+  stop_reason_ = StopReason::kFailure;  // The router has failed, or a node has crashed.
   ::kill(::getpid(), kStopSignal);
   thread_.join();
 }

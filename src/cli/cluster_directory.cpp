@@ -114,15 +114,16 @@ std::vector<int> ClusterDirectory::find_running_nodes(
 
 ClusterDirectory::StartRecord ClusterDirectory::read_start_record(const std::string& name) const {
   StartRecord record;
-  std::ifstream(path_ / (name + ".start")) >> record.pid >> record.start_count;
+  std::ifstream(path_ / (name + ".start")) >> record.pid >> record.start_count >> record.is_stopped;
   return record;
 }
 
 void ClusterDirectory::write_start_record(const std::string& name,
                                           const StartRecord& record) const {
   // One write of a fixed size replaces it in place, which a full disk allows.
-  overwrite_private_file(path_ / (name + ".start"),
-                         fmt::format("{:10} {:10}\n", record.pid, record.start_count));
+  overwrite_private_file(
+      path_ / (name + ".start"),
+      fmt::format("{:10} {:10} {:d}\n", record.pid, record.start_count, record.is_stopped));
 }
 
 }  // namespace alate

@@ -98,6 +98,7 @@ class ClusterDirectory {
   struct StartRecord {
     pid_t pid = 0;
     size_t start_count = 0;
+    bool is_stopped = false;  ///< It has since stopped for SIGINT or SIGTERM.
   };
   StartRecord read_start_record(const std::string& name) const;
   void write_start_record(const std::string& name, const StartRecord& record) const;

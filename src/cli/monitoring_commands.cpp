@@ -110,13 +110,12 @@ std::string resolve_job_name(const std::string& name) {
   const JobEntry entry = find_job(name);
   const std::string quoted_name = '"' + name + '"';
   if (!entry.failure) return !entry.record && find_job(quoted_name).record ? quoted_name : name;
-  // Without the catalog, only the processes on the reachable servers show which job exists.
-  const auto has_process = [](const std::string& written_name) {
-    std::set<std::string> silent_names;
-    return run_kill_round({.job = written_name}, AdminComponent::KillRound::kCancelJobs,
-                          silent_names, kCancelRoundTimeout) > 0;
-  };
-  return !has_process(name) && has_process(quoted_name) ? quoted_name : name;
+  // A job with the bare name may exist on an unreachable server.
+  if (!name.starts_with('"')) {
+    fmt::print(stderr, "alate: cannot look up job {}; if its name is a string, pass --job '{}'\n",
+               name, quoted_name);
+  }
+  return name;
 }
 
 /// Cancels the matching jobs, because one that awaits a takeover has no process to kill.

@@ -265,8 +265,16 @@ int run_cluster_node(const NodeCommandOptions& options) {
   const auto node = start_node(
       node_options, attach_to_router_process(directory, configuration, index, start_count));
   join_local_cluster(*node, options.cluster_size);
-  return serve_until_stopped(*node, configuration.get_node_address(index), configuration.server,
-                             finish_startup_reports, nullptr);
+  const int exit_status =
+      serve_until_stopped(*node, configuration.get_node_address(index), configuration.server,
+                          finish_startup_reports, nullptr);
+  try {
+    if (!is_temporary)
+      directory.write_start_record(options.name, {::getpid(), start_count, /*is_stopped=*/true});
+  } catch (const std::exception& error) {
+    log_warning("stop_not_recorded", {{"reason", error.what()}});
+  }
+  return exit_status;
 }
 
 int run_node(const NodeCommandOptions& options) {

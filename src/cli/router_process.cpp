@@ -63,6 +63,15 @@ bool is_cluster_in_use(const ClusterDirectory& directory,
          !directory.find_running_nodes(configuration).empty();
 }
 
+/// False if a node has crashed since its latest start.
+bool are_all_nodes_stopped(const ClusterDirectory& directory,
+                           const ClusterConfiguration& configuration) {
+  for (int index = 0; index < configuration.node_count; ++index) {
+    if (!directory.read_start_record(configuration.get_node_name(index)).is_stopped) return false;
+  }
+  return true;
+}
+
 void stop_when_unused(RouterServer& server, const std::function<bool()>& is_in_use) {
   server.get_reactor().start_timer(kUseCheckInterval, [&server, is_in_use] {
     if (!server.has_attached_nodes() && !is_in_use()) return server.stop();
@@ -106,6 +115,7 @@ void serve_cluster(const ClusterDirectory& directory) {
   server.run();
   server.forward_last_frames();
   frames_forwarded.set_value();
+  if (stopper && are_all_nodes_stopped(directory, configuration)) stopper->stop_catalog();
   if (configuration.client_pid != 0) std::filesystem::remove_all(directory.get_path());
 }
 

@@ -41,7 +41,7 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
   }
   session->report_status(first_status);
   connection->on_close = [this, session] {
-    if (session->is_peer_active()) has_active_node_ = is_drained_ = false;
+    if (session->is_peer_active()) has_active_node_ = is_drained_ = may_inherit_drain_ = false;
     sessions_.erase(session);
   };
 }
@@ -51,10 +51,12 @@ NodePhase CatalogGateway::update_node_phase() {
     node_phase_ = NodePhase::kActive;
     drain_revision_.reset();
     has_active_node_ = true;
-    is_drained_ = false;
+    is_drained_ = may_inherit_drain_ = false;
   } else if (std::ranges::any_of(sessions_, &CatalogSession::is_peer_draining)) {
     node_phase_ = NodePhase::kDraining;
     is_drained_ |= std::exchange(has_active_node_, false);
+    if (may_inherit_drain_)
+      is_drained_ |= std::ranges::any_of(sessions_, &CatalogSession::has_reported_store_drain);
   }
   return node_phase_;
 }

@@ -48,6 +48,7 @@ class CatalogGateway {
   NodePhase node_phase_ = NodePhase::kJoining;
   bool has_active_node_ = false;  // At the last update, and none has disconnected since.
   bool is_drained_ = false;
+  bool may_inherit_drain_ = true;             // From the previous router, until a node is active.
   bool is_recorded_as_inactive_ = false;      // By a peer, when this store last had a quorum.
   std::shared_ptr<Revision> drain_revision_;  // UINT64_MAX while it is being read.
   std::list<CatalogSession> sessions_;

@@ -51,6 +51,8 @@ RemoteCatalog& CatalogService::use_link(RemoteCatalog::Link& link, ClusterId clu
 
 void CatalogService::report_node_phase() {
   NodePhase phase = membership_.get_self().is_draining ? NodePhase::kDraining : NodePhase::kActive;
+  if (phase == NodePhase::kActive) is_store_drained_ = false;
+  if (is_store_drained_) phase = NodePhase::kStoreDrained;
   if (membership_.get_join_state() != JoinState::kJoined) phase = NodePhase::kJoining;
   if (remote_catalog_ != nullptr) remote_catalog_->set_node_phase(phase);
 }
@@ -113,6 +115,12 @@ void CatalogService::send_message(ByteView message) {
 void CatalogService::set_status(const CatalogStatus& status) {
   const ClusterId previous_id = std::exchange(status_, status).cluster_id;
   for (auto& [peer, session] : sessions_) session.report_status(status_);
+  const auto own_member = std::ranges::find(status_.members, membership_.get_self().store_id,
+                                            &CatalogStatus::Member::store_id);
+  if (own_member != status_.members.end()) {
+    is_store_drained_ = own_member->is_inactive;
+    report_node_phase();
+  }
   if (!status.has_quorum) schedule_host_check();
   if (status.cluster_id == previous_id) return;
   for (const auto& listener : cluster_id_listeners_) listener();

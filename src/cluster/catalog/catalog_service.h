@@ -70,6 +70,7 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   uint64_t host_selection_count_ = 0;
   bool is_host_change_scheduled_ = false;
   CatalogStatus status_;
+  bool is_store_drained_ = false;  // A new router learns it from its nodes.
   std::vector<std::function<void()>> cluster_id_listeners_;
   std::map<NodeId, CatalogSession> sessions_;
 };

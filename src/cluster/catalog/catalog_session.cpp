@@ -27,6 +27,7 @@ void CatalogSession::handle_message(ByteView message) {
       return;
     case CatalogMessage::kNodeState:
       peer_phase_ = static_cast<NodePhase>(serial);
+      has_reported_store_drain_ |= peer_phase_ == NodePhase::kStoreDrained;
       store_usage_ = read_store_usage(reader);
       return reported_status_.reset();
     default:

@@ -34,8 +34,10 @@ class CatalogSession {
   /// Sends `status` unless the peer already has it.
   void report_status(const CatalogStatus& status);
   // Both are false until the peer has joined.
-  bool is_peer_draining() const { return peer_phase_ == NodePhase::kDraining; }
+  bool is_peer_draining() const { return peer_phase_ >= NodePhase::kDraining; }
   bool is_peer_active() const { return peer_phase_ == NodePhase::kActive; }
+  /// Whether the peer has ever reported NodePhase::kStoreDrained.
+  bool has_reported_store_drain() const { return has_reported_store_drain_; }
   const std::optional<StoreUsage>& get_store_usage() const { return store_usage_; }
 
  private:
@@ -48,6 +50,7 @@ class CatalogSession {
   BacklogFunction get_backlog_;
   std::map<uint64_t, WatchId> watches_;  // By the peer's serial.
   NodePhase peer_phase_ = NodePhase::kJoining;
+  bool has_reported_store_drain_ = false;
   std::optional<StoreUsage> store_usage_;
   std::optional<CatalogStatus> reported_status_;
 };

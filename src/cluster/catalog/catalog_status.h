@@ -24,7 +24,12 @@ struct StoreUsage {
 };
 
 /// What a node reports to the session that serves its catalog.
-enum class NodePhase : uint8_t { kJoining, kActive, kDraining };
+enum class NodePhase : uint8_t {
+  kJoining,
+  kActive,
+  kDraining,
+  kStoreDrained,  ///< Draining, and by the last status so is its whole store.
+};
 
 /// What one machine knows about the catalog's replication.
 struct CatalogStatus {

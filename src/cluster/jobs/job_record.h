@@ -22,6 +22,10 @@ inline constexpr std::string_view kPendingAdoptionPrefix =
 /// Starts the failure of an aborted job that has left a file open that cannot be flushed.
 inline constexpr std::string_view kLostOutputPrefix = "its output was lost: ";
 
+/// The failure of a job in JobState::kLost.
+inline constexpr std::string_view kLostJobFailure =
+    "it lost its node after it had begun an outside effect; (idempotent thunk) allows a rerun";
+
 /// The values are stored in the catalog.
 enum class JobState : uint8_t {
   kRunning = 0,

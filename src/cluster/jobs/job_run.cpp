@@ -152,7 +152,7 @@ void JobRun::load_thunk(Instant start_time) {
 
 void JobRun::start_thunk(Payload thunk) {
   references_.hold_references(record_, thunk);
-  for (const Member* server : services_.servers.list_reachable_servers())
+  for (const Member* server : services_.membership.get_servers())
     initial_servers_.push_back(server->id);
   const auto group = group_ = std::make_shared<TaskGroup>();
   group->context = services_.host.encode_job_context(record_);

@@ -140,7 +140,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   Payload value_;              // The submitted thunk until it starts, and later the result.
   std::string thunk_failure_;  // Set while the thunk has been unreadable for a long time.
   TaskGroupPtr group_;
-  std::vector<NodeId> initial_servers_;  // Reachable when the thunk started.
+  std::vector<NodeId> initial_servers_;  // Those in `(nodes)` when the thunk started.
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   JobLog log_;
   JobFileCheck file_check_;

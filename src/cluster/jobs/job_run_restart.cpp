@@ -49,6 +49,7 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   // Another run cannot use a cell or node that has failed, but may place its processes elsewhere.
   const bool names_failed_node = !raised.is_dataset_error && is_node_down(raised.node_name) &&
                                  services_.servers.reaches_majority();
+  if (names_failed_node && raised.is_lost_job_error) return false;
   // The outage that has ended an earlier run may also have stopped a server that the job names.
   const bool is_in_outage = has_failed_during_run(raised.node_name) ||
                             (record_.run_number > 1 && !raised.node_name.empty());

@@ -99,9 +99,7 @@ void JobRunner::handle_takeover(ReplyAddress address, ByteView request) {
     return add_run(record, revision)->take_over_job(send_reply);
   }
 
-  const JobRecord lost = make_ended_record(
-      record, JobState::kLost,
-      "it lost its node after it had begun an outside effect; (idempotent thunk) allows a rerun");
+  const JobRecord lost = make_ended_record(record, JobState::kLost, std::string(kLostJobFailure));
   services_.store.commit_record(lost, {.record = record, .revision = revision}, {},
                                 [=, this](const JobEntry& entry) {
                                   if (entry.record) record_ended_job(*entry.record);

@@ -18,6 +18,7 @@ struct RaisedValue {
   std::string description;  ///< One short line.
   bool is_node_down = false;
   bool is_dataset_error = false;
+  bool is_lost_job_error = false;  ///< Another job's outcome, which its node cannot change.
   std::string node_name;  ///< The node that is down, if the error names one, or else its origin.
 };
 

@@ -73,6 +73,9 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   /// After this time another store gets a copy as well.
   static constexpr Duration kBaseSlowCopyTime = 5s;
   static constexpr Duration kSlowCopyTimePerByte = 200ns;
+  /// Limits the wait for the second of two machines to complete its start or stop.
+  static constexpr Duration kSecondMachineTimeout = 4s;
+  static constexpr Duration kRetryDelay = 100ms;
 
   void start_copies() {
     record_.id = upload_->record.id;
@@ -104,16 +107,32 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     if (is_one_machine_sufficient()) required_count_ = 1;
   }
 
-  bool is_one_machine_sufficient() const {
+  bool targets_only_voter_machine() const {
     const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
-    if (machines.size() != 1 || !has_voter_majority(context_, *machines.begin())) return false;
-    // A live learner without a server can keep the second copy of a record, but not a replica.
-    const auto is_live_elsewhere = [&](const CatalogStatus::Member& member) {
+    return machines.size() == 1 && has_voter_majority(context_, *machines.begin());
+  }
+
+  /// A live learner without a server can keep the second copy of a record, but not a replica.
+  bool has_live_member_without_target() const {
+    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
+    return std::ranges::any_of(context_.host.get_catalog_members(), [&](const auto& member) {
       return member.contact == CatalogStatus::Contact::kLive && !machines.contains(member.machine);
-    };
-    return allows_one_machine_ ||
-           (!check_second_copy(context_, "write a file") &&
-            std::ranges::none_of(context_.host.get_catalog_members(), is_live_elsewhere));
+    });
+  }
+
+  bool is_one_machine_sufficient() const {
+    return targets_only_voter_machine() &&
+           (allows_one_machine_ ||
+            (!check_second_copy(context_, "write a file") && !has_live_member_without_target()));
+  }
+
+  void retry_or_fail_write() {
+    if (!targets_only_voter_machine() || !has_live_member_without_target() ||
+        count_targets(CopyState::kUnused) < targets_.size() ||
+        context_.endpoint.get_now() - start_time_ >= kSecondMachineTimeout)
+      return fail_write();
+    context_.endpoint.start_timer(kRetryDelay,
+                                  [self = shared_from_this()] { self->continue_write(); });
   }
 
   void fail_write() {
@@ -145,7 +164,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   void continue_write() {
     using enum CopyState;
     add_targets();
-    if (list_machines(kUnused).size() < required_count_) return fail_write();
+    if (list_machines(kUnused).size() < required_count_) return retry_or_fail_write();
     for (Target& target : targets_) {
       const std::set<std::string_view> used = list_machines(kPending);
       if (used.size() >= kTargetReplicaCount) break;

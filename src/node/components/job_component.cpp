@@ -79,6 +79,8 @@ RaisedValue JobComponent::describe_raised_value(const Payload& value) {
     if (!ConditionRef::matches(raised)) return result;
     result.is_node_down = ConditionRef(raised).has_kind(ErrorKind::kNodeDown);
     result.is_dataset_error = ConditionRef(raised).has_kind(ErrorKind::kDataset);
+    result.is_lost_job_error =
+        result.is_node_down && format_raised_object(raised).ends_with(kLostJobFailure);
     if (const Value node = load_slot(raised, ConditionRef::kNode); is_symbol(node))
       result.node_name = get_symbol_name(node);
     return result;

@@ -1,5 +1,5 @@
-# Without a quorum, `alate kill --job` kills the process of a job that a string names, also if the
-# quotes are omitted. The control passes the quotes.
+# Without a quorum, `alate kill --job` fails and suggests the quoted name of a job that a string
+# names, which kills its process. The control passes only the quoted name.
 # case: timeout=90 severity=3
 import time
 
@@ -11,5 +11,9 @@ client.run_setup('(job-submit "nightly" (lambda () (sleep 100))) (sleep 1)')
 node = client.evaluate_source("(cdr (assq 'node (job-status \"nightly\")))")
 cluster.kill_machines("abc".replace(node[0], ""))
 time.sleep(6)
-output = cluster.run_command("kill", '--job="nightly"' if IS_CONTROL else "--job=nightly").stdout
+if not IS_CONTROL:
+    result = cluster.run_command("kill", "--job=nightly")
+    check_condition(result.returncode == 1 and """--job '"nightly"'""" in result.stdout,
+                    "exit status 1 and the quoted name", result.stdout)
+output = cluster.run_command("kill", '--job="nightly"').stdout
 check_condition("killed 1 process" in output, "killed 1 process", output)
