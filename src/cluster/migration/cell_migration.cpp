@@ -112,9 +112,10 @@ void CellMigration::send_notice(const std::shared_ptr<const Notice>& notice) {
     --pending_notice_count_;
     return;
   }
-  const bool is_delegated = membership_.get_self().is_draining &&
-                            endpoint_.is_unreachable(notice->holder) &&
-                            !membership_.is_down(destination_);
+  // A draining destination could delegate the notice back.
+  const bool is_delegated =
+      membership_.get_self().is_draining && endpoint_.is_unreachable(notice->holder) &&
+      !membership_.is_down(destination_) && !membership_.is_draining(destination_);
   const NodeId receiver = is_delegated ? destination_ : notice->holder;
   // Each attempt grants the successors again, which would outlast the notice.
   if (endpoint_.is_unreachable(receiver)) return retry_notice(notice);

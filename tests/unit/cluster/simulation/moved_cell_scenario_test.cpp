@@ -154,5 +154,26 @@ TEST_F(MovedCellScenario, HolderThatMissesTheDrainFollows) {
   expect_applied_writes();
 }
 
+TEST_F(MovedCellScenario, DrainingNodesDoNotDelegateANoticeToEachOther) {
+  network_.isolate_node(first_client_);
+  start_move();
+  network_.run_for(1s);
+  for (const NodeId id : {home_, get_server(1)}) {
+    SimulatedNode& node = get_node(id).get_node();
+    network_.run_on_node(node, [&] { node.membership.set_draining(true); });
+  }
+  ModelNode& destination = get_node(get_server(1));
+  network_.run_on_node(destination.get_node(),
+                       [&] { destination.get_cells().get_migration().evict_cells(home_); });
+  network_.run_for(5s);
+  const EndpointCounters& counters = destination.get_node().endpoint.get_counters();
+  const uint64_t initial_count = counters.sent_packet_count;
+  network_.run_for(10s);
+  EXPECT_LT(counters.sent_packet_count - initial_count, 1000);
+  network_.heal_partitions();
+  network_.run_for(5s);
+  EXPECT_NE(get_handle(find_cell(first_client_)).get_successor(), nullptr);
+}
+
 }  // namespace
 }  // namespace alate

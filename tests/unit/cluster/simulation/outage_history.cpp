@@ -26,10 +26,8 @@ void OutageHistory::sample_nodes() {
   const Instant now = network_.get_now();
   const Instant previous_time = std::exchange(sample_time_, now);
   const Duration interval = now - previous_time;
-  std::map<std::string, const SimulatedNode*> latest_servers;
   for (const auto& node : network_.get_nodes()) {
     const Member& member = node->membership.get_self();
-    if (!member.is_client) latest_servers[member.name] = node.get();
     if (!node->is_running()) {
       // A node that has run between two samples has answered its peers.
       extend_interval(node_outages_[member.id], {},
@@ -38,12 +36,23 @@ void OutageHistory::sample_nodes() {
     if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
       extend_interval(quorum_outages_[member.id], {}, interval);
   }
+  for (const std::string& machine : list_unavailable_machines())
+    extend_interval(machine_outages_[machine], {}, interval);
+}
+
+std::set<std::string> OutageHistory::list_unavailable_machines() const {
+  std::map<std::string, const SimulatedNode*> latest_servers;
+  for (const auto& node : network_.get_nodes()) {
+    const Member& member = node->membership.get_self();
+    if (!member.is_client) latest_servers[member.name] = node.get();
+  }
+  std::set<std::string> machines;
   for (const auto& [name, server] : latest_servers) {
     const Member& member = server->membership.get_self();
     const bool is_joining = server->membership.get_join_state() == JoinState::kJoining;
-    if (!server->is_running() || member.is_draining || is_joining)
-      extend_interval(machine_outages_[member.machine], {}, interval);
+    if (!server->is_running() || member.is_draining || is_joining) machines.insert(member.machine);
   }
+  return machines;
 }
 
 void OutageHistory::record_link_outage(NodeId first, NodeId second, Duration duration) {
@@ -68,8 +77,10 @@ bool OutageHistory::has_outage(const std::set<NodeId>& nodes, Instant start) con
 }
 
 bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
-  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start)) return true;
-  std::set<std::string> machines;
+  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start) ||
+      quorum_.failure_probability > 0)
+    return true;
+  std::set<std::string> machines = list_unavailable_machines();
   for (const auto& server : network_.get_nodes()) {
     const Member& member = server->membership.get_self();
     if (!member.is_client &&

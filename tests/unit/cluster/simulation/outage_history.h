@@ -41,6 +41,8 @@ class OutageHistory {
 
   /// Starts a new interval, unless `interval` has ended at most `max_gap` ago.
   void extend_interval(Interval& interval, Duration duration, Duration max_gap) const;
+  /// The machines with a server that is now stopped, draining or joining.
+  std::set<std::string> list_unavailable_machines() const;
 
   SimulatedQuorum& quorum_;
   const SimulatedNetwork& network_;
