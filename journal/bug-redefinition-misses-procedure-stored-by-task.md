@@ -10,7 +10,5 @@
 - **Cost:** After such a definition, each send traverses the private part of its value once more. A task that would only overwrite the outdated
   content cannot be sent the cell until the owner has stored another value.
 - **Failed attempts:** None. Checking every cell was rejected: a stateful closure that a task returns must keep its definitions.
-- **Still open:** `redefinition_misses_sent_remote_box`: a send cannot read a remote cell, because it must not wait or fail with that node.
-  `redefinition_misses_reference_to_content`: no cell operation precedes that call, and [a private copy](bug-redefinition-misses-shared-cell.md)
-  failed.
+- **Later fixes:** [Boxes on other nodes](bug-redefinition-misses-remote-box.md), and [other references](bug-redefinition-misses-reference-to-content.md).
 - **Test:** `tests/cases/values/redefinition_misses_procedure_stored_by_task.py`, and `tests/scheme/cluster/outdated_procedures_test.scm`.

@@ -13,7 +13,6 @@
   process an updated copy, and storing that if no other process could observe it, passed the case, but a second model tester broke it in several ways:
   the copy split records that two cells shared, `box-cas!` never matched it, it missed writes to redefined data, a process that a task had spawned
   saw the store, a forced promise ran again, and reading a queue became quadratic. It was undone.
-- **Limits:** Only the warning covers other references to the content, and a send of a box on another node.
 - **Still open:** A `cons` onto an outdated registry does not clear the error. Clearing it would give the owner the old definitions. Updating the
   older procedures in that store would change them for running processes: a worker that shares a queue would run the thunks that were stored before
   and after a `define` with the same definition.

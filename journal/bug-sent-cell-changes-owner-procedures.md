@@ -10,6 +10,5 @@
 - **Failed attempt:** Without a size limit, a send of one of 900 procedures carried the whole segment, and `spawn-daemon` refused
   the variable of another. So definitions of 32 KB or more are not redirected; see the case `sent_cell_blocks_unrelated_daemon`.
 - **Cost:** A first send traverses the content twice. Later sends copy the redirected procedures instead of using a snapshot.
-- **Still open:** At the REPL, and in the other programs. Each `define` would have to undo the redirection in frames, continuations and
-  large values, which the collector cannot do for single objects of a segment. `sent_cell_changes_repl_procedures` is an expected failure.
+- **Later fix:** [The REPL and the other programs](bug-redefinition-misses-reference-to-content.md).
 - **Test:** The case `sent_cell_changes_owner_procedures`, and `tests/scheme/cluster/cell_procedures_test.scm`.

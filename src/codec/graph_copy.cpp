@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
 #include "codec/wire/code_blob.h"
@@ -254,7 +255,8 @@ Value GraphCopy::copy_environment(Value object) {
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
   const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
   if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
-  if (plan_ != nullptr && plan_->is_literal_kept(pointer)) {
+  if ((plan_ != nullptr && plan_->is_literal_kept(pointer)) ||
+      (policy_.keeps_private_state && is_bound_copy(pointer))) {
     mark_if_collecting(pointer);
     return pointer;
   }

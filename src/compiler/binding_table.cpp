@@ -92,4 +92,16 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
   return BindingRef(bindings.load_slot(index));
 }
 
+void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
+                                    std::span<const size_t> indexes) const {
+  const VectorRef bindings = heap.make_vector(indexes.size(), kFalse);
+  initialize_slot(environment, EnvironmentRef::kBindingsSlot, bindings);
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    const BindingRef binding = get_binding(heap, indexes[index]);
+    initialize_slot(bindings, index, binding);
+    initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
+    binding.add_dependent(heap, environment, EnvironmentRef::kFirstGlobalSlot + index);
+  }
+}
+
 }  // namespace alate

@@ -80,6 +80,9 @@ class BindingTable : public ValueRef {
   std::span<const Value> get_elements() const { return VectorRef(get_car(value_)).get_slots(); }
   /// A new binding is unbound.
   BindingRef get_binding(Heap& heap, size_t index) const;
+  /// Makes the globals of the new `environment` follow the bindings at `indexes`.
+  void bind_environment(Heap& heap, EnvironmentRef environment,
+                        std::span<const size_t> indexes) const;
 };
 
 }  // namespace alate

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "codec/flat_graph.h"
+#include "codec/segments/cell_sharing.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "codec/wire/code_blob.h"
@@ -26,7 +27,11 @@ bool is_writable(Value object) {
   return segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite;
 }
 
+/// The process's own read-only closures are detached before any of them is replaced.
 bool is_searched(Value object) {
+  if (object.is_closure() && is_bound_copy(ClosureRef(object).get_environment()) &&
+      find_own_origin(object) != nullptr)
+    return true;
   return is_writable(object) && !EnvironmentRef::matches(object) &&
          !has_type(object, ObjectType::kFrames);
 }

@@ -274,18 +274,12 @@ class Namespace::Linker {
     const EnvironmentRef environment(
         heap_.allocate_object(ObjectType::kEnvironment, EnvironmentRef::get_slot_count(code)));
     std::fill_n(environment.get_value().get_address() + 1, environment.get_length(), kFalse);
-    const VectorRef bindings = heap_.make_vector(lambda.globals.size(), kFalse);
     initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
-    initialize_slot(environment, EnvironmentRef::kBindingsSlot, bindings);
     auto linkage = std::make_unique<CodeLinkage>();
     linkage->namespace_id = names_.id_;
-    for (size_t index = 0; index < lambda.globals.size(); ++index) {
-      const BindingRef binding = get_binding(*lambda.globals[index]);
-      linkage->binding_indexes.push_back(get_binding_index(*lambda.globals[index]));
-      initialize_slot(bindings, index, binding);
-      initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
-      binding.add_dependent(heap_, environment, EnvironmentRef::kFirstGlobalSlot + index);
-    }
+    for (GlobalVariable* global : lambda.globals)
+      linkage->binding_indexes.push_back(get_binding_index(*global));
+    bindings_.bind_environment(heap_, environment, linkage->binding_indexes);
     code.attach(Code::AttachmentKind::kLinkage, std::move(linkage));
     for (size_t index = 0; index < lambda.children.size(); ++index) {
       initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),

@@ -131,6 +131,22 @@ bool Namespace::may_update_environments(BindingTable bindings,
   });
 }
 
+bool Namespace::has_unlisted_binding(BindingTable bindings, Value object) const {
+  if (!EnvironmentRef::matches(object)) return false;
+  const EnvironmentRef environment(object);
+  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
+  if (linkage == nullptr || linkage->namespace_id != id_ ||
+      linkage->binding_indexes.size() <= environment.get_bindings().size())
+    return false;
+  const BindingRef binding(bindings.get_elements()[linkage->binding_indexes.front()]);
+  return std::ranges::count(binding.list_dependents(), object) != 0;
+}
+
+std::string_view Namespace::get_variable_name(size_t binding_index) const {
+  const GlobalVariable* variable = variables_.at(binding_index);
+  return variable != nullptr ? std::string_view(variable->name) : "a library's variable";
+}
+
 void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
   libraries_.roll_back_changes();
   const auto get_content = [&](const GlobalVariable& variable) {

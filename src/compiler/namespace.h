@@ -61,10 +61,18 @@ class Namespace {
   void mark_program_complete() { is_program_complete_ = true; }
   /// Whether a later definition may update one of `environments`.
   bool may_update_environments(BindingTable bindings, std::span<const Value> environments) const;
+  /// Whether `object` is an environment that follows a binding which it no longer lists.
+  bool has_unlisted_binding(BindingTable bindings, Value object) const;
+  std::string_view get_variable_name(size_t binding_index) const;
 
   /// Gives the exports of each library version whose body did not finish their previous values.
   /// No library body may be running.
   void restore_failed_exports(Heap& heap, BindingTable bindings);
+
+  /// Whether the process may refer to a bound copy; see bound_copies.h.
+  bool may_have_bound_copy = false;
+  /// Whether the running `%replace-closures!` has detached all closures.
+  bool has_detached_closures = false;
 
  private:
   class Linker;

@@ -290,6 +290,17 @@ class Heap {
   /// As forward_object, but a few old objects of a large heap need only a minor collection.
   void redirect_object(Value object, Value replacement);
 
+  /// Gets the heap's pointers into the shared space, and returns private replacements for objects
+  /// in segments. It is called again if it has added to SegmentUse::segments_to_copy.
+  using ReplacementPlanner =
+      std::function<Redirections(Value argument, std::span<const Value> shared_pointers)>;
+  /// Makes the next collection a major one that applies the result of `planner`. The built-in
+  /// procedure must return CallContext::collect_and_retry or collect_and_return.
+  void schedule_replacement(Value argument, ReplacementPlanner planner) {
+    planner_argument_ = argument;
+    replacement_planner_ = std::move(planner);
+  }
+
   Registers registers;
 
  private:
@@ -323,6 +334,7 @@ class Heap {
   Value allocate_long_object(ObjectType type, size_t length);
   Value make_boxed_float(double number);
   void collect_generations(CollectionKind kind, RootScanner& roots);
+  void replace_segment_objects(RootScanner& roots);
   void reset_nursery();
 
   // referrer_index.cpp
@@ -359,6 +371,8 @@ class Heap {
   int64_t last_epoch_;
   int64_t young_epoch_ = 0;
   Collector collector_{*this};
+  ReplacementPlanner replacement_planner_;
+  Value planner_argument_ = kFalse;
 };
 
 }  // namespace alate

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -8,6 +10,14 @@
 #include "value/node_object.h"
 
 namespace alate {
+
+/// Describes a segment that the first send of a cell has made; see compiler/bound_copies.h. Other
+/// processes than the owner may read only `owner_pid`.
+struct ContentOrigin {
+  Value owner_pid;
+  boost::unordered_flat_set<Value> bound_copies;
+  boost::unordered_flat_map<Value, Value> detaching_names;
+};
 
 /// An immutable block of consecutive pairs and objects in the shared space. src/codec derives from
 /// it. The objects lie inside the NodeObject's own block (see TrailingBytes), so find_owner maps a
@@ -35,6 +45,9 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
     std::call_once(derived_data_flag_, [this] { derived_data_ = std::make_shared<T>(); });
     return *static_cast<T*>(derived_data_.get());
   }
+
+  /// Null for any other segment. Set before another process can reach the segment.
+  mutable std::unique_ptr<ContentOrigin> content_origin;
 
  private:
   mutable std::once_flag derived_data_flag_;

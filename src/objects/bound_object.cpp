@@ -52,6 +52,11 @@ class NodeBoundStore final : public BoundStore {
   }
 };
 
+void record_type(ObjectType type) {
+  if (type == ObjectType::kSharedBox && !BoundObject::has_had_shared_box)
+    BoundObject::has_had_shared_box = true;
+}
+
 }  // namespace
 
 BoundObject::BoundObject(ObjectType type, uint8_t flags, std::string_view name,
@@ -61,14 +66,18 @@ BoundObject::BoundObject(ObjectType type, uint8_t flags, std::string_view name,
                            : generate_global_id()),
       descriptor_(make_descriptor(type, flags, name)),
       is_proxy_(false),
-      is_registered_(false) {}
+      is_registered_(false) {
+  record_type(type);
+}
 
 BoundObject::BoundObject(GlobalId id, ByteView descriptor)
     : NodeObject(static_cast<ObjectType>(descriptor[0])),
       id_(id),
       descriptor_(descriptor),
       is_proxy_(true),
-      is_registered_(true) {}
+      is_registered_(true) {
+  record_type(get_type());
+}
 
 BoundObject::~BoundObject() {
   if (!is_registered_) return;

@@ -9,6 +9,7 @@
 #include "builtins/sharing/outdated_procedures.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
+#include "compiler/bound_copies.h"
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
 #include "compiler/datum.h"
@@ -45,7 +46,7 @@ class NamespaceTable {
     return entry->second;
   }
 
-  const Namespace* find_namespace(Value id) {
+  Namespace* find_namespace(Value id) {
     const std::lock_guard lock(mutex_);
     const auto entry = namespaces_.find(id.get_bits());
     return entry == namespaces_.end() ? nullptr : &entry->second;
@@ -116,28 +117,69 @@ Value get_program_form(CallContext& call, Value program, size_t index) {
   return ProcessTopLevel(call).get_program_form(program, index);
 }
 
+/// The caller must request a collection. `storing_cell` is that of the redefined binding.
+void schedule_detachment(CallContext& call, const DetachRequest& request, Value storing_cell) {
+  Heap& heap = call.get_heap();
+  const ProcessTopLevel top_level(call);
+  heap.schedule_replacement(
+      heap.make_pair(top_level.get_bindings(), storing_cell),
+      [&heap, &names = top_level.get_namespace(), request](Value argument, auto roots) {
+        const BindingTable bindings(get_car(argument));
+        DetachPlan plan = plan_detachment(heap, bindings, roots, request);
+        names.may_have_bound_copy = plan.has_bound_copy;
+        // The next definition must examine that data again.
+        if (plan.has_attached_data && request.binding_index)
+          bindings.get_binding(heap, *request.binding_index)
+              .set_storing_cell(heap, get_cdr(argument));
+        return std::move(plan.replacements);
+      });
+}
+
+/// Whether a procedure behaves the same with either value of a variable, also after later writes.
+bool are_interchangeable(Heap& heap, Value previous, Value current) {
+  return (is_frozen(current) ||
+          (current.is_closure() && ClosureRef(current).get_free_count() == 0)) &&
+         is_equal(heap, previous, current);
+}
+
 Value define_variable(CallContext& call, Value id, size_t index, Value value, bool is_assigned) {
   const ProcessTopLevel top_level(call);
   if (id != top_level.get_id()) return kUnspecified;
-  const BindingRef binding = top_level.get_bindings().get_binding(call.get_heap(), index);
+  Heap& heap = call.get_heap();
+  Namespace& names = top_level.get_namespace();
+  const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
   binding.ensure_dependents_writable();  // A later retry would repeat the warning.
-  if (const Value cell = binding.get_storing_cell(); is_symbol(cell)) {
-    const Value name = binding.get_name();
+  const Value cell = binding.get_storing_cell();
+  const Value previous = binding.get_content();
+  // A migration loses the record of the bound copies.
+  if (is_symbol(cell) && names.has_migrated() && previous != kUnbound &&
+      !are_interchangeable(heap, previous, value)) {
     const std::string warning = fmt::format(
-        "warning: a procedure that was stored in {} keeps the previous definition of {}, because "
-        "that cell is shared with other processes; store the procedure again\n",
-        get_symbol_name(cell), is_symbol(name) ? get_symbol_name(name) : "a library's variable");
+        "warning: a procedure that was in {} before this process migrated does not use the new "
+        "definition of {}\n",
+        get_symbol_name(cell), names.get_variable_name(index));
     if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
       return kSignal;
   }
-  record_redefinition(call, index);
-  top_level.get_namespace().define_variable(call.get_heap(), top_level.get_bindings(), index, value,
-                                            is_assigned);
-  return kUnspecified;
+  const bool needs_detachment = is_symbol(cell) && names.may_have_bound_copy;
+  const bool includes_data =
+      needs_detachment && previous != kUnbound &&
+      (is_assigned || binding.is_always_cell() || !are_interchangeable(heap, previous, value));
+  record_redefinition(call, index, value);
+  names.define_variable(heap, top_level.get_bindings(), index, value, is_assigned);
+  if (!needs_detachment) return kUnspecified;
+  schedule_detachment(call, {id, index, includes_data}, cell);
+  return call.collect_and_return(kUnspecified);
 }
 
 Value replace_top_level_closures(CallContext& call, Value replacements) {
   const ProcessTopLevel top_level(call);
+  Namespace& names = top_level.get_namespace();
+  if (!std::exchange(names.has_detached_closures, false) && names.may_have_bound_copy) {
+    schedule_detachment(call, {top_level.get_id()}, kFalse);
+    names.has_detached_closures = true;
+    return call.collect_and_retry();
+  }
   return replace_closures(call.get_heap(), top_level.get_bindings(),
                           top_level.get_execution_state().programs, replacements,
                           call.get_process_local(get_process_symbols().weak_entries),
@@ -178,9 +220,19 @@ bool ProcessTopLevel::may_update_environments(std::span<const Value> environment
   if (worker == nullptr) return true;
   const Value state = worker->get_machine().get_process_local(get_top_level_key());
   if (state.is_false()) return false;
-  const Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
-  return names == nullptr ||
-         names->may_update_environments(BindingTable(load_slot(state, kBindings)), environments);
+  Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
+  if (names == nullptr) return true;
+  names->may_have_bound_copy = true;
+  const BindingTable bindings(load_slot(state, kBindings));
+  const bool can_detach =
+      !worker->get_process().can_migrate() && std::ranges::none_of(environments, [&](Value object) {
+        return names->has_unlisted_binding(bindings, object);
+      });
+  return !can_detach && names->may_update_environments(bindings, environments);
+}
+
+bool ProcessTopLevel::exists(CallContext& call) {
+  return !call.get_process_local(get_top_level_key()).is_false();
 }
 
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {

@@ -24,6 +24,9 @@ class ProcessTopLevel {
   /// Implements RedefinitionTest for the running process.
   static bool may_update_environments(std::span<const Value> environments);
 
+  /// Whether the running process has a top level.
+  static bool exists(CallContext& call);
+
   Namespace& get_namespace() const { return *namespace_; }
   BindingTable get_bindings() const { return BindingTable(load_slot(state_, kBindings)); }
   Value get_id() const { return load_slot(state_, kId); }

@@ -2,6 +2,7 @@
 #include "builtins/sharing/data_snapshot.h"
 #include "builtins/sharing/effect_analysis.h"
 #include "builtins/sharing/outdated_procedures.h"
+#include "builtins/sharing/outdated_remote_cells.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "heap/unlimited_allocation.h"
@@ -42,12 +43,13 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   if (state.content != kSignal) log.record_read(state.version);
-  return require_current_procedures(call, cell, state.content);
+  return require_current_procedures(call, cell, state);
 }
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
   if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
+  record_remote_store(call, cell, operation);
   const Value versioned_result = perform_operation(call, cell, operation);
   if (versioned_result == kSignal) return kSignal;
   const Value result = get_car(versioned_result);
@@ -265,7 +267,7 @@ Value begin_update(CallContext& call, CellRef box) {
 }
 
 Value get_updated_content(CallContext& call, CellRef box) {
-  return require_current_procedures(call, get_shared_cell(box), get_home_cell(box).get_content());
+  return require_current_procedures(call, get_shared_cell(box), get_home_cell(box).get_state());
 }
 
 Value commit_update(CallContext& call, CellRef box, Value content) {

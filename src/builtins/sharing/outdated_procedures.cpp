@@ -1,16 +1,16 @@
 #include "builtins/sharing/outdated_procedures.h"
 
-#include <fmt/format.h>
-
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "base/mix_bits.h"
 #include "builtins/language/top_level.h"
+#include "builtins/sharing/outdated_remote_cells.h"
+#include "builtins/sharing/outdated_support.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
 #include "codec/variable_names.h"
+#include "compiler/bound_copies.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
@@ -22,7 +22,6 @@
 namespace alate {
 namespace {
 
-constexpr size_t kMaxCachedCellCount = 4096;
 constexpr size_t kMaxKeyCount = 32;
 constexpr size_t kMaxReplacedHashCount = 64;
 /// The search for cells first tries the exits of a segment of this size.
@@ -31,7 +30,8 @@ constexpr size_t kMinSummarizedSize = 4096;
 /// The slots of the process-local state, which are hash tables.
 enum Slot : uint8_t {
   /// From the binding index, and the name, of a redefined variable to a vector of RecordSlot. Any
-  /// receiver may have stored its copy, so this applies to the cells that the process has shared.
+  /// receiver may have stored its copy, so this applies to the cells that the process has shared,
+  /// and to each that satisfies is_top_level_box and has been written.
   kSentDefinitions,
   /// The same for definitions that the process itself has stored. It applies to other cells.
   kStoredDefinitions,
@@ -56,29 +56,6 @@ int64_t count_microseconds(Instant time) {
   return time.time_since_epoch() / std::chrono::microseconds(1);
 }
 
-Value make_hash_key(uint64_t first, uint64_t second) {
-  return Value::from_fixnum(static_cast<int64_t>(mix_bits(mix_bits(first) + second) >> 12));
-}
-
-/// Identifies `object`, which is in a segment, without keeping that alive.
-Value make_content_key(Value object) {
-  return make_hash_key(SegmentInstance::find_containing(object)->id, object.get_bits());
-}
-
-bool may_reach_cell(Value object) {
-  if (!is_in_shared_space(object)) return true;
-  const SegmentInstance* segment = SegmentInstance::find_containing(object);
-  return segment != nullptr && segment->get_reach().has_shared_cell;
-}
-
-/// Frames, datasets and the results of `freeze` keep their definitions.
-bool may_reach_outdated_procedure(Value object) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(object);
-  return segment != nullptr && segment->get_kind() != SegmentKind::kFrozen &&
-         segment->get_kind() != SegmentKind::kDataset && segment->get_reach().has_environment &&
-         !has_type(object, ObjectType::kFrames);
-}
-
 /// Returns a vector of the keys of the objects nearest to `content`, starting with its own.
 Value list_top_keys(Heap& heap, Value content) {
   std::vector<Value> keys;
@@ -88,11 +65,6 @@ Value list_top_keys(Heap& heap, Value content) {
     return true;
   });
   return heap.make_object(ObjectType::kVector, keys);
-}
-
-void store_cache_entry(Heap& heap, HashTableRef cache, Value key, Value entry) {
-  if (cache.get_size() >= kMaxCachedCellCount) cache.delete_all(heap);
-  cache.store_value(heap, key, entry);
 }
 
 /// The times of different nodes are not comparable.
@@ -126,7 +98,7 @@ bool may_predate_definition(EnvironmentRef environment, size_t index, Value reco
 /// Returns the name of a variable that has got another value since `environment` was copied from
 /// the running process, or #f.
 Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value state,
-                         BoundObject& cell) {
+                         BoundObject& cell, int64_t version) {
   Heap& heap = call.get_heap();
   const ProcessTopLevel top_level(call);
   const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
@@ -135,7 +107,9 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
   if (!is_linked && !top_level.get_namespace().has_migrated()) return kFalse;
   const BoundObject& target = cell.resolve_moves();
   const bool is_own_cell =
-      !target.is_proxy() && static_cast<const SharedCell&>(target).was_shared_by_running_process();
+      (!target.is_proxy() &&
+       static_cast<const SharedCell&>(target).was_shared_by_running_process()) ||
+      (version > 0 && is_top_level_box(call, cell));
   const HashTableRef records(load_slot(state, is_own_cell ? kSentDefinitions : kStoredDefinitions));
   const std::vector<Value>& names = environment.get_code().get_definition().global_names;
   for (size_t index = 0; index < names.size(); ++index) {
@@ -146,21 +120,50 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
     if (record == kAbsent || copy == kUnbound) continue;
     const BindingRef binding =
         top_level.get_bindings().get_binding(heap, load_slot(record, kBindingIndex).get_fixnum());
-    if (!may_predate_definition(environment, index, record, binding)) continue;
+    if (!may_predate_definition(environment, index, record, binding) &&
+        !is_replaced_definition(call, names[index], copy))
+      continue;
     if (!is_equal(heap, copy, binding.get_content())) return names[index];
-    // The next definition must warn too.
+    // The cell has a copy of the new value too.
     binding.set_storing_cell(heap, intern_symbol(cell.get_subject()));
   }
   return kFalse;
 }
 
+void check_content(CallContext& call, Value state, BoundObject& cell, CellState cell_state) {
+  const Value content = cell_state.content;
+  Heap& heap = call.get_heap();
+  const HashTableRef current_contents(load_slot(state, kCurrentContents));
+  const Value cell_key = make_cell_key(cell);
+  const Value entry = current_contents.find_value(heap, cell_key);
+  const auto valid_keys =
+      entry == kAbsent ? std::span<const Value>() : VectorRef(entry).get_slots();
+  if (!valid_keys.empty() && valid_keys.front() == make_content_key(content)) return;
+  visit_with_variable_names(content, [&](Value object, Value) {
+    // What a `cons` or `cdr` has kept of the previous content is not searched again.
+    if (!may_reach_outdated_procedure(object) ||
+        std::ranges::count(valid_keys, make_content_key(object)) != 0)
+      return false;
+    // Detached data is no longer `eq?` to the owner's, even if its definitions are equal.
+    const Value name =
+        EnvironmentRef::matches(object)
+            ? find_replaced_name(call, EnvironmentRef(object), state, cell, cell_state.version)
+            : find_detaching_name(object);
+    if (name.is_false()) return true;
+    throw_outdated_error(cell, name, content);
+  });
+  store_cache_entry(heap, current_contents, cell_key, list_top_keys(heap, content));
+}
+
 /// Checks the cells of this node that `value` reaches. If `is_exact` is false, any object of a
-/// large segment counts as reaching all that the segment does.
-void check_reached_cells(CallContext& call, Value value, bool is_exact) {
+/// large segment counts as reaching all that the segment does. Returns the proxies that
+/// satisfy is_watched_cell.
+std::vector<BoundObject*> check_reached_cells(CallContext& call, Value value, bool is_exact) {
   Heap& heap = call.get_heap();
   const HashTableRef cache(load_slot(call.get_process_local(get_state_key()), kCurrentContents));
   const Value store_count = Value::from_fixnum(SharedCell::get_link_store_count());
   std::vector<Value> segment_keys;
+  std::vector<BoundObject*> proxies;
   boost::unordered_flat_set<Value> visited;
   std::vector<Value> pending;
   const auto add_pending = [&](Value object) {
@@ -189,22 +192,42 @@ void check_reached_cells(CallContext& call, Value value, bool is_exact) {
     } else if (BoundObject& cell = BoundObject::from_value(object).resolve_moves();
                !cell.is_proxy()) {
       add_pending(
-          require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_content()));
+          require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_state()));
+    } else if (is_watched_cell(call, cell)) {
+      proxies.push_back(&cell);
     }
   }
+  if (!proxies.empty()) segment_keys.clear();
   for (const Value key : segment_keys) store_cache_entry(heap, cache, key, store_count);
   heap.charge_fuel(visited.size());
+  return proxies;
+}
+
+std::vector<BoundObject*> check_cells(CallContext& call, Value value, bool checks_remote_stores) {
+  if (call.get_process_local(get_state_key()).is_false()) return {};
+  const auto check_value = [&](bool is_exact) {
+    std::vector<BoundObject*> proxies = check_reached_cells(call, value, is_exact);
+    if (checks_remote_stores) check_remote_stores(call, proxies);
+    return proxies;
+  };
+  try {
+    return check_value(/*is_exact=*/false);
+  } catch (const SchemeError&) {
+    return check_value(/*is_exact=*/true);
+  }
 }
 
 }  // namespace
 
-void record_redefinition(CallContext& call, size_t binding_index) {
+void record_redefinition(CallContext& call, size_t binding_index, Value value) {
   Heap& heap = call.get_heap();
   const BindingRef binding = ProcessTopLevel(call).get_bindings().get_binding(heap, binding_index);
   if (binding.get_content() == kUnbound) return;
   const bool is_stored = is_symbol(binding.get_storing_cell());
-  const bool is_sent = is_stored || (binding.is_sent() && heap.get_segment_use().has_shared_cell);
+  const bool is_sent = is_stored || (binding.is_sent() && (heap.get_segment_use().has_shared_cell ||
+                                                           BoundObject::has_had_shared_box));
   if (!is_sent && call.get_process_local(get_state_key()).is_false()) return;
+  record_replaced_definition(call, binding_index, value);
   const auto create_table = [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); };
   const Value state = call.ensure_process_local(get_state_key(), [&] {
     return heap.make_object(ObjectType::kVector, {create_table(), create_table(), create_table()});
@@ -231,41 +254,23 @@ void record_redefinition(CallContext& call, size_t binding_index) {
   }
 }
 
-Value require_current_procedures(CallContext& call, BoundObject& cell, Value content) {
+Value require_current_procedures(CallContext& call, BoundObject& cell, CellState cell_state) {
+  const Value content = cell_state.content;
+  if (content == kSignal) return content;
+  if (cell_state.version > 0) apply_task_checks(call, cell, content);
   const Value state = call.get_process_local(get_state_key());
-  if (state.is_false() || !may_reach_outdated_procedure(content)) return content;
-  Heap& heap = call.get_heap();
-  const HashTableRef current_contents(load_slot(state, kCurrentContents));
-  const Value cell_key = make_hash_key(cell.get_id().node, cell.get_id().serial);
-  const Value entry = current_contents.find_value(heap, cell_key);
-  const auto valid_keys =
-      entry == kAbsent ? std::span<const Value>() : VectorRef(entry).get_slots();
-  if (!valid_keys.empty() && valid_keys.front() == make_content_key(content)) return content;
-  visit_with_variable_names(content, [&](Value object, Value) {
-    // What a `cons` or `cdr` has kept of the previous content is not searched again.
-    if (!may_reach_outdated_procedure(object) ||
-        std::ranges::count(valid_keys, make_content_key(object)) != 0)
-      return false;
-    if (!EnvironmentRef::matches(object)) return true;
-    const Value name = find_replaced_name(call, EnvironmentRef(object), state, cell);
-    if (name.is_false()) return true;
-    throw SchemeError(
-        fmt::format("{} is shared, so a procedure in it keeps the previous definition of {}; "
-                    "replace the content with one that has new procedures. It is now",
-                    cell.get_subject(), get_symbol_name(name)),
-        {content});
-  });
-  store_cache_entry(heap, current_contents, cell_key, list_top_keys(heap, content));
+  if (state.is_false()) return content;
+  if (may_reach_outdated_procedure(content)) check_content(call, state, cell, cell_state);
+  record_current_content(call, cell);
   return content;
 }
 
 void check_sent_cells(CallContext& call, Value value) {
-  if (call.get_process_local(get_state_key()).is_false()) return;
-  try {
-    check_reached_cells(call, value, /*is_exact=*/false);
-  } catch (const SchemeError&) {
-    check_reached_cells(call, value, /*is_exact=*/true);
-  }
+  check_cells(call, value, /*checks_remote_stores=*/true);
+}
+
+Value check_task_cells(CallContext& call, Value value) {
+  return make_task_checks(call, check_cells(call, value, /*checks_remote_stores=*/false));
 }
 
 }  // namespace alate

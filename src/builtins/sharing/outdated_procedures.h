@@ -1,6 +1,6 @@
 #pragma once
 
-#include "objects/bound_object.h"
+#include "objects/shared_cell.h"
 #include "vm/call_context.h"
 
 // A procedure in a shared cell is a read-only copy, which a `define` cannot update, and which the
@@ -9,14 +9,18 @@
 
 namespace alate {
 
-/// Call it before the running process redefines a variable.
-void record_redefinition(CallContext& call, size_t binding_index);
+/// Call it before the running process redefines a variable as `value`.
+void record_redefinition(CallContext& call, size_t binding_index, Value value);
 
-/// Returns `content`, which was read from `cell`. Throws SchemeError if it has an outdated
+/// Returns the content that was read from `cell`. Throws SchemeError if it has an outdated
 /// procedure.
-Value require_current_procedures(CallContext& call, BoundObject& cell, Value content);
+Value require_current_procedures(CallContext& call, BoundObject& cell, CellState cell_state);
 
-/// Throws SchemeError if `value` reaches a cell of this node that has an outdated procedure.
+/// Throws SchemeError if `value` reaches a cell of this node that has an outdated procedure, or
+/// one of another node in which the running process has stored one.
 void check_sent_cells(CallContext& call, Value value);
+/// For a `value` that goes to a task, which checks the cells of other nodes when it reads them.
+/// Returns the argument of its install_task_checks.
+Value check_task_cells(CallContext& call, Value value);
 
 }  // namespace alate

@@ -56,7 +56,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   if (!acquire_effect_permission()) return call.suspend();
   Payload payload;
   if (!has_started_request()) {
-    payload = encode_task_procedure(call, thunk, list_detached_bindings(call));
+    payload = encode_task_procedure(call, thunk, list_detached_bindings(call), /*is_stored=*/true);
     check_independent_of_clients(payload);
     if (!kAreCellsChecked && !list_bound_objects(payload.dependencies).empty()) {
       Heap& heap = call.get_heap();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "builtins/sharing/outdated_procedures.h"
+#include "builtins/sharing/outdated_remote_cells.h"
 #include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
@@ -12,6 +13,8 @@
 
 namespace alate {
 namespace {
+
+Value get_checks_tag() { return intern_permanent_symbol("%task-checks"); }
 
 constexpr size_t kMaxNameElementCount = 1000;
 
@@ -83,11 +86,19 @@ NodeId resolve_node_name(NodeNameRef name) {
   return node;
 }
 
-Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters) {
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
+                              bool is_stored) {
   Heap& heap = call.get_heap();
-  for (const Value value : {procedure, parameters}) check_sent_cells(call, value);
+  const Value sent_values = heap.make_pair(procedure, parameters);
+  if (is_stored) check_sent_cells(call, sent_values);
+  const Value checks =
+      is_stored ? kFalse : add_inherited_checks(call, check_task_cells(call, sent_values));
   const Value frozen = freeze_task_procedure(heap, procedure);
-  return encode_value(heap, heap.make_list({frozen, parameters}), {.keeps_read_only = true});
+  return encode_value(heap,
+                      checks.is_false()
+                          ? heap.make_list({frozen, parameters})
+                          : heap.make_list({frozen, parameters, get_checks_tag(), checks}),
+                      {.keeps_read_only = true});
 }
 
 Value install_task_procedure(CallContext& call, const Payload& payload) {
@@ -96,6 +107,7 @@ Value install_task_procedure(CallContext& call, const Payload& payload) {
   // The thunk of a stored job may have further fields, which are unused.
   if (fields.size() < 2) throw_type_error("a task's procedure and context", start);
   call.set_dynamic(DynamicRegister::kParameters, fields[1]);
+  if (fields.size() == 4 && fields[2] == get_checks_tag()) install_task_checks(call, fields[3]);
   return fields[0];
 }
 

@@ -74,7 +74,8 @@ NodeId resolve_node_name(NodeNameRef name);
 
 /// Freezes what `procedure` captures, and encodes it with the parameter bindings. May throw
 /// CollectionRequest.
-Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters);
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
+                              bool is_stored = false);
 /// Prepares the first process of a task from that encoding, and returns the procedure.
 Value install_task_procedure(CallContext& call, const Payload& payload);
 

@@ -162,14 +162,16 @@ void share_arguments(Heap& heap, Value elements) {
   move_common_parts(heap, get_list_elements(elements));
 }
 
-/// The task of a seeded process gets #(seed arguments) in place of the list.
+/// The task of a seeded process gets #(seed arguments) in place of the list. Either may be the
+/// cdr of #((checks . arguments)); see check_task_cells.
 void add_task(CallContext& call, TaskHandle& handle, Value arguments,
               std::optional<Value> dataset_name) {
   Heap& heap = call.get_heap();
   if (const Value seed = peek_child_seed(call); !seed.is_false())
     arguments = heap.make_object(ObjectType::kVector, {seed, arguments});
   try {
-    check_sent_cells(call, arguments);
+    if (const Value checks = check_task_cells(call, arguments); !checks.is_false())
+      arguments = heap.make_vector(1, heap.make_pair(checks, arguments));
     handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
                            dataset_name ? format_datum_name(*dataset_name) : "");
   } catch (const SchemeError&) {

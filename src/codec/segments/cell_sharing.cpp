@@ -81,7 +81,7 @@ std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMa
 }
 
 /// Whether the owner's other references to `object` are redirected to its read-only copy. Closures
-/// that read top-level variables are not if the owner's procedures must still see a `define`.
+/// that read top-level variables are only if list_final_definitions allows it.
 bool is_redirected(Value object, bool redirects_closures) {
   if (object.is_closure() && redirects_closures) return true;
   const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : object;
@@ -104,7 +104,7 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
 }
 
 /// Returns the private environments and closures without free variables that `contents` reach,
-/// unless a `define` may update one or they reach too much.
+/// unless the RedefinitionTest holds or they reach too much.
 std::vector<Value> list_final_definitions(std::span<const Value> contents,
                                           const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
@@ -122,7 +122,7 @@ std::vector<Value> list_final_definitions(std::span<const Value> contents,
   copy.set_size_limit(kMinReferencedSize - 1);
   for (const Value object : objects) copy.add_root(object);
   copy.restore_source();
-  return copy.has_exceeded_limit() || may_be_redefined(objects) ? std::vector<Value>() : objects;
+  return may_be_redefined(objects) || copy.has_exceeded_limit() ? std::vector<Value>() : objects;
 }
 
 /// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level
@@ -150,6 +150,8 @@ class ContentSegments {
     if (words.empty()) return nullptr;
     auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent, subject);
     segment.has_identity = true;
+    segment.content_origin = std::make_unique<ContentOrigin>();
+    segment.content_origin->owner_pid = SharedCell::running_pid;
     return segment.get_base();
   }
 
@@ -166,6 +168,17 @@ class ContentSegments {
 };
 
 }  // namespace
+
+ContentOrigin* find_own_origin(Value object) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(object);
+  ContentOrigin* origin = segment != nullptr ? segment->content_origin.get() : nullptr;
+  return origin != nullptr && origin->owner_pid == SharedCell::running_pid ? origin : nullptr;
+}
+
+bool is_bound_copy(Value object) {
+  const ContentOrigin* origin = EnvironmentRef::matches(object) ? find_own_origin(object) : nullptr;
+  return origin != nullptr && origin->bound_copies.contains(object);
+}
 
 void set_redefinition_test(RedefinitionTest test) { may_be_redefined = test; }
 
@@ -209,8 +222,11 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   // A redirection overwrites its object, so none is made until all objects have been examined.
   std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (is_redirected(objects[index], !final_definitions.empty()))
-      moves.emplace_back(objects[index], segments.resolve_value(offsets[index]));
+    const Value object = objects[index];
+    const Value replacement = segments.resolve_value(offsets[index]);
+    if (is_redirected(object, !final_definitions.empty())) moves.emplace_back(object, replacement);
+    if (EnvironmentRef::matches(object) && !EnvironmentRef(object).get_bindings().empty())
+      find_own_origin(replacement)->bound_copies.insert(replacement);
   }
   for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);
   throw CollectionRequest{.has_shared_cells = true};

@@ -13,7 +13,13 @@ namespace alate {
 /// owner's references. A box is named after the variable through which `root` reaches it.
 [[noreturn]] void share_cells(Heap& heap, std::span<const Value> cells, Value root);
 
-/// Returns whether a later `define` of the running process may update one of `environments`.
+/// Returns null unless `object` is in a segment that share_cells made for the running process.
+ContentOrigin* find_own_origin(Value object);
+/// See compiler/bound_copies.h.
+bool is_bound_copy(Value object);
+
+/// Called whenever share_cells copies an environment. Returns whether the running process must keep
+/// its closures of `environments`, because a later `define` could not update their copies.
 using RedefinitionTest = bool (*)(std::span<const Value> environments);
 /// Call it before any cell is shared.
 void set_redefinition_test(RedefinitionTest test);

@@ -124,3 +124,34 @@
 (check-outdated (evaluate-with-migration `(,migration-form (define rates (vector 2)))))
 (check-outdated (evaluate-with-migration `((define rates (vector 2)) ,migration-form)))
 (evaluate-with-migration `(,migration-form (define rates (vector 1))))
+
+;; Each kind of send of a box on another node raises, and so does a nested task.
+(define (call-task-model) ((unbox task-model)))
+(define (get-margin) 4)
+(check-outdated (await (async call-task-model)))
+(check-outdated (await (async (lambda () (await (async call-task-model))))))
+(check-outdated (parallel-map (lambda (cell) ((unbox cell))) (list task-model)))
+(check-outdated (spawn call-task-model))
+(check-outdated (send server task-model))
+
+;; A task may replace its content, which the next definition outdates.
+(await (async (lambda () (set-box! task-model get-limit))))
+(check-equal (list (await (async call-task-model)) (call-task-model)) '(8 8))
+(spawn call-task-model)
+(define limits (vector 3))
+(check-equal (await (async get-limit)) 12)
+(check-outdated (await (async call-task-model)))
+(check-outdated (call-task-model))
+(define limits (vector 2))
+(check-equal (list (await (async call-task-model)) (call-task-model)) '(8 8))
+
+;; The box in a task's closure is its own state, even if it has been written.
+(define (get-step) 4)
+(define counter
+  (run-on (get-server 1)
+          (lambda ()
+            (let ((state (box #f)))
+              (lambda () (set-box! state (lambda () (get-step))) ((unbox state)))))))
+(check-equal (counter) 4)
+(define (get-step) 5)
+(check-equal (list (counter) (await (async counter))) '(4 4))

@@ -1,0 +1,16 @@
+# `define` missed other references to the content of a cell
+
+- **Found by:** Model testers.
+- **Symptom:** After a box of `pricers` had been sent, `((car pricers) 100)` ignored a `define`, with only a warning. At the REPL, the send also
+  made a procedure in the cell differ by `eq?` from its original. The warning appeared after an equal definition too, and for a replaced content.
+- **Cause:** The first send redirects the owner's references to a read-only copy, and nothing could undo that. So lists kept the old
+  definitions, and closures could not be redirected.
+- **Fix:** The segment records which environments followed the owner's definitions. A `define` replaces the objects that reach an affected one
+  with private copies, in the heap and on the stack. Other data keeps its identity. An equal constant or procedure detaches only closures. A cell
+  whose data has been detached raises in the owner, so no read returns an object that has lost its identity. The warning is left only for a process
+  that has migrated, which loses the record.
+- **Cost:** Such a `define` takes up to two major collections. Sends from the REPL copy redirected procedures instead of using a snapshot. If the
+  owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise, and after an equal constant the first `set!` raises.
+- **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Promises and continuations keep their definitions.
+- **Tests:** The cases `redefinition_misses_reference_to_content`, `sent_cell_changes_repl_procedures` and `redefinition_warns_without_cause`,
+  and `tests/scheme/cluster/bound_copies_test.scm`.

@@ -1,0 +1,286 @@
+#include "builtins/sharing/outdated_remote_cells.h"
+
+#include "builtins/language/top_level.h"
+#include "builtins/sharing/outdated_support.h"
+#include "codec/flat_graph.h"
+#include "codec/segments/cell_sharing.h"
+#include "codec/variable_names.h"
+#include "data/hashing.h"
+#include "data/lists.h"
+#include "objects/shared_cell.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxFingerprintCount = 4096;
+
+/// The slots of the process-local state, which are hash tables.
+enum Slot : uint8_t {
+  kReplacedDefinitions,  ///< From a fingerprint to (name . binding index).
+  kRemoteStores,   ///< From the key of a proxy to such a table of the definitions stored in it.
+  kTopLevelBoxes,  ///< Its keys are those of the cells. #f until it is needed.
+};
+
+Value get_state_key() {
+  static const Value key = intern_permanent_symbol("%remote-definitions");
+  return key;
+}
+
+/// The process-local hash table with the entries of make_task_checks.
+Value get_checks_key() {
+  static const Value key = intern_permanent_symbol("%task-checks");
+  return key;
+}
+
+HashTableRef create_table(Heap& heap) { return HashTableRef::create(heap, KeyEquivalence::kEqv); }
+
+Value obtain_state(CallContext& call) {
+  Heap& heap = call.get_heap();
+  return call.ensure_process_local(get_state_key(), [&] {
+    return heap.make_object(ObjectType::kVector, {create_table(heap), create_table(heap), kFalse});
+  });
+}
+
+HashTableRef obtain_table(CallContext& call, Slot slot) {
+  return HashTableRef(load_slot(obtain_state(call), slot));
+}
+
+std::vector<std::pair<Value, Value>> list_entries(Value table) {
+  std::vector<std::pair<Value, Value>> entries;
+  if (HashTableRef::matches(table))
+    HashTableRef(table).visit_entries(
+        [&](Value key, Value value) { entries.emplace_back(key, value); });
+  return entries;
+}
+
+uint64_t hash_code(const Code& code) {
+  const CodeDefinition& definition = code.get_definition();
+  const auto bytes = std::as_bytes(std::span(definition.instructions));
+  uint64_t hash = compute_bytes_hash({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  for (const Value name : definition.global_names) hash = mix_bits(hash) + compute_equal_hash(name);
+  for (const Value constant : definition.constants) {
+    hash = mix_bits(hash) +
+           compute_equal_hash(constant.is_closure()
+                                  ? ClosureRef(constant).get_code().get_definition().name
+                                  : constant);
+  }
+  for (const Code* child : definition.children) hash = mix_bits(hash) + hash_code(*child);
+  return hash;
+}
+
+/// The same for a copy on any node. It does not cover the top-level variables that `value` uses.
+Value compute_fingerprint(Value name, Value value) {
+  uint64_t hash = compute_equal_hash(value);
+  if (value.is_closure()) hash += hash_code(ClosureRef(value).get_code());
+  if (is_shared_cell(value)) hash = make_cell_key(BoundObject::from_value(value)).get_bits();
+  return make_hash_key(compute_equal_hash(name), hash);
+}
+
+BindingRef get_binding(CallContext& call, size_t index) {
+  return ProcessTopLevel(call).get_bindings().get_binding(call.get_heap(), index);
+}
+
+/// Writes may have made the current value equal to a replaced one.
+bool is_replaced_fingerprint(CallContext& call, Value fingerprint) {
+  const Value variable =
+      obtain_table(call, kReplacedDefinitions).find_value(call.get_heap(), fingerprint);
+  return variable != kAbsent &&
+         fingerprint !=
+             compute_fingerprint(get_car(variable),
+                                 get_binding(call, get_cdr(variable).get_fixnum()).get_content());
+}
+
+bool follows_definitions(Value environment) {
+  return EnvironmentRef::matches(environment) &&
+         (!load_slot(environment, EnvironmentRef::kBindingsSlot).is_false() ||
+          is_bound_copy(environment));
+}
+
+HashTableRef find_top_level_boxes(CallContext& call) {
+  Heap& heap = call.get_heap();
+  const HashTableRef boxes = create_table(heap);
+  boost::unordered_flat_set<Value> visited_cells;
+  std::vector<Value> roots;
+  for (const Value binding : ProcessTopLevel(call).get_bindings().get_elements()) {
+    if (!binding.is_false()) roots.push_back(BindingRef(binding).get_content());
+  }
+  while (!roots.empty()) {
+    visit_with_variable_names(heap.make_list(std::exchange(roots, {})), [&](Value object, Value) {
+      if (object.is_closure()) return follows_definitions(ClosureRef(object).get_environment());
+      if (!is_shared_cell(object)) return may_reach_cell(object);
+      BoundObject& cell = BoundObject::from_value(object).resolve_moves();
+      if (has_type(object, ObjectType::kSharedBox))
+        boxes.store_value(heap, make_cell_key(cell), kTrue);
+      if (!cell.is_proxy() && visited_cells.insert(object).second)
+        roots.push_back(static_cast<SharedCell&>(cell).get_content());
+      return false;
+    });
+  }
+  return boxes;
+}
+
+/// Returns kAbsent, or the entry of `cell` in kRemoteStores.
+Value find_remote_store(CallContext& call, BoundObject& cell) {
+  if (call.get_process_local(get_state_key()).is_false()) return kAbsent;
+  return obtain_table(call, kRemoteStores).find_value(call.get_heap(), make_cell_key(cell));
+}
+
+void add_stored_definitions(CallContext& call, BoundObject& cell, EnvironmentRef environment) {
+  Heap& heap = call.get_heap();
+  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
+  if (linkage == nullptr || linkage->namespace_id != ProcessTopLevel(call).get_id()) return;
+  const std::vector<Value>& names = environment.get_code().get_definition().global_names;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Value content = get_sent_slots(environment)[index];
+    if (content == kUnbound || is_private_cell(content))
+      continue;  // The store is retried once it is shared.
+    if (find_remote_store(call, cell) == kAbsent)
+      store_cache_entry(heap, obtain_table(call, kRemoteStores), make_cell_key(cell),
+                        create_table(heap));
+    const Value fingerprint = compute_fingerprint(names[index], content);
+    obtain_table(call, kReplacedDefinitions).delete_key(heap, fingerprint);
+    HashTableRef(find_remote_store(call, cell))
+        .store_value(
+            heap, fingerprint,
+            heap.make_pair(names[index], convert_result(heap, linkage->binding_indexes[index])));
+  }
+}
+
+}  // namespace
+
+void record_replaced_definition(CallContext& call, size_t binding_index, Value value) {
+  Heap& heap = call.get_heap();
+  const HashTableRef replaced = obtain_table(call, kReplacedDefinitions);
+  heap.store_slot(obtain_state(call), kTopLevelBoxes, kFalse);
+  const Value name =
+      intern_symbol(ProcessTopLevel(call).get_namespace().get_variable_name(binding_index));
+  const Value variable = heap.make_pair(name, convert_result(heap, binding_index));
+  if (const BindingRef binding = get_binding(call, binding_index); binding.is_sent())
+    replaced.store_value(heap, compute_fingerprint(name, binding.get_content()), variable);
+  // The data may have been written since it was stored.
+  for (const auto& [cell_key, definitions] : list_entries(obtain_table(call, kRemoteStores))) {
+    for (const auto& [fingerprint, stored_variable] : list_entries(definitions)) {
+      if (get_cdr(stored_variable) == get_cdr(variable))
+        replaced.store_value(heap, fingerprint, stored_variable);
+    }
+  }
+  replaced.delete_key(heap, compute_fingerprint(name, value));
+  if (replaced.get_size() <= kMaxFingerprintCount) return;
+  for (const auto& [fingerprint, oldest_variable] : list_entries(replaced)) {
+    if (replaced.get_size() > kMaxFingerprintCount / 2) replaced.delete_key(heap, fingerprint);
+  }
+}
+
+bool is_replaced_definition(CallContext& call, Value name, Value copy) {
+  return is_replaced_fingerprint(call, compute_fingerprint(name, copy));
+}
+
+bool is_top_level_box(CallContext& call, BoundObject& cell) {
+  if (cell.get_type() != ObjectType::kSharedBox) return false;
+  if (const Value state = obtain_state(call); load_slot(state, kTopLevelBoxes).is_false())
+    call.get_heap().store_slot(state, kTopLevelBoxes, find_top_level_boxes(call));
+  return obtain_table(call, kTopLevelBoxes).find_value(call.get_heap(), make_cell_key(cell)) !=
+         kAbsent;
+}
+
+bool is_watched_cell(CallContext& call, BoundObject& cell) {
+  return find_remote_store(call, cell) != kAbsent || is_top_level_box(call, cell);
+}
+
+void record_remote_store(CallContext& call, BoundObject& cell, const Operation& operation) {
+  if (!cell.resolve_moves().is_proxy() || !ProcessTopLevel::exists(call)) return;
+  const bool may_keep_content =
+      operation.kind == OperationKind::kCombine || operation.kind == OperationKind::kCompareAndSwap;
+  if (!may_keep_content && find_remote_store(call, cell) != kAbsent)
+    obtain_table(call, kRemoteStores).delete_key(call.get_heap(), make_cell_key(cell));
+  const Value content = may_keep_content ? operation.second : operation.first;
+  if (!content.is_pointer()) return;
+  visit_with_variable_names(content, [&](Value object, Value) {
+    if (is_in_shared_space(object) ? !may_reach_outdated_procedure(object)
+                                   : has_type(object, ObjectType::kFrames))
+      return false;
+    if (follows_definitions(object)) add_stored_definitions(call, cell, EnvironmentRef(object));
+    return true;
+  });
+}
+
+void record_current_content(CallContext& call, BoundObject& cell) {
+  if (!cell.resolve_moves().is_proxy()) return;
+  const Value definitions = find_remote_store(call, cell);
+  for (const auto& [fingerprint, variable] : list_entries(definitions)) {
+    if (is_replaced_fingerprint(call, fingerprint))
+      HashTableRef(definitions).delete_key(call.get_heap(), fingerprint);
+  }
+}
+
+void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies) {
+  for (BoundObject* cell : proxies) {
+    for (const auto& [fingerprint, variable] : list_entries(find_remote_store(call, *cell))) {
+      if (!is_replaced_fingerprint(call, fingerprint)) continue;
+      throw SchemeError(fmt::format(
+          "a procedure that this process stored in {} keeps the previous definition of {}; store a "
+          "new one, or read the cell if another process has replaced its content",
+          cell->get_subject(), get_symbol_name(get_car(variable))));
+    }
+  }
+}
+
+Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies) {
+  if (proxies.empty()) return kFalse;
+  Heap& heap = call.get_heap();
+  Value fingerprints = kNull;
+  for (const auto& [fingerprint, variable] :
+       list_entries(obtain_table(call, kReplacedDefinitions))) {
+    if (is_replaced_fingerprint(call, fingerprint))
+      fingerprints = heap.make_pair(fingerprint, fingerprints);
+  }
+  if (fingerprints.is_null()) return kFalse;
+  Value checks = kNull;
+  for (BoundObject* cell : proxies)
+    checks = heap.make_pair(heap.make_pair(make_cell_key(*cell), fingerprints), checks);
+  return checks;
+}
+
+Value add_inherited_checks(CallContext& call, Value checks) {
+  Heap& heap = call.get_heap();
+  for (const auto& [cell_key, fingerprints] :
+       list_entries(call.get_process_local(get_checks_key())))
+    checks =
+        heap.make_pair(heap.make_pair(cell_key, fingerprints), checks.is_false() ? kNull : checks);
+  return checks;
+}
+
+void install_task_checks(CallContext& call, Value checks) {
+  Heap& heap = call.get_heap();
+  const HashTableRef table(
+      call.ensure_process_local(get_checks_key(), [&] { return create_table(heap); }));
+  for (const Value element : ListElements(checks)) {
+    const auto check = convert_argument<PairRef>(element);
+    table.store_value(heap, check.get_car(), check.get_cdr());
+  }
+}
+
+void apply_task_checks(CallContext& call, BoundObject& cell, Value content) {
+  const Value table = call.get_process_local(get_checks_key());
+  if (table.is_false() || !may_reach_outdated_procedure(content)) return;
+  const Value entry = HashTableRef(table).find_value(call.get_heap(), make_cell_key(cell));
+  if (entry == kAbsent) return;
+  const std::vector<Value> fingerprints = get_list_elements(entry);
+  visit_with_variable_names(content, [&](Value object, Value) {
+    if (!may_reach_outdated_procedure(object)) return false;
+    if (!EnvironmentRef::matches(object)) return true;
+    const std::vector<Value>& names =
+        EnvironmentRef(object).get_code().get_definition().global_names;
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (std::ranges::count(fingerprints,
+                             compute_fingerprint(names[index], get_sent_slots(object)[index])) != 0)
+        throw_outdated_error(cell, names[index], content);
+    }
+    return true;
+  });
+  // A later content was stored while the task was running, perhaps after a further definition.
+  HashTableRef(table).delete_key(call.get_heap(), make_cell_key(cell));
+}
+
+}  // namespace alate

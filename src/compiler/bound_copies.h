@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "compiler/binding_table.h"
+
+// The first send of a cell redirects the owner's references to a read-only copy of the content. A
+// *bound copy* is an environment in that copy whose original followed the owner's definitions. To
+// make it follow another one, the owner *detaches* the objects that reach it: it gets private
+// copies of them, while the cell and its other holders keep the read-only ones.
+
+namespace alate {
+
+struct DetachRequest {
+  Value namespace_id;
+  std::optional<size_t> binding_index;  ///< Of the redefined variable. Empty stands for all.
+  /// If false, only closures and environments are detached, so other data keeps its identity.
+  bool includes_data = false;
+};
+
+struct DetachPlan {
+  Redirections replacements;
+  bool has_bound_copy = false;     ///< Whether the process refers to any, detached or not.
+  bool has_attached_data = false;  ///< Whether `includes_data` would have detached more.
+};
+
+/// Implements Heap::ReplacementPlanner for the running process.
+DetachPlan plan_detachment(Heap& heap, BindingTable bindings, std::span<const Value> roots,
+                           const DetachRequest& request);
+
+/// Returns the name of the variable whose definition detached the data `object`, or #f.
+Value find_detaching_name(Value object);
+
+}  // namespace alate
