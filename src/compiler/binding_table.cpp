@@ -86,7 +86,7 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
   if (bindings.load_slot(index).is_false()) {
     const Value binding = heap.make_object(
         ObjectType::kVector,
-        {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval), kFalse});
+        {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval), kFalse, kFalse});
     heap.store_slot(bindings, index, binding);
   }
   return BindingRef(bindings.load_slot(index));

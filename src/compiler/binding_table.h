@@ -29,6 +29,13 @@ class BindingRef : public VectorRef {
   Value get_name() const { return load_slot(kName); }
   void set_name(Heap& heap, Value name) const { heap.store_slot(*this, kName, name); }
 
+  /// The serial number of the first compilation that had a definition of it, or #f.
+  Value get_defining_serial() const { return load_slot(kDefiningSerial); }
+  void record_defining_serial(Heap& heap, int64_t serial) const {
+    if (get_defining_serial().is_false())
+      heap.store_slot(*this, kDefiningSerial, Value::from_fixnum(serial));
+  }
+
   /// May throw a request to retry, after which set_content does not.
   void ensure_dependents_writable() const;
   /// Makes a new binding, which existing environments use from now on.
@@ -48,6 +55,7 @@ class BindingRef : public VectorRef {
     kDependents,      ///< A list of ephemerons from an environment to a slot index.
     kPruneCountdown,  ///< The additions until collected dependents are next removed.
     kIsAlwaysCell,
+    kDefiningSerial,
   };
 
   void prune_dependents(Heap& heap) const;
@@ -73,7 +81,13 @@ class BindingTable : public ValueRef {
   using ValueRef::ValueRef;
 
   static BindingTable create(Heap& heap) {
-    return BindingTable(heap.make_pair(heap.make_vector(0, kFalse), kFalse));
+    return BindingTable(heap.make_pair(heap.make_vector(0, kFalse), Value::from_fixnum(0)));
+  }
+
+  /// The serial number of the latest compilation.
+  int64_t get_serial() const { return get_cdr(value_).get_fixnum(); }
+  void increment_serial(Heap& heap) const {
+    heap.store_cdr(value_, Value::from_fixnum(get_serial() + 1));
   }
 
   /// Each element is a binding, or #f for an unused index.

@@ -5,6 +5,7 @@
 #include "compiler/builtin_library.h"
 #include "compiler/library_index.h"
 #include "compiler/source_files.h"
+#include "compiler/syntax_rules.h"
 #include "compiler/top_level_context.h"
 
 namespace alate {
@@ -249,6 +250,27 @@ void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& bu
   }
 }
 
+/// Returns LibraryVersion::macro_variables.
+std::map<std::string, GlobalVariable*> find_macro_variables(TopLevelScope& scope,
+                                                            const ExportMap& exports) {
+  std::map<std::string, GlobalVariable*> variables;
+  std::set<Denotation> visited;
+  for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
+  for (std::vector<Denotation> pending(visited.begin(), visited.end()); !pending.empty();) {
+    const auto* macro = get_denoted<const SyntaxRules>(pending.back());
+    pending.pop_back();
+    if (macro == nullptr) continue;
+    for (const Denotation& denotation : macro->list_template_denotations()) {
+      if (!visited.insert(denotation).second) continue;
+      pending.push_back(denotation);
+      auto* variable = get_denoted<GlobalVariable>(denotation);
+      if (variable && variable == &scope.get_variable(make_identifier(variable->name)))
+        variables[variable->name] = variable;
+    }
+  }
+  return variables;
+}
+
 }  // namespace
 
 bool LibraryRegistry::is_alias(GlobalVariable* variable, Denotation source) const {
@@ -338,6 +360,14 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
       if (found != earlier.exported_variables.end() && earlier.has_same_origin(version.path) &&
           !is_keyword_denotation(entry.denotation))
         new_sources[found->second] = entry.denotation;
+    }
+  }
+  version.macro_variables = find_macro_variables(scope, exports);
+  for (const LibraryVersion& earlier : registry.versions[key]) {
+    if (!earlier.has_same_origin(version.path)) continue;
+    for (const auto& [name, variable] : earlier.macro_variables) {
+      const Denotation source = scope.find_denotation(make_identifier(name));
+      if (is_bound(source) && !is_keyword_denotation(source)) new_sources[variable] = source;
     }
   }
   add_alias_definitions(context, builder, new_sources);

@@ -20,6 +20,8 @@ using VersionIndexes = std::map<std::string, size_t>;
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
+  /// Its private variables that the expansions of its exported macros may refer to, by name.
+  std::map<std::string, GlobalVariable*> macro_variables;
   ExportMap exports;
   VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.

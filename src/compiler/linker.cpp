@@ -232,6 +232,7 @@ class Namespace::Linker {
     GlobalVariable* global = expression.global;
     if (expression.kind == kGlobalDefinition) {
       names_.pending_definitions_.insert(get_binding_index(*global));
+      get_binding(*global).record_defining_serial(heap_, bindings_.get_serial());
       const Value is_assigned = Value::from_boolean(assigned_variables_.contains(global));
       expression = *builder.make_builtin_call(
           "%define!",

@@ -23,10 +23,12 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
   has_migrated_ = !variables_.empty();
 }
 
-void Namespace::bind_variable_names(size_t count) {
-  for (const GlobalVariable* variable :
-       std::span(variables_).first(std::min(count, variables_.size()))) {
+void Namespace::bind_variable_names(BindingTable bindings, int64_t serial) {
+  for (const GlobalVariable* variable : variables_) {
     if (variable == nullptr) continue;
+    const Value defining_serial =
+        BindingRef(bindings.get_elements()[*variable->binding_index]).get_defining_serial();
+    if (defining_serial.is_false() || defining_serial.get_fixnum() >= serial) continue;
     const Syntax identifier = make_identifier(variable->name);
     GlobalVariable* named_variable = &main_scope_.get_variable(identifier);
     if (named_variable == variable && !is_bound(main_scope_.find_denotation(identifier)))
@@ -34,8 +36,8 @@ void Namespace::bind_variable_names(size_t count) {
   }
 }
 
-void Namespace::finish_replay() {
-  bind_variable_names(variables_.size());
+void Namespace::finish_replay(BindingTable bindings) {
+  bind_variable_names(bindings, INT64_MAX);
   // A definition that was not replayed may have replaced a procedure that was.
   for (const GlobalVariable* variable : variables_) {
     if (variable != nullptr)
@@ -64,7 +66,8 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   replay_ = replay;
   has_dynamic_definitions_ |= !variables_.empty();
   pending_definitions_.clear();
-  if (replay) bind_variable_names(replay->index);
+  bindings.increment_serial(heap);
+  if (replay) bind_variable_names(bindings, replay->serial);
   const size_t old_scope_count = libraries_.scopes.size();
   const size_t first_index = variables_.size();
   auto count_hidden_state = [&] { return unnamed_variable_count_ + libraries_.scopes.size(); };

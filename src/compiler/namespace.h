@@ -22,6 +22,7 @@ struct CompiledForms {
 /// What the original of a repeated compilation returned.
 struct Replay {
   size_t index;
+  int64_t serial;                        ///< See BindingTable::get_serial.
   std::span<const Value> tracked_codes;  ///< With the replacements of later compilations.
 };
 
@@ -50,7 +51,7 @@ class Namespace {
 
   bool has_migrated() const { return has_migrated_; }
   bool needs_replay() const { return needs_replay_; }
-  void finish_replay();
+  void finish_replay(BindingTable bindings);
 
   /// Executes a compiled definition. The binding is a cell if `is_assigned` or
   /// BindingRef::is_always_cell.
@@ -77,8 +78,8 @@ class Namespace {
  private:
   class Linker;
 
-  /// Binds the names of the first `count` variables, except those that name a built-in or syntax.
-  void bind_variable_names(size_t count);
+  /// Binds the names that the compilations before `serial` defined, unless they are bound.
+  void bind_variable_names(BindingTable bindings, int64_t serial);
   size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
 
   /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace

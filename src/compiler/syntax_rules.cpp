@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
+#include <set>
 
 namespace alate {
 namespace {
@@ -268,6 +269,34 @@ SyntaxRules::SyntaxRules(const Syntax& specification, Scope& scope, Arena& arena
     }
     validate_pattern(*drop_items(arena, *rule->items[0], 1));
   }
+}
+
+std::vector<Denotation> SyntaxRules::list_template_denotations() const {
+  const auto list_identifiers = [](const Syntax* root) {
+    std::vector<const Syntax*> identifiers;
+    std::set<const Syntax*> visited;
+    for (std::vector<const Syntax*> pending = {root}; !pending.empty();) {
+      const Syntax* syntax = pending.back();
+      pending.pop_back();
+      if (syntax == nullptr || !visited.insert(syntax).second) continue;
+      if (syntax->is_identifier()) identifiers.push_back(syntax);
+      pending.insert(pending.end(), syntax->items.begin(), syntax->items.end());
+      pending.push_back(syntax->tail);
+    }
+    return identifiers;
+  };
+  std::vector<Denotation> denotations;
+  for (const Syntax* rule : rules_) {
+    const std::vector<const Syntax*> pattern_identifiers = list_identifiers(rule->items[0]);
+    for (const Syntax* identifier : list_identifiers(rule->items[1])) {
+      const auto is_same = [&](const Syntax* other) {
+        return is_same_identifier(*identifier, *other);
+      };
+      if (std::ranges::none_of(pattern_identifiers, is_same))
+        denotations.push_back(resolve_identifier(*identifier, *scope_).denotation);
+    }
+  }
+  return denotations;
 }
 
 bool SyntaxRules::is_literal(const Syntax& identifier) const {

@@ -16,6 +16,8 @@ class SyntaxRules {
   const Syntax* expand_form(const Syntax& form, Scope& use_scope, Arena& output_arena) const;
 
   Arena& get_arena() const { return *arena_; }
+  /// Returns what the identifiers in its templates mean where it was defined.
+  std::vector<Denotation> list_template_denotations() const;
 
  private:
   class Expansion;

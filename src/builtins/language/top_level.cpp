@@ -302,7 +302,8 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
   const Value entry = heap_.make_object(
       ObjectType::kVector, {convert_result(heap_, *compiled.replay_index), fields,
                             heap_.make_object(ObjectType::kVector, compiled.tracked_codes),
-                            Value::from_boolean(compiled.has_only_procedures)});
+                            Value::from_boolean(compiled.has_only_procedures),
+                            Value::from_fixnum(get_bindings().get_serial())});
   heap_.store_slot(state_, kReplayLog, heap_.make_pair(entry, log));
 }
 
@@ -343,13 +344,14 @@ void ProcessTopLevel::replay_compilations() const {
       ProgramSource source{fields[0], fields[1], fields[2], fields[3]};
       run_compiler(source,
                    Replay{convert_argument<size_t>(entry.load_slot(kReplayIndex)),
+                          convert_argument<int64_t>(entry.load_slot(kSerial)),
                           convert_argument<VectorRef>(entry.load_slot(kTrackedCodes)).get_slots()});
     }
   } catch (...) {
     NamespaceTable::get_instance().erase_namespace(get_id());  // The next call starts again.
     throw;
   }
-  namespace_->finish_replay();
+  namespace_->finish_replay(get_bindings());
 }
 
 Value ProcessTopLevel::make_program(VectorRef thunks) const {

@@ -61,6 +61,7 @@ class ProcessTopLevel {
     kSource,  ///< A vector of the fields of a ProgramSource, and CompiledForms::has_library.
     kTrackedCodes,
     kHasOnlyProcedures,
+    kSerial,
   };
 
   /// Adds the files that it reads to `source`.

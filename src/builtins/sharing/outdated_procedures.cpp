@@ -6,6 +6,7 @@
 #include "builtins/sharing/outdated_remote_cells.h"
 #include "builtins/sharing/outdated_support.h"
 #include "codec/flat_graph.h"
+#include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
@@ -144,6 +145,7 @@ void check_content(CallContext& call, Value state, BoundObject& cell, CellState 
     if (!may_reach_outdated_procedure(object) ||
         std::ranges::count(valid_keys, make_content_key(object)) != 0)
       return false;
+    if (is_bound_copy(object)) ProcessTopLevel(call).get_namespace().may_have_bound_copy = true;
     // Detached data is no longer `eq?` to the owner's, even if its definitions are equal.
     const Value name =
         EnvironmentRef::matches(object)
