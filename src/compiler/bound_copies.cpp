@@ -3,6 +3,7 @@
 #include "codec/flat_graph.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/segments/snapshot.h"
 #include "data/hash_table.h"
 
 namespace alate {
@@ -49,6 +50,8 @@ class DetachPlanner {
       if (is_data(object)) find_own_origin(object)->detaching_names.emplace(object, name);
     }
     for (const auto& [object, copy] : plan_.replacements) link_copy(object, copy);
+    // A snapshot from before the first send may include an environment that is now replaced.
+    if (!objects.empty()) ++snapshot_epoch;
     return plan_;
   }
 

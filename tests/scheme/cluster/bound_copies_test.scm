@@ -70,3 +70,13 @@
   (check-equal (sum-shocks) 100000)
   (eval '(define shock 2))
   (check-equal (sum-shocks) 200000))
+
+;; So does a caller that was sent before the cell.
+(define (get-spread) 1)
+(eval '(define (double-spread) (* 2 (get-spread))))
+(define (report-spread) (list (double-spread)))
+(check-equal (await (async report-spread)) '(2))
+(share-cell! (box double-spread))
+(collect-garbage)
+(define (get-spread) 2)
+(check-equal (await (async report-spread)) '(4))
