@@ -37,11 +37,12 @@ void FootnoteFinder::observe_row(std::span<const CsvField> fields, CsvCursor row
   if (std::any_of(first + 1, fields.end(), is_filled)) {
     footnote_.reset();
     max_key_size_ = std::max(max_key_size_, first->text.size());
+    key_index_ = std::min(key_index_, first - fields.begin());
     was_preceded_by_blank_row_ = is_separate;
   } else if (!footnote_ && max_key_size_ > 0 && (classify_cell(first->text) & kCellText) != 0 &&
              !is_date(first->text) &&
              ((is_separate && !was_preceded_by_blank_row_) || is_note(first->text) ||
-              (first == fields.begin() && is_report_trailer(first->text)))) {
+              (first - fields.begin() <= key_index_ && is_report_trailer(first->text)))) {
     footnote_ = row;
   }
 }

@@ -29,6 +29,7 @@ class FootnoteFinder {
   std::optional<CsvCursor> footnote_;
   size_t previous_end_offset_ = 0;
   size_t max_key_size_ = 0;                 // Of the first cells of the rows with several cells.
+  ptrdiff_t key_index_ = PTRDIFF_MAX;       // The leftmost column of those cells.
   bool was_preceded_by_blank_row_ = false;  // The last such row, as in a double-spaced file.
 };
 

@@ -135,6 +135,31 @@ bool has_numeric_level(std::span<const Row> rows) {
          may_name_index(rows[0], rows[2]);
 }
 
+/// Whether `row`, which continues_header() accepts, may instead be data: its text is identifiers
+/// such as "B020QX2" or "BP" above integers, and is not a unit for each column of numbers.
+bool may_hold_identifiers(const Row& top, const Row& row, std::span<const Row> data) {
+  if (needs_lower_row(top, row)) return false;
+  bool has_only_units = true;
+  bool has_unlabelled_numbers = false;
+  for (size_t index = 0; index < row.fields.size(); ++index) {
+    const CsvField& field = row.fields[index];
+    uint32_t traits = 0;
+    for (const Row& lower : data) traits |= classify_cell(lower.fields[index].text);
+    if (!is_text(field)) {
+      has_unlabelled_numbers |= (traits & kCellNumber) != 0;
+      continue;
+    }
+    const auto is_identifier_byte = [](char byte) {
+      return is_ascii_digit(byte) || std::isupper(static_cast<uint8_t>(byte)) != 0;
+    };
+    if ((traits & ~(kCellText | kCellNumber | kCellZeroPadded)) != 0 ||
+        !std::ranges::all_of(field.text, is_identifier_byte))
+      return false;
+    has_only_units &= is_unit_label(field.text);
+  }
+  return !has_only_units || (is_text(row.fields[0]) && has_unlabelled_numbers);
+}
+
 [[noreturn]] void throw_unclear_row(const Row& row, size_t header_row_count,
                                     std::string_view role) {
   throw_error(
@@ -156,7 +181,11 @@ void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLay
   if (first_numbers != rows.end()) {
     const std::vector<ColumnKind> kinds = classify_columns({first_numbers, rows.end()});
     const size_t max_count = first_numbers - rows.begin();
-    while (count < max_count && continues_header(rows[0], rows[count], kinds)) ++count;
+    while (count < max_count && continues_header(rows[0], rows[count], kinds)) {
+      if (may_hold_identifiers(rows[0], rows[count], {first_numbers, rows.end()}))
+        throw_unclear_row(rows[count], count, "start a row of labels");
+      ++count;
+    }
     if (count > 1 && may_name_index(rows[0], rows[count]) &&
         std::ranges::none_of(rows[count - 1].fields, is_unit_label, &CsvField::text)) {
       if (kinds[0] == ColumnKind::kOther)

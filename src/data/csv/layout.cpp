@@ -264,6 +264,14 @@ ColumnMask find_labelled_columns(std::span<const SampleRow> rows, size_t index) 
 /// Whether `rows[index]` is the header although the rows above it may be a header and data rows.
 /// Throws if both readings fit.
 bool supersedes_upper_rows(std::span<const SampleRow> rows, size_t index, size_t data_width) {
+  // The first data row can have a comment in a column without a name.
+  const SampleRow& previous = rows[index - 1];
+  if (rows[index].width > data_width && !rows[index].follows_blank_row &&
+      previous.filled_count == data_width && previous.has_only_names() &&
+      !previous.is_marked_title() &&
+      previous.common_name_mask.count() + (data_width > 2) > rows[index].common_name_mask.count()) {
+    throw_unclear_header(previous, rows[index]);
+  }
   const ColumnMask labelled_columns = find_labelled_columns(rows, index);
   const size_t name_count = labelled_columns.any() ? rows[index].width : data_width;
   size_t upper = index;
