@@ -11,5 +11,8 @@
   cannot map that name to a retained copy of the old code.
   A third attempt made the compiler test the list before each direct call of `fold`, which leaves `lib/` unchanged. It raised, but a
   repeated sum of 100,000 elements took 25 times as long, and a `fold` that escapes early 2,400 times.
+  A fourth attempt changed no bytecode: polls sampled these loops, followed one on a circular list for a whole cycle, and then replaced its list
+  with a symbol. It passed the case, but also raised for three programs that work: repeated successful `member` calls on a ring, a `fold` that escapes,
+  and a `fold` of a ring with a finite list. It was undone.
 - **Cost:** `take-right` traverses the list twice.
 - **Test:** `tests/cases/language/circular_list_never_raises.scm`.

@@ -13,4 +13,5 @@
   owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise, and after an equal constant the first `set!` raises.
 - **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Promises and continuations keep their definitions.
 - **Tests:** The cases `redefinition_misses_reference_to_content`, `sent_cell_changes_repl_procedures` and `redefinition_warns_without_cause`,
-  and `tests/scheme/cluster/bound_copies_test.scm`.
+  and `tests/scheme/cluster/bound_copies_test.scm`. `redefinition_misses_content_after_migration` and `sent_cell_changes_large_procedures` are
+  expected failures.

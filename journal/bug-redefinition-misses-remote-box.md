@@ -12,4 +12,4 @@
 - **Limits:** A spawned process, or the receiver of a message, is not stopped if a task stored the procedure. A fingerprint covers about 1,000 elements
   of a list or vector, and misses data that was written between a task's store and the `define`.
 - **Tests:** The cases `redefinition_misses_sent_remote_box` and `redefinition_misses_sent_mutable_data`, and
-  `tests/scheme/cluster/outdated_procedures_test.scm`.
+  `tests/scheme/cluster/outdated_procedures_test.scm`. `redefinition_misses_spawn_with_remote_box` is an expected failure.

@@ -15,7 +15,8 @@
   saw the store, a forced promise ran again, and reading a queue became quadratic. It was undone.
 - **Still open:** A `cons` onto an outdated registry does not clear the error. Clearing it would give the owner the old definitions. Updating the
   older procedures in that store would change them for running processes: a worker that shares a queue would run the thunks that were stored before
-  and after a `define` with the same definition.
+  and after a `define` with the same definition. A coded attempt updated only the procedures of the first send. It passed the case, but a worker that
+  had been spawned before the `define` then computed `(2 2)` instead of `(2 1)`, so it was undone.
 - **Tests:** The case `redefinition_misses_shared_cell`, and `tests/scheme/cluster/outdated_procedures_test.scm`. The second tester's cases are
   `redefinition_splits_shared_records`, `redefinition_fails_every_box_cas`, `redefined_data_is_stale_in_shared_cell`,
   `redefinition_reaches_process_of_task`, `redefinition_forces_promise_again` and `redefinition_makes_queue_quadratic`.

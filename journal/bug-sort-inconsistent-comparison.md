@@ -8,4 +8,6 @@
 - **Cost:** Up to 105 more comparisons.
 - **Failed attempt:** adding the check to `%check-order` broke stored continuations, in whose frames `less?` was no longer live. It is now
   the last branch of `%has-inversion?`.
+- **Still open:** `sort_inconsistent_comparison_long_input`. Comparing all pairs at any length passed it, but sorting 30,000 floats took 1.9 s of CPU
+  instead of 13 ms, so it was undone.
 - **Tests:** tests/cases/language/sort_inconsistent_comparison.scm
