@@ -72,7 +72,7 @@ void LocalEtcd::start_process(const LocalMemberState& member) {
   if (!member.has_log) {
     // etcd does not sync the directories that it creates.
     const fs::path path = directory_.get_etcd_path();
-    directory_.retire_etcd_files();
+    directory_.retire_etcd_files(member);
     for (const fs::path& created : {path, path / "member", path / "member/snap"}) {
       create_private_directory(created);
       sync_path(created.parent_path());

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/check.h"
 #include "base/log.h"
@@ -60,6 +61,17 @@ void release_preallocated_space(const fs::path& log_path) try {
   }
 } catch (const std::exception& error) {
   log_error("catalog_files_unreadable", {{"reason", error.what()}});
+}
+
+/// Counts the machines of the voters other than the store of `member`.
+size_t count_voter_machines(const LocalMemberState& member) {
+  std::set<std::string_view> machines;
+  for (const CatalogMember& other : member.member_list.members) {
+    const auto record = member.records.find(other.store_id);
+    if (!other.is_learner && record != member.records.end())
+      machines.insert(record->second.machine);
+  }
+  return machines.size();
 }
 
 }  // namespace
@@ -251,7 +263,7 @@ void StoreDirectory::save_state(const SupervisorState& state,
   if (state.member.has_log) fs::remove_all(get_former_etcd_path(), ignored);
 }
 
-void StoreDirectory::retire_etcd_files() const {
+void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   const fs::path former_path = get_former_etcd_path();
   // The previous attempt may have failed for lack of space.
   const bool was_disk_full = fs::exists(former_path) && is_disk_full();
@@ -269,8 +281,10 @@ void StoreDirectory::retire_etcd_files() const {
     return fs::space(get_data_path()).available < required_bytes || is_disk_full();
   };
   if (!error && lacks_space()) release_preallocated_space(former_path / "member/wal");
-  if (error == std::errc::no_such_file_or_directory || was_disk_full || lacks_space())
+  if (error == std::errc::no_such_file_or_directory ||
+      (count_voter_machines(member) > 1 && (was_disk_full || lacks_space()))) {
     fs::remove_all(former_path);
+  }
 }
 
 void StoreDirectory::restore_former_etcd_files() const {

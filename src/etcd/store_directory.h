@@ -55,9 +55,10 @@ class StoreDirectory {
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
-  /// Frees etcd's path for a new member. If space allows, the last complete replica is kept for a
-  /// recovery, until save_state() records LocalMemberState::has_log.
-  void retire_etcd_files() const;
+  /// Frees etcd's path for a new member. The last complete replica is kept for a recovery, until
+  /// save_state() records LocalMemberState::has_log. It gives way to the new one on a full disk
+  /// only if `member` lists voters on two machines.
+  void retire_etcd_files(const LocalMemberState& member) const;
   /// Replaces the files of a member that has not caught up with those that were kept, if any.
   void restore_former_etcd_files() const;
   /// Includes those that were kept. Ignores failures.
