@@ -1,5 +1,6 @@
 #include "cluster/storage/catalog_history.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/wire_format.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr char kHistoryKey[] = "history";
 
+/// In the catalog, each FormerCluster follows it.
 struct HistoryRecord {
   uint64_t cluster_id = 0;
   uint64_t count = 0;
@@ -31,23 +33,37 @@ void CatalogHistory::handle_entry(const CatalogResult& result) {
                 result.failure ? result.failure->message : "the cluster id is not known yet"});
   }
   const CatalogEntry& entry = result.entries.front();
+  ByteReader reader(entry.value);
   const HistoryRecord record = entry.value.size() < sizeof(HistoryRecord)
                                    ? HistoryRecord()
-                                   : ByteReader(entry.value).read_fixed<HistoryRecord>();
+                                   : reader.read_fixed<HistoryRecord>();
+  former_clusters_.clear();
+  while (reader.get_remaining().size() >= sizeof(FormerCluster))
+    former_clusters_.push_back(reader.read_fixed<FormerCluster>());
   if (record.cluster_id == cluster_id) {
     count_ = record.count;
     revision_ = entry.revision;
     return finish_load(std::nullopt);
   }
-  context_.catalog.commit_transaction(
-      {{{kHistoryKey, entry.revision}},
-       {{kHistoryKey, encode_fields(HistoryRecord{cluster_id, record.count + 1})}}},
-      [=, this](const CatalogResult& update) {
-        if (get_commit_revision(update) == kAbsentRevision) return handle_entry(update);
-        count_ = record.count + 1;
-        revision_ = update.revision;
-        finish_load(std::nullopt);
-      });
+  if (record.count > 0) former_clusters_.push_back({record.cluster_id, entry.revision});
+  Bytes value = encode_fields(HistoryRecord{cluster_id, record.count + 1});
+  for (const FormerCluster& cluster : former_clusters_) value += encode_fields(cluster);
+  context_.catalog.commit_transaction({{{kHistoryKey, entry.revision}}, {{kHistoryKey, value}}},
+                                      [=, this](const CatalogResult& update) {
+                                        if (get_commit_revision(update) == kAbsentRevision)
+                                          return handle_entry(update);
+                                        count_ = record.count + 1;
+                                        revision_ = update.revision;
+                                        finish_load(std::nullopt);
+                                      });
+}
+
+Revision CatalogHistory::get_end_revision(uint64_t cluster_id) const {
+  const auto cluster = std::ranges::find(former_clusters_, cluster_id, &FormerCluster::cluster_id);
+  const size_t next_index =
+      cluster == former_clusters_.end() ? 1 : cluster - former_clusters_.begin() + 1;
+  return next_index < former_clusters_.size() ? former_clusters_[next_index].start_revision
+                                              : revision_;
 }
 
 void CatalogHistory::finish_load(const std::optional<Failure>& failure) {

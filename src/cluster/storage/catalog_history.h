@@ -24,14 +24,23 @@ class CatalogHistory {
   Revision get_start_revision() const { return revision_; }
   /// The same, but also kAbsentRevision if no forced recovery has been counted.
   Revision get_recovery_revision() const { return count_ > 1 ? revision_ : kAbsentRevision; }
+  /// The start revision of the cluster that succeeded the former cluster `cluster_id`. For an id
+  /// that this catalog has not had, it is that of the first recorded successor.
+  Revision get_end_revision(uint64_t cluster_id) const;
 
  private:
+  struct FormerCluster {
+    uint64_t cluster_id = 0;
+    Revision start_revision = kAbsentRevision;
+  };
+
   void handle_entry(const CatalogResult& result);
   void finish_load(const std::optional<Failure>& failure);
 
   StorageContext context_;
   uint64_t count_ = 0;
-  Revision revision_ = kAbsentRevision;  // Of the entry with `count_`.
+  Revision revision_ = kAbsentRevision;         // Of the entry with `count_`.
+  std::vector<FormerCluster> former_clusters_;  // Oldest first.
   std::vector<CompletionCallback> waiting_callbacks_;
 };
 

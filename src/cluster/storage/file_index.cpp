@@ -65,9 +65,11 @@ MarkerReply MarkerReply::decode(ByteView bytes) {
   return reply;
 }
 
-FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& history)
+FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& history,
+                     ReplicaVerifier& verifier)
     : context_(context),
       history_(history),
+      content_adopter_(context, verifier),
       markers_(context.disk, context.host.get_cluster_id()),
       follower_(context.endpoint, context.catalog,
                 {.prefix = kFileKeyPrefix,
@@ -195,6 +197,7 @@ void FileIndex::apply_marker(const CatalogChange& marker, uint64_t cluster_id) {
   store_entry(marker);
   if (const auto entry = entries_.find(marker.key); entry != entries_.end()) {
     entry->second.needs_adoption = cluster_id != context_.host.get_cluster_id();
+    entry->second.marker_cluster_id = cluster_id;
   }
 }
 
@@ -210,9 +213,34 @@ void FileIndex::apply_change(const CatalogChange& change) {
     entry.listing_number = listing_number_;
     // The revisions of two clusters are not comparable, and the catalog's record is confirmed.
     if (!entry.needs_adoption && change.revision <= entry.revision) return;
+    if (entry.needs_adoption && change.value) {
+      const FileRecord marker = find_record(change.key).value();
+      if (content_adopter_.has_other_encoding(change.key, marker,
+                                              FileRecord::decode(*change.value, change.revision))) {
+        content_adoption_keys_.insert(change.key);
+        context_.endpoint.start_timer(
+            {}, guard_.wrap([this, key = change.key, marker] { adopt_content(key, marker); }));
+      }
+    }
   }
   store_entry(change);
-  if (context_.host.is_durable()) markers_.append_marker(change);
+  if (context_.host.is_durable() && !content_adoption_keys_.contains(change.key))
+    markers_.append_marker(change);
+}
+
+void FileIndex::adopt_content(const std::string& key, const FileRecord& marker) {
+  const auto handle_result = [=, this](bool is_complete) {
+    if (!is_complete) {
+      context_.endpoint.start_timer(kAdoptionRetryDelay,
+                                    guard_.wrap([=, this] { adopt_content(key, marker); }));
+      return;
+    }
+    content_adoption_keys_.erase(key);
+    const std::optional<FileRecord> record = find_record(key);
+    markers_.append_marker(record ? CatalogChange{key, record->encode(), record->revision}
+                                  : CatalogChange{key, std::nullopt, get_revision()});
+  };
+  content_adopter_.adopt_content(key, marker, find_record(key), handle_result);
 }
 
 void FileIndex::store_entry(const CatalogChange& change) {
@@ -261,10 +289,10 @@ bool FileIndex::needs_adoption(const std::string& key) const {
 bool FileIndex::allows_dataset(const std::string& key, const CatalogEntry& entry) const {
   const DatasetRecordPtr record = DatasetRecord::decode_file(key, find_record(key).value());
   if (!record || !record->metadata.has_tombstone) return false;
-  // The revision of a tombstone of the recovered cluster is not comparable with that of a marker.
-  return !entry.exists() ||
-         (entry.key.starts_with(kTombstoneKeyPrefix) &&
-          entry.revision < std::min(record->file.revision, history_.get_start_revision()));
+  // The revision of a tombstone of a later cluster is not comparable with that of a marker.
+  const Revision end_revision = history_.get_end_revision(entries_.at(key).marker_cluster_id);
+  return !entry.exists() || (entry.key.starts_with(kTombstoneKeyPrefix) &&
+                             entry.revision < std::min(record->file.revision, end_revision));
 }
 
 void FileIndex::adopt_file(const std::string& key,

@@ -3,11 +3,13 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/storage/catalog_follower.h"
 #include "cluster/storage/catalog_history.h"
+#include "cluster/storage/content_adopter.h"
 #include "cluster/storage/incremental_scan.h"
 #include "cluster/storage/marker_log.h"
 #include "cluster/storage/storage_context.h"
@@ -41,7 +43,7 @@ struct MarkerReply {
 /// Markers with another cluster id date from before a forced recovery. Records that the recovered
 /// catalog lacks are committed again from them, before anything is collected, unless their name has
 /// been dropped or used again. A record in the catalog is never replaced, except that of a job
-/// whose end the catalog has missed.
+/// whose end the catalog has missed. That of a dataset may get other content: see ContentAdopter.
 class FileIndex {
  public:
   struct Entry {
@@ -49,6 +51,7 @@ class FileIndex {
     Revision revision = kAbsentRevision;
     uint32_t listing_number = 0;  ///< Of the last listing since which the catalog has reported it.
     bool needs_adoption = false;
+    uint64_t marker_cluster_id = 0;  ///< Only if `needs_adoption`.
   };
   using EntryMap = std::map<std::string, Entry>;
   struct UserUsage {
@@ -59,7 +62,8 @@ class FileIndex {
   using Listener = std::function<void(const std::string& key, const FileRecord* old_record,
                                       const FileRecord* new_record)>;
 
-  FileIndex(const StorageContext& context, const CatalogHistory& history);
+  FileIndex(const StorageContext& context, const CatalogHistory& history,
+            ReplicaVerifier& verifier);
 
   /// Listeners also get the markers, and the changes that precede is_synchronized().
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
@@ -72,7 +76,8 @@ class FileIndex {
 
   /// Whether the entries reflect every transaction up to get_revision().
   bool is_synchronized() const {
-    return !is_listing_ && !removal_scan_.is_running() && adoption_count_ == 0;
+    return !is_listing_ && !removal_scan_.is_running() && adoption_count_ == 0 &&
+           content_adoption_keys_.empty();
   }
   /// Whether the entries are as recent as they can be: synchronized, or the catalog is unavailable.
   bool is_loaded() const { return is_synchronized() || follower_.is_stalled(); }
@@ -108,9 +113,13 @@ class FileIndex {
   bool allows_dataset(const std::string& key, const CatalogEntry& entry) const;
   /// `expected_entries` are those that an earlier attempt has found. Without them it expects none.
   void adopt_file(const std::string& key, const std::vector<CatalogEntry>& expected_entries = {});
+  /// Offers the content of `marker` to the catalog's record of `key`, and then replaces the marker.
+  void adopt_content(const std::string& key, const FileRecord& marker);
 
   StorageContext context_;
   const CatalogHistory& history_;
+  ContentAdopter content_adopter_;
+  std::set<std::string> content_adoption_keys_;  // Their former markers must stay on disk.
   EntryMap entries_;
   std::map<std::string, FileRecord> announced_records_;
   uint64_t byte_count_ = 0;
