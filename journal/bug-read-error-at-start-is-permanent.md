@@ -6,4 +6,5 @@
 - **Fix:** After an I/O error in etcd's files, the last stop counts as a crash: the member is replaced if the others have a quorum, and
   otherwise resumes and verifies its records. An I/O error on `member.json` fails the start.
 - **Cost:** A machine whose `member.json` stays unreadable no longer rejoins by itself. The operator deletes the file.
+- **Unit test:** `StoreDirectory.ReadErrorOnTheMemberFileIsNotDamage`
 - **Test:** `tests/cases/catalog/read_error_at_start_is_permanent.py`, `unreadable_voter_is_replaced.py`

@@ -5,6 +5,5 @@
 - **Cause:** The tombstone stays after the second put, and the adoption took any tombstone for a later drop.
 - **Fix:** The record of such a put is adopted over a tombstone that precedes both it and the recovery.
 - **Cost:** None.
-- **Limit:** A follower that has skipped a recovery compares revisions of two clusters, and so can restore such a dataset after a drop
-  between the two recoveries.
+- **Later:** See `bug-second-recovery-undoes-drop.md`.
 - **Test:** `tests/cases/datasets/recover_loses_restored_dataset.py`

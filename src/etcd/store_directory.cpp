@@ -51,11 +51,12 @@ void release_preallocated_space(const fs::path& log_path) try {
   Bytes block(kBlockBytes, '\0');
   for (const fs::directory_entry& entry : fs::directory_iterator(log_path)) {
     const FileDescriptor file = open_private_file(entry.path(), O_RDWR);
-    ssize_t size = 0;
-    for (off_t offset = 0; (size = ::pread(file.get(), block.data(), block.size(), offset)) > 0;
-         offset += size) {
-      if (ByteView(block.data(), size).find_first_not_of('\0') == ByteView::npos &&
-          ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) != 0)
+    for (uint64_t index = (entry.file_size() + kBlockBytes - 1) / kBlockBytes; index > 0; --index) {
+      const auto offset = static_cast<off_t>((index - 1) * kBlockBytes);
+      const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
+      if (size <= 0 || ByteView(block.data(), size).find_first_not_of('\0') != ByteView::npos)
+        break;
+      if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) != 0)
         return;
     }
   }
@@ -265,8 +266,8 @@ void StoreDirectory::save_state(const SupervisorState& state,
 
 void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   const fs::path former_path = get_former_etcd_path();
-  // The previous attempt may have failed for lack of space.
-  const bool was_disk_full = fs::exists(former_path) && is_disk_full();
+  // That attempt may have lacked space for a snapshot, which etcd then deletes.
+  const bool has_failed_attempt = fs::exists(former_path);
   // If both exist, the files at etcd's path are of a member that never caught up.
   if (fs::exists(get_etcd_path()) && !fs::exists(former_path))
     fs::rename(get_etcd_path(), former_path);
@@ -277,12 +278,10 @@ void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   constexpr uint64_t kMarginBytes = 16'000'000;
   const uint64_t required_bytes =
       (error ? 0 : 2 * database_bytes) + 2 * kLogSegmentBytes + kMarginBytes;
-  const auto lacks_space = [&] {
-    return fs::space(get_data_path()).available < required_bytes || is_disk_full();
-  };
-  if (!error && lacks_space()) release_preallocated_space(former_path / "member/wal");
+  if (!error) release_preallocated_space(former_path / "member/wal");
+  const bool lacks_space = fs::space(get_data_path()).available < required_bytes || is_disk_full();
   if (error == std::errc::no_such_file_or_directory ||
-      (count_voter_machines(member) > 1 && (was_disk_full || lacks_space()))) {
+      (count_voter_machines(member) > 1 && (has_failed_attempt || lacks_space))) {
     fs::remove_all(former_path);
   }
 }

@@ -1,8 +1,11 @@
 #include "etcd/store_directory.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
+
+#include "net/private_files.h"
 
 namespace alate {
 namespace {
@@ -17,6 +20,24 @@ TEST(StoreDirectory, KeepsAFormerReplicaWhoseSizeIsUnreadable) {
   fs::create_symlink("db", directory.get_etcd_path() / "member/snap/db");  // stat() gives ELOOP.
   directory.retire_etcd_files({});
   EXPECT_TRUE(fs::is_symlink(path + "/data/etcd.former/member/snap/db"));
+  fs::remove_all(path);
+}
+
+TEST(StoreDirectory, ReleasesThePreallocatedLogOfAFormerReplica) {
+  std::string path = fs::temp_directory_path() / "alate-store-XXXXXX";
+  ASSERT_NE(::mkdtemp(path.data()), nullptr);
+  const StoreDirectory directory(path);
+  const fs::path member_path = directory.get_etcd_path() / "member";
+  for (const char* name : {"snap", "wal"}) fs::create_directories(member_path / name);
+  write_private_file(member_path / "snap/db", "database");
+  const Bytes segment = "entries" + Bytes(4'000'000, '\0');
+  write_private_file(member_path / "wal/0.wal", segment);
+  directory.retire_etcd_files({});
+  const std::string former_path = path + "/data/etcd.former/member/wal/0.wal";
+  struct stat attributes {};
+  ASSERT_EQ(::stat(former_path.c_str(), &attributes), 0);
+  EXPECT_LT(attributes.st_blocks * 512, 1'000'000);
+  EXPECT_TRUE(read_private_file(former_path) == segment);
   fs::remove_all(path);
 }
 
