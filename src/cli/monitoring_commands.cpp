@@ -25,8 +25,6 @@ namespace {
 constexpr std::chrono::seconds kSampleInterval{1};
 constexpr std::chrono::seconds kSampleTimeout{2};
 constexpr std::chrono::seconds kKillRoundTimeout{15};
-/// A paused server delays the kill on the others by this much.
-constexpr std::chrono::milliseconds kCancelRoundTimeout{500};
 constexpr std::chrono::milliseconds kKillRoundInterval{20};
 
 struct TopOptions {
@@ -79,11 +77,12 @@ int run_top(const TopOptions& options) {
 /// Returns the number of processes that the servers found. Adds those that did not answer to
 /// `silent_names`.
 uint64_t run_kill_round(const KillOptions& options, AdminComponent::KillRound round,
-                        std::set<std::string>& silent_names, Duration timeout = kKillRoundTimeout) {
+                        std::set<std::string>& silent_names) {
   const Fence::Kind kind = options.job.empty() ? Fence::Kind::kUser : Fence::Kind::kJob;
   const Bytes request = encode_fields(round, kind) + options.user + options.job;
   uint64_t process_count = 0;
-  for (const auto& [server, reply] : query_servers(AdminComponent::kKillMethod, request, timeout)) {
+  for (const auto& [server, reply] :
+       query_servers(AdminComponent::kKillMethod, request, kKillRoundTimeout)) {
     if (reply) process_count += std::stoull(*reply);
     if (!reply) silent_names.insert(server.name);
   }
@@ -143,9 +142,8 @@ int run_kill(KillOptions options) {
   if (!options.job.empty()) options.job = resolve_job_name(options.job);
   std::set<std::string> silent_names;
   // A job that saw its tasks die first would record an outcome of its own.
-  const uint64_t initial_count =
-      run_kill_round(options, kCancelJobs, silent_names, kCancelRoundTimeout);
-  silent_names.clear();
+  std::set<std::string> unprepared_names;
+  const uint64_t initial_count = run_kill_round(options, kCancelJobs, unprepared_names);
   const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;
   const uint64_t process_count =
       std::max(initial_count, run_kill_round(options, kFence, silent_names));
@@ -157,6 +155,7 @@ int run_kill(KillOptions options) {
         run_kill_round(options, kFence, silent_names) == 0 ? empty_round_count + 1 : 0;
   }
   run_kill_round(options, kRelease, silent_names);
+  silent_names.merge(unprepared_names);
   const std::optional<Failure> job_failure = cancel_jobs(options);
   if (job_failure)
     fmt::print(stderr, "alate: matching jobs may start again: {}\n", job_failure->message);
