@@ -127,6 +127,7 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
                        .has_quorum = has_quorum(),
                        .is_settled = is_settled,
                        .is_superseded = is_superseded,
+                       .is_store_drained = is_drained_,
                        .database_bytes = voter_.health.database_bytes};
   const std::map<StoreId, SupervisorStatus>& peers = member_.get_live_peers();
   if (has_quorum()) {

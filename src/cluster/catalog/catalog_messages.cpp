@@ -132,6 +132,7 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
     writer.write_byte(member.is_inactive);
   }
   write_store_usage(writer, status.usage);
+  if (status.is_store_drained) writer.write_byte(1);
 }
 
 CatalogStatus read_catalog_status(ByteReader& reader) {
@@ -148,6 +149,7 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
                               reader.read_varint(), read_flag(reader)});
   }
   status.usage = read_store_usage(reader);
+  status.is_store_drained = !reader.is_at_end() && read_flag(reader);
   return status;
 }
 

@@ -118,7 +118,7 @@ void CatalogService::set_status(const CatalogStatus& status) {
   const auto own_member = std::ranges::find(status_.members, membership_.get_self().store_id,
                                             &CatalogStatus::Member::store_id);
   if (own_member != status_.members.end()) {
-    is_store_drained_ = own_member->is_inactive;
+    is_store_drained_ = status_.is_store_drained;
     report_node_phase();
   }
   if (!status.has_quorum) schedule_host_check();

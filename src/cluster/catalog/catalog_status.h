@@ -60,6 +60,8 @@ struct CatalogStatus {
   bool is_settled = false;
   bool is_draining = false;    ///< Echoes the last report of the node that receives this status.
   bool is_superseded = false;  ///< A peer belongs to a forced recovery of this cluster.
+  /// Unlike Member::is_inactive, it is not set by the stop of a router.
+  bool is_store_drained = false;
   uint64_t database_bytes = 0;
   std::vector<Member> members;      ///< Empty for an in-memory catalog.
   std::optional<StoreUsage> usage;  ///< Only in the first status from a gateway.
