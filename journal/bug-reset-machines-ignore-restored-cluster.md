@@ -10,4 +10,8 @@
 - **Still open:** Machines that start before the recovered one, and list only each other, make a new cluster. They have the same files, options
   and messages as after a reset of the whole cluster, when they must do so. Nor may they change clusters later, because that would lose
   their own puts, and let a restored copy take over a running cluster. `reset_machines_start_before_recovered_one.py` is an expected failure.
+- **Why no fix exists:** One operator resets a and b to start afresh, and then recovers the old backup on c to inspect it. Another wants a
+  restore, and starts a and b too early. They run the same commands on the same files. The first is promised that machines with different
+  cluster ids refuse each other, so the second cannot get a merge. Merging only a cluster without puts does not help: it has jobs, processes
+  and clients, and has answered that the names are unused. Only the documented order, or c in `--join`, states the intent.
 - **Test:** `reset_machines_ignore_restored_cluster.py` and `restored_copy_disturbs_original.py` in `tests/cases/catalog`.

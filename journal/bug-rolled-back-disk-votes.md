@@ -14,6 +14,8 @@
   2. c ran in between, confirmed a put of that name with a, and was rolled back. The second put must be refused.
 
   b and c have the same files and get the same messages in both, so they act alike and break one of the two promises.
+  No protocol can make the histories differ: during the put only a and c run, so only their disks can record it, and one is lost and the
+  other rolled back. Clocks read the same in both. Refusing the first put breaks a third promise, that any two of three machines suffice.
 - **Rejected:** Waiting for each voter that was running when this one stopped fails history 1, which needs no faulty disk. One more
   record outside `DIR` is rolled back with the machine, and the service may write nowhere else. A hardware counter is not available on most hosts.
   The inode change time would pass the case, but a real rollback restores it too.

@@ -8,7 +8,9 @@
 - **Cost:** A sum may have that error. A conflicting put of such a record fetches the stored value.
 - **Limits:** If the terms nearly cancel, 0.2.0 stored an inaccurate sum, and the put of the accurate one is still refused. A name has one value, so the
   rerun can succeed only if it computes the inaccurate sum again. A detached program is stored as source, so that needs the inaccurate
-  `column-sum` for new programs too: a silent wrong answer in place of one error at an upgrade.
+  `column-sum` for new programs too: a silent wrong answer in place of one error at an upgrade. The documents of 0.2.0 already
+  promise compensated sums, so its result was the bug. No build can pass both the expected failure and `column_sum_is_not_compensated`:
+  together they require a put of 1.0 to succeed for a name whose value is 0.0.
 - **Not attempted:** Resolving `column-sum` in stored bytecode to the former procedure. It would miss detached programs, and a stored
   `column-sum` would no longer be `eqv?` to the built-in.
 - **Test:** The case `upgrade_refuses_repeated_put`. `upgrade_refuses_repeated_cancelling_sum` is an expected failure.
