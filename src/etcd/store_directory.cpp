@@ -51,14 +51,18 @@ void release_preallocated_space(const fs::path& log_path) try {
   Bytes block(kBlockBytes, '\0');
   for (const fs::directory_entry& entry : fs::directory_iterator(log_path)) {
     const FileDescriptor file = open_private_file(entry.path(), O_RDWR);
-    for (uint64_t index = (entry.file_size() + kBlockBytes - 1) / kBlockBytes; index > 0; --index) {
-      const auto offset = static_cast<off_t>((index - 1) * kBlockBytes);
-      const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
-      if (size <= 0 || ByteView(block.data(), size).find_first_not_of('\0') != ByteView::npos)
+    const auto file_size = static_cast<off_t>(entry.file_size());
+    off_t used_size = file_size;
+    while (used_size > 0) {
+      const off_t size = std::min<off_t>(used_size, kBlockBytes);
+      if (::pread(file.get(), block.data(), size, used_size - size) != size ||
+          ByteView(block.data(), size).find_first_not_of('\0') != ByteView::npos)
         break;
-      if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) != 0)
-        return;
+      used_size -= size;
     }
+    if (used_size < file_size && ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                             used_size, file_size - used_size) != 0)
+      return;
   }
 } catch (const std::exception& error) {
   log_error("catalog_files_unreadable", {{"reason", error.what()}});
@@ -266,11 +270,10 @@ void StoreDirectory::save_state(const SupervisorState& state,
 
 void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   const fs::path former_path = get_former_etcd_path();
-  // That attempt may have lacked space for a snapshot, which etcd then deletes.
+  // An earlier attempt may have lacked space for a snapshot, which etcd then deletes.
   const bool has_failed_attempt = fs::exists(former_path);
   // If both exist, the files at etcd's path are of a member that never caught up.
-  if (fs::exists(get_etcd_path()) && !fs::exists(former_path))
-    fs::rename(get_etcd_path(), former_path);
+  if (fs::exists(get_etcd_path()) && !has_failed_attempt) fs::rename(get_etcd_path(), former_path);
   fs::remove_all(get_etcd_path());
   std::error_code error;
   const uint64_t database_bytes = fs::file_size(former_path / "member/snap/db", error);

@@ -26,7 +26,7 @@ for first_name in range(0, ROUND_COUNT * JOB_COUNT, JOB_COUNT):
     timer.join()
     if result.returncode != 0:
         continue
-    check_equal("the results of the jobs that are not cancelled", "()", observer.evaluate_source(f"""
+    check_equal("the jobs that are not cancelled", "()", observer.evaluate_source(f"""
       (filter-map (lambda (name)
                     (let ((state (cdr (assq 'state (job-status name)))))
                       (and (not (eq? state 'cancelled))

@@ -30,13 +30,13 @@ TEST(StoreDirectory, ReleasesThePreallocatedLogOfAFormerReplica) {
   const fs::path member_path = directory.get_etcd_path() / "member";
   for (const char* name : {"snap", "wal"}) fs::create_directories(member_path / name);
   write_private_file(member_path / "snap/db", "database");
-  const Bytes segment = "entries" + Bytes(4'000'000, '\0');
+  const Bytes segment = "entries" + Bytes(1'000'000, '\0');
   write_private_file(member_path / "wal/0.wal", segment);
   directory.retire_etcd_files({});
   const std::string former_path = path + "/data/etcd.former/member/wal/0.wal";
   struct stat attributes {};
   ASSERT_EQ(::stat(former_path.c_str(), &attributes), 0);
-  EXPECT_LT(attributes.st_blocks * 512, 1'000'000);
+  EXPECT_LT(attributes.st_blocks * 512, 500'000);
   EXPECT_TRUE(read_private_file(former_path) == segment);
   fs::remove_all(path);
 }
