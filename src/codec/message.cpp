@@ -38,6 +38,7 @@ bool is_sent_unchanged(Value value) { return !value.is_pointer() || is_node_obje
         SegmentKind::kCopyOnWrite,
         [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });
     use.held_segments.insert(&instance);
+    use.receipt_ids.erase(&instance);
     rebinding.add_replacement(*segment, instance);
   }
   return rebinding.rebind_graph(root, words);

@@ -13,8 +13,6 @@
 namespace alate {
 namespace {
 
-/// A larger graph that is sent repeatedly is moved instead; see large_graph.h.
-constexpr size_t kMaxGraphSize = size_t{4} << 20;
 /// Bounds the temporary memory for splitting the content of a cell.
 constexpr size_t kMaxContentSize = size_t{64} << 20;
 /// Bounds the work on a closure with many variables that reach the same objects.
@@ -226,7 +224,7 @@ class CaptureSplitter {
 FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& identities,
                         std::vector<Value>& storage) {
   const size_t size = graph.words.size_bytes();
-  if (size < kMinCapturePartSize || size > kMaxGraphSize) return graph;
+  if (size < kMinCapturePartSize || size > kMaxSplitCaptureSize) return graph;
   return CaptureSplitter(graph, storage).split_graph(identities);
 }
 

@@ -9,6 +9,8 @@
 namespace alate {
 
 inline constexpr size_t kMinCapturePartSize = 2048;
+/// A larger graph that is sent repeatedly is moved instead; see large_graph.h.
+inline constexpr size_t kMaxSplitCaptureSize = size_t{4} << 20;
 
 /// Freezes each large, self-contained structure below the closures of `graph` by itself, so that
 /// its hash does not depend on the other captured variables. Returns the rest, with its words in

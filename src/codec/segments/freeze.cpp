@@ -7,12 +7,14 @@
 #include "codec/segments/capture_parts.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
+#include "codec/segments/distinct_copies.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
 #include "codec/variable_names.h"
 #include "data/arithmetic.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
+#include "objects/shared_cell.h"
 #include "value/error.h"
 
 namespace alate {
@@ -80,10 +82,34 @@ Value freeze_dataset(Value value, std::string_view subject) {
   return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
 }
 
+bool may_reach_shared_cell(const FlatGraph& graph) {
+  bool is_found = false;
+  scan_slots(graph.words, [&](Value slot) {
+    if (is_found || !is_shared_pointer(slot)) return;
+    const SegmentInstance* segment = SegmentInstance::find_containing(slot);
+    is_found = segment != nullptr ? segment->get_reach().has_shared_cell : is_shared_cell(slot);
+  });
+  return is_found;
+}
+
+/// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
+void separate_receipts(Heap& heap, FlatGraph& graph, std::vector<const SegmentInstance*>& segments,
+                       SegmentKind kind) {
+  SegmentRebinding rebinding;
+  std::erase_if(segments, [&](const SegmentInstance* segment) {
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite) return false;
+    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind);
+    if (copy != nullptr) rebinding.add_replacement(*segment, *copy);
+    return copy != nullptr;
+  });
+  graph.root = rebinding.rebind_graph(
+      graph.root, {const_cast<Value*>(graph.words.data()), graph.words.size()});
+}
+
 /// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
-/// made from other objects.
+/// made from other objects. `is_update` is for the request of a remote `box-update!`.
 Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
-                       std::string_view subject, size_t min_distinct_size = SIZE_MAX) {
+                       std::string_view subject, size_t min_distinct_size = SIZE_MAX, bool is_update = false) {
   GraphCopy::SourceLog source_log;
   if (min_distinct_size != SIZE_MAX) copy.set_source_log(&source_log);
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
@@ -101,8 +127,12 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     graph = split_content(graph, subject, cell_segment_count, storage);
     cell_segment_count += !storage.empty();
   }
-  const Value frozen = freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
-                                         cell_segment_count);
+  std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
+  if (!segments.empty() && (kind == SegmentKind::kCellContent ||
+      (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
+    separate_receipts(heap, graph, segments, kind);
+  }
+  const Value frozen = freeze_flat_graph(graph, segments, kind, subject, cell_segment_count);
   if (!identities.empty()) {
     uint64_t id = 0;
     for (const SourceIdentity& identity : identities)
@@ -117,9 +147,9 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
   return frozen;
 }
 
-Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size) {
+Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size, bool is_update = false) {
   GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size);
+  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size, is_update);
 }
 
 }  // namespace
@@ -184,8 +214,8 @@ bool contains_frames(Value frozen) {
 }
 
 Value freeze_update_request(Heap& heap, Value request) {
-  const Value frozen = freeze_capture(heap, request, kMinReferencedSize);
-  return contains_frames(frozen) ? freeze_capture(heap, request, 0) : frozen;
+  const Value frozen = freeze_capture(heap, request, kMinReferencedSize, /*is_update=*/true);
+  return contains_frames(frozen) ? freeze_capture(heap, request, 0, /*is_update=*/true) : frozen;
 }
 
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {

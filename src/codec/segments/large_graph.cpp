@@ -11,6 +11,7 @@
 #include "codec/page_prefault.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
+#include "codec/segments/distinct_copies.h"
 #include "codec/segments/snapshot.h"
 
 namespace alate {
@@ -125,6 +126,7 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   }
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
   segment.has_identity = true;  // It may also become a frozen value or the content of a cell.
+  record_segment_creator(heap, segment);
   segment.truncate(copy.get_words().size());
   auto resolution = start_concurrent_pass(segment.get_size(), [&] { segment.resolve_offsets(); });
   heap.get_segment_use().held_segments.insert(&segment);

@@ -10,6 +10,7 @@
 #include "base/mix_bits.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/closed_segment.h"
+#include "codec/segments/distinct_copies.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
 #include "objects/shared_cell.h"
@@ -86,7 +87,17 @@ SegmentInstance& SegmentInstance::create_incomplete(size_t word_count, SegmentKi
   return segment;
 }
 
+SegmentInstance& SegmentInstance::create_copy(SegmentKind kind) const {
+  primary_->mark();
+  SegmentInstance& copy = allocate(word_count_, kind);
+  relocate_objects(primary_->get_words(), copy.get_incomplete_words().data());
+  copy.original_ = primary_->original_ != nullptr ? primary_->original_ : primary_;
+  if (kind == SegmentKind::kCellContent) copy.original_->has_cell_instance_ = true;
+  return copy;
+}
+
 SegmentInstance::~SegmentInstance() {
+  if (original_ != nullptr) unregister_receipt_copy(*this);
   delete blob_.load();
   delete closed_.load();
   delete cell_exits_.load();
@@ -99,6 +110,7 @@ SegmentInstance::~SegmentInstance() {
 void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
+  if (original_ != nullptr) original_->mark();
   if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
   if (const ClosedSegment* closed = closed_) closed->instance->mark();
   const SegmentBlob* blob = get_attached_blob();
@@ -184,7 +196,10 @@ void SegmentInstance::set_subject(std::string_view subject) const {
 const SegmentInstance& SegmentInstance::obtain_instance(
     SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const {
   primary_->mark();
-  if (kind == SegmentKind::kCellContent) primary_->has_cell_instance_ = true;
+  if (kind == SegmentKind::kCellContent) {
+    primary_->has_cell_instance_ = true;
+    if (primary_->original_ != nullptr) primary_->original_->has_cell_instance_ = true;
+  }
   SegmentKind unassigned = SegmentKind::kUnassigned;
   if (primary_->get_kind() == unassigned &&
       primary_->kind_.compare_exchange_strong(unassigned, kind) &&

@@ -118,6 +118,15 @@ class alignas(16) SegmentInstance final : public Segment {
   /// Makes this a part of the dataset `name`, distinct from the equal parts of any other.
   void assign_dataset_identity(std::string_view name);
 
+  /// Creates a primary with the same content and an identity of its own. Its blob refers to that of
+  /// this segment, so the content is not transferred again.
+  SegmentInstance& create_copy(SegmentKind kind) const;
+  /// For a result of create_copy, the primary that supplies the content. Otherwise null.
+  const SegmentInstance* get_original() const { return original_; }
+
+  static uint64_t generate_id();
+  /// SegmentUse::creator_id of the process whose objects were moved into this instance, or 0.
+  uint64_t creator_id = 0;
   /// Differs from that of every other instance in the cluster, unless its creator has replaced it.
   uint64_t id = generate_id();
   const Instant creation_time = Clock::now();
@@ -133,7 +142,6 @@ class alignas(16) SegmentInstance final : public Segment {
 
  private:
   SegmentInstance(size_t word_count, SegmentKind kind) : kind_(kind), word_count_(word_count) {}
-  static uint64_t generate_id();
   bool try_acquire() const {
     return is_writable_ && !is_acquired_.exchange(true, std::memory_order_acquire);
   }
@@ -152,6 +160,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
   const SegmentInstance* primary_ = this;
+  const SegmentInstance* original_ = nullptr;
   // A process that receives a graph while it holds the previous receipt alternates between two
   // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
   mutable std::atomic<const SegmentInstance*> spare_ = nullptr;  // Dangles after the deadline.

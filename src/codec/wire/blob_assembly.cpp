@@ -210,6 +210,8 @@ std::unique_ptr<BlobAssembler> make_blob_assembler(const ContentHash& hash,
       return std::make_unique<HeadAssembler>(hash, manifest, decode_code_blob);
     case BlobFormat::kCompactSegment:
       return std::make_unique<HeadAssembler>(hash, manifest, decode_compact_segment_blob);
+    case BlobFormat::kSegmentCopy:
+      return std::make_unique<HeadAssembler>(hash, manifest, decode_segment_copy_blob);
     case BlobFormat::kSegmentImage:
       break;
     default:

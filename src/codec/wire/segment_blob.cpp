@@ -1,5 +1,6 @@
 #include "codec/wire/segment_blob.h"
 
+#include "codec/segments/capture_parts.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/segment_image.h"
@@ -12,6 +13,42 @@ constexpr size_t kMaxCompactSegmentSize = size_t{512} << 10;
 constexpr size_t kMaxCompactEncodingSize = size_t{192} << 10;
 /// A capture is short-lived, and a job waits for it at every hop.
 constexpr size_t kCaptureSizeFactor = 3;
+
+const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content) {
+  return segment.attach_blob(std::make_unique<SegmentBlob>(
+      segment, std::move(content), SegmentLayout::compute(segment.get_words())));
+}
+
+void encode_segment_content(const SegmentInstance& segment) {
+  const size_t factor = segment.get_kind() == SegmentKind::kTaskCapture ? kCaptureSizeFactor : 1;
+  if (segment.is_in_traversal_order && segment.get_size() <= factor * kMaxCompactSegmentSize) {
+    NodeBlob::Content content;
+    ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
+    GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
+    if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
+      content.compute_hashes(&segment);
+      attach_head_blob(segment, std::move(content));
+      return;
+    }
+  }
+  encode_segment_image(segment);
+}
+
+/// Returns the blob that supplies the content of `segment`, or null if its own blob does. Equal
+/// captures have distinct identities, but the same such blob.
+BlobPtr obtain_content_blob(const SegmentInstance& segment) {
+  if (segment.get_original() != nullptr) return &obtain_blob(*segment.get_original());
+  if (segment.get_kind() != SegmentKind::kTaskCapture || !segment.has_identity ||
+      !segment.is_in_traversal_order || segment.get_size() < kMinCapturePartSize ||
+      segment.get_size() > kMaxSplitCaptureSize) {
+    return nullptr;
+  }
+  auto& anonymous = SegmentInstance::allocate(segment.get_words().size(), segment.get_kind());
+  segment.mark();
+  relocate_objects(segment.get_words(), anonymous.get_incomplete_words().data());
+  encode_segment_content(anonymous);
+  return NodeBlob::find_published(anonymous.get_attached_blob()->get_hash());
+}
 
 }  // namespace
 
@@ -32,19 +69,21 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
 }
 
 void encode_segment_blob(const SegmentInstance& segment) {
-  const size_t factor = segment.get_kind() == SegmentKind::kTaskCapture ? kCaptureSizeFactor : 1;
-  if (segment.is_in_traversal_order && segment.get_size() <= factor * kMaxCompactSegmentSize) {
-    NodeBlob::Content content;
-    ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
-    GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
-    if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
-      content.compute_hashes(&segment);
-      segment.attach_blob(std::make_unique<SegmentBlob>(
-          segment, std::move(content), SegmentLayout::compute(segment.get_words())));
-      return;
-    }
-  }
-  encode_segment_image(segment);
+  BlobPtr content_blob = obtain_content_blob(segment);
+  if (!content_blob) return encode_segment_content(segment);
+  NodeBlob::Content content;
+  ByteWriter(content.manifest.head).write_fixed(BlobFormat::kSegmentCopy);
+  content.dependencies.blobs.push_back(std::move(content_blob));
+  content.compute_hashes(&segment);
+  attach_head_blob(segment, std::move(content));
+}
+
+const NodeBlob& decode_segment_copy_blob(NodeBlob::Content content) {
+  const std::vector<BlobPtr>& blobs = content.dependencies.blobs;
+  const SegmentInstance* original =
+      blobs.size() == 1 ? NodeBlob::from_pointer(blobs.front()).find_segment() : nullptr;
+  if (original == nullptr) throw DecodeError("a segment copy does not depend on one segment");
+  return attach_head_blob(original->create_copy(SegmentKind::kUnassigned), std::move(content));
 }
 
 const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {
@@ -53,9 +92,7 @@ const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {
   GraphReader reader(bytes, content.dependencies);
   const std::span<const Value> words = reader.read_objects();
   if (words.empty()) throw DecodeError("a segment is empty");
-  const auto& segment = SegmentInstance::create(words, SegmentKind::kUnassigned);
-  return segment.attach_blob(
-      std::make_unique<SegmentBlob>(segment, std::move(content), SegmentLayout::compute(words)));
+  return attach_head_blob(SegmentInstance::create(words, SegmentKind::kUnassigned), std::move(content));
 }
 
 }  // namespace alate

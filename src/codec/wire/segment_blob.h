@@ -44,5 +44,7 @@ void encode_segment_blob(const SegmentInstance& segment);
 
 /// Creates a kUnassigned segment from BlobFormat::kCompactSegment. Throws DecodeError.
 const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content);
+/// Likewise from BlobFormat::kSegmentCopy.
+const NodeBlob& decode_segment_copy_blob(NodeBlob::Content content);
 
 }  // namespace alate

@@ -46,6 +46,7 @@ enum class BlobFormat : uint8_t {
   kCode,
   kCompactSegment,  ///< The head continues with a graph that has no root.
   kSegmentImage,    ///< The head continues with a word count; see segment_image.h.
+  kSegmentCopy,  ///< The head continues with an id. The only dependency has the content.
 };
 
 }  // namespace alate
