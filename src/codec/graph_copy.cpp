@@ -275,8 +275,10 @@ Value GraphCopy::copy_environment(Value object) {
       (has_type(pointer, ObjectType::kFloat) || has_type(pointer, ObjectType::kBignum));
   // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
   const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
-  if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number ||
-      is_migrated_overlay || (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
+  const bool is_referenced = policy_.referenced_kinds.contains(segment->get_kind()) ||
+                             (reference_filter_ != nullptr && (*reference_filter_)(*segment));
+  if (!is_referenced || is_small_number || is_migrated_overlay ||
+      (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
     has_used_tables_ = true;
     has_copied_literal_ |= segment->get_kind() == SegmentKind::kLiteral && !is_number(pointer);
     auto& copies = buffers_.segment_object_copies;
@@ -288,10 +290,8 @@ Value GraphCopy::copy_environment(Value object) {
              buffers_.segment_visits.try_emplace(segment).second) {
     add_finding().large_segments.push_back(segment);
   }
-  if (segment->get_kind() == SegmentKind::kCellContent &&
-      std::exchange(last_cell_segment_, segment) != segment) {
-    cell_segment_count_ =
-        std::min(cell_segment_count_ + 1 + segment->reached_cell_segment_count, UINT32_MAX / 4);
+  if (is_in_cell_chain(*segment) && std::exchange(last_cell_segment_, segment) != segment) {
+    cell_segment_count_ = add_cell_segment_count(cell_segment_count_, *segment);
   }
   refers_to_large_content_ |=
       segment->get_size() >= kMinReferencedSize &&

@@ -35,6 +35,18 @@ class SegmentKindSet {
 /// number travel separately.
 inline constexpr uint32_t kMaxCellSegmentCount = 32;
 
+/// Whether `segment` is the content of a cell, or a capture that points to one.
+inline bool is_in_cell_chain(const SegmentInstance& segment) {
+  return segment.get_kind() == SegmentKind::kCellContent ||
+         (segment.get_kind() == SegmentKind::kTaskCapture &&
+          segment.reached_cell_segment_count != 0);
+}
+
+/// Adds `segment` and the kCellContent segments that it reaches to `count`. Saturates.
+inline uint32_t add_cell_segment_count(uint32_t count, const SegmentInstance& segment) {
+  return std::min(count + 1 + segment.reached_cell_segment_count, UINT32_MAX / 4);
+}
+
 /// A send that gives a mutable copy of part of a smaller read-only segment never carries all of it.
 inline constexpr size_t kMinReferencedSize = size_t{32} << 10;
 
@@ -94,6 +106,8 @@ class GraphCopy {
   /// Objects in a segment that satisfies `filter` are copied even if the policy references its
   /// kind. `filter` must outlive the copy.
   void set_copy_filter(const SegmentFilter* filter) { copy_filter_ = filter; }
+  /// The converse: they are referenced even if the policy copies their kind.
+  void set_reference_filter(const SegmentFilter* filter) { reference_filter_ = filter; }
   /// Makes restore_source append to `log`, unless that is null.
   void set_source_log(SourceLog* log) { source_log_ = log; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
@@ -173,6 +187,7 @@ class GraphCopy {
   const CellMap* shared_cells_ = nullptr;
   const SegmentPlan* plan_ = nullptr;
   const SegmentFilter* copy_filter_ = nullptr;
+  const SegmentFilter* reference_filter_ = nullptr;
   SourceLog* source_log_ = nullptr;
   Buffers& buffers_;
   Value* const begin_;

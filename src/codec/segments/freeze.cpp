@@ -11,6 +11,7 @@
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
 #include "codec/variable_names.h"
+#include "codec/wire/reply_segments.h"
 #include "data/arithmetic.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
@@ -102,14 +103,15 @@ void separate_receipts(Heap& heap, FlatGraph& graph, std::vector<const SegmentIn
     if (copy != nullptr) rebinding.add_replacement(*segment, *copy);
     return copy != nullptr;
   });
-  graph.root = rebinding.rebind_graph(
-      graph.root, {const_cast<Value*>(graph.words.data()), graph.words.size()});
+  graph.root = rebinding.rebind_graph(graph.root,
+                                      {const_cast<Value*>(graph.words.data()), graph.words.size()});
 }
 
 /// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
 /// made from other objects. `is_update` is for the request of a remote `box-update!`.
 Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
-                       std::string_view subject, size_t min_distinct_size = SIZE_MAX, bool is_update = false) {
+                       std::string_view subject, size_t min_distinct_size = SIZE_MAX,
+                       bool is_update = false) {
   GraphCopy::SourceLog source_log;
   if (min_distinct_size != SIZE_MAX) copy.set_source_log(&source_log);
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
@@ -128,8 +130,9 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     cell_segment_count += !storage.empty();
   }
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
-  if (!segments.empty() && (kind == SegmentKind::kCellContent ||
-      (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
+  if (!segments.empty() &&
+      (kind == SegmentKind::kCellContent ||
+       (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
     separate_receipts(heap, graph, segments, kind);
   }
   const Value frozen = freeze_flat_graph(graph, segments, kind, subject, cell_segment_count);
@@ -148,8 +151,11 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
 }
 
 Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size, bool is_update = false) {
+  const SegmentFilter is_in_reply = make_reply_segment_filter();
   GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size, is_update);
+  if (is_update) copy.set_reference_filter(&is_in_reply);
+  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size,
+                          is_update);
 }
 
 }  // namespace
@@ -229,8 +235,9 @@ Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string
     const SegmentInstance* part = SegmentInstance::find_containing(slot);
     if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) segments.insert(part);
   });
+  const SegmentFilter is_in_reply = make_reply_segment_filter();
   const SegmentFilter filter = [&](const SegmentInstance& segment) {
-    return segments.contains(&segment);
+    return segments.contains(&segment) && !is_in_reply(segment);
   };
   GraphCopy copy(make_freeze_policy(SegmentKind::kCellContent));
   copy.set_copy_filter(&filter);

@@ -111,6 +111,7 @@ void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
   if (original_ != nullptr) original_->mark();
+  if (const SegmentInstance* bundle = checkpoint) bundle->mark();
   if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
   if (const ClosedSegment* closed = closed_) closed->instance->mark();
   const SegmentBlob* blob = get_attached_blob();

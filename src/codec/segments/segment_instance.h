@@ -132,10 +132,13 @@ class alignas(16) SegmentInstance final : public Segment {
   const Instant creation_time = Clock::now();
   /// Whether the hash covers `id`, so that no node takes equal segments for one object.
   bool has_identity = false;
-  /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
+  /// GraphCopy::get_cell_segment_count of a segment that was made here or arrived in a bundle.
   uint32_t reached_cell_segment_count = 0;
   /// Whether the objects are in the order of a FlatGraph, which the compact encoding needs.
   bool is_in_traversal_order = true;
+  // For the primary; see codec/wire/segment_bundle.h.
+  mutable std::atomic<bool> exceeds_bundle_limits = false;
+  mutable std::atomic<const SegmentInstance*> checkpoint = nullptr;
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;

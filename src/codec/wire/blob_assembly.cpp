@@ -5,6 +5,7 @@
 #include "codec/wire/code_blob.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/object_validation.h"
+#include "codec/wire/segment_bundle.h"
 #include "codec/wire/segment_image.h"
 #include "value/error.h"
 
@@ -212,6 +213,8 @@ std::unique_ptr<BlobAssembler> make_blob_assembler(const ContentHash& hash,
       return std::make_unique<HeadAssembler>(hash, manifest, decode_compact_segment_blob);
     case BlobFormat::kSegmentCopy:
       return std::make_unique<HeadAssembler>(hash, manifest, decode_segment_copy_blob);
+    case BlobFormat::kSegmentBundle:
+      return std::make_unique<HeadAssembler>(hash, manifest, decode_segment_bundle);
     case BlobFormat::kSegmentImage:
       break;
     default:

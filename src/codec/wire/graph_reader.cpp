@@ -188,6 +188,13 @@ std::vector<Value> GraphReader::read_external_values() {
           .get_value();
     case Token::kSegmentObject:
       return read_segment_object();
+    case Token::kBundledObject: {
+      const Value vector =
+          static_cast<const SegmentInstance&>(read_blob_owner(ObjectType::kSegment))
+              .get_first_object();
+      if (!VectorRef::matches(vector)) throw DecodeError("a bundle has no vector");
+      return read_element(reader_, VectorRef(vector).get_slots());
+    }
     default:
       throw DecodeError("a value starts with an unknown token");
   }

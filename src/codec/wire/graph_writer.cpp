@@ -29,6 +29,13 @@ inline void GraphWriter::write_value(Value value) {
   writer_.write_varint(index / 2);
 }
 
+void GraphWriter::set_bundle(const SegmentInstance& bundle) {
+  bundle_ = &bundle;
+  size_t index = 0;
+  for (const Value object : VectorRef(bundle.get_first_object()).get_slots())
+    bundle_indexes_.emplace(object, index++);
+}
+
 void GraphWriter::write_graph(const FlatGraph& graph) {
   words_ = graph.words;
   write_objects();
@@ -137,7 +144,11 @@ void GraphWriter::write_external_value(Value value) {
 
 [[gnu::noinline]] void GraphWriter::write_shared_pointer(Value pointer) {
   const NodeObject& owner = find_owner(pointer);
-  if (is_shared_closure(pointer)) {
+  if (const auto entry = bundle_indexes_.find(pointer); entry != bundle_indexes_.end()) {
+    write_token(writer_, Token::kBundledObject);
+    write_blob_index(*bundle_);
+    writer_.write_varint(entry->second);
+  } else if (is_shared_closure(pointer)) {
     write_token(writer_, Token::kSharedClosure);
     write_blob_index(ClosureRef(pointer).get_code());
   } else if (owner.get_type() == ObjectType::kSegment) {

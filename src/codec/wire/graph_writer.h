@@ -21,6 +21,9 @@ class GraphWriter {
               std::span<const SegmentInstance* const> mutable_segments = {})
       : writer_(output), dependencies_(dependencies), mutable_segments_(mutable_segments) {}
 
+  /// The objects in the vector of `bundle` are written as references to it; see segment_bundle.h.
+  void set_bundle(const SegmentInstance& bundle);
+
   void write_graph(const FlatGraph& graph);
   /// Writes the objects of a segment, with no root.
   void write_segment(std::span<const Value> words);
@@ -52,6 +55,8 @@ class GraphWriter {
   ValueNumbering identities_;
   ValueNumbering segments_;
   ValueNumbering blobs_;
+  const SegmentInstance* bundle_ = nullptr;
+  boost::unordered_flat_map<Value, size_t> bundle_indexes_;
 };
 
 }  // namespace alate

@@ -59,6 +59,9 @@ class NodeBlob : public Blob, public boost::intrusive::list_base_hook<> {
   int64_t get_memory_size() const final { return owner_.get_memory_size(); }
   void set_stored(bool is_stored) const final;
 
+  /// See reply_segments.h.
+  mutable std::atomic<uint64_t> first_reply_index = UINT64_MAX;
+
  private:
   const NodeObject& owner_;
   BlobManifest manifest_;

@@ -14,17 +14,10 @@ constexpr size_t kMaxCompactEncodingSize = size_t{192} << 10;
 /// A capture is short-lived, and a job waits for it at every hop.
 constexpr size_t kCaptureSizeFactor = 3;
 
-const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content) {
-  return segment.attach_blob(std::make_unique<SegmentBlob>(
-      segment, std::move(content), SegmentLayout::compute(segment.get_words())));
-}
-
 void encode_segment_content(const SegmentInstance& segment) {
   const size_t factor = segment.get_kind() == SegmentKind::kTaskCapture ? kCaptureSizeFactor : 1;
   if (segment.is_in_traversal_order && segment.get_size() <= factor * kMaxCompactSegmentSize) {
-    NodeBlob::Content content;
-    ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
-    GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
+    NodeBlob::Content content = encode_compact_segment(segment);
     if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
       content.compute_hashes(&segment);
       attach_head_blob(segment, std::move(content));
@@ -68,6 +61,18 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
   return end_index;
 }
 
+const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content) {
+  return segment.attach_blob(std::make_unique<SegmentBlob>(
+      segment, std::move(content), SegmentLayout::compute(segment.get_words())));
+}
+
+NodeBlob::Content encode_compact_segment(const SegmentInstance& segment) {
+  NodeBlob::Content content;
+  ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
+  GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
+  return content;
+}
+
 void encode_segment_blob(const SegmentInstance& segment) {
   BlobPtr content_blob = obtain_content_blob(segment);
   if (!content_blob) return encode_segment_content(segment);
@@ -86,13 +91,18 @@ const NodeBlob& decode_segment_copy_blob(NodeBlob::Content content) {
   return attach_head_blob(original->create_copy(SegmentKind::kUnassigned), std::move(content));
 }
 
-const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {
+SegmentInstance& decode_compact_segment(const NodeBlob::Content& content) {
   ByteReader bytes(content.manifest.head);
   bytes.read_fixed<BlobFormat>();
   GraphReader reader(bytes, content.dependencies);
   const std::span<const Value> words = reader.read_objects();
   if (words.empty()) throw DecodeError("a segment is empty");
-  return attach_head_blob(SegmentInstance::create(words, SegmentKind::kUnassigned), std::move(content));
+  return SegmentInstance::create(words, SegmentKind::kUnassigned);
+}
+
+const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {
+  const SegmentInstance& segment = decode_compact_segment(content);
+  return attach_head_blob(segment, std::move(content));
 }
 
 }  // namespace alate

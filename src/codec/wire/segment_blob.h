@@ -6,6 +6,7 @@
 #include "base/blob_store.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/node_blob.h"
+#include "codec/wire/wire_format.h"
 
 namespace alate {
 
@@ -38,6 +39,17 @@ class SegmentBlob : public NodeBlob {
  protected:
   SegmentLayout layout_;
 };
+
+inline bool has_format(const BlobManifest& manifest, BlobFormat format) {
+  return manifest.head.starts_with(static_cast<char>(format));
+}
+
+/// The head and dependencies of `segment` in BlobFormat::kCompactSegment, without hashes.
+NodeBlob::Content encode_compact_segment(const SegmentInstance& segment);
+/// The inverse. The segment is kUnassigned and has no blob. Throws DecodeError.
+SegmentInstance& decode_compact_segment(const NodeBlob::Content& content);
+/// Gives the primary `segment` a blob of `content`, which has no body.
+const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content);
 
 /// Gives the primary `segment` its blob. Prefer obtain_blob.
 void encode_segment_blob(const SegmentInstance& segment);

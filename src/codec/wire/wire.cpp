@@ -8,6 +8,7 @@
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/node_blob.h"
+#include "codec/wire/segment_bundle.h"
 #include "codec/wire/small_value.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
@@ -21,6 +22,28 @@ constexpr size_t kMaxInlineSize = size_t{1} << 20;
 constexpr ByteView kIndirectMarker = "\x01";
 constexpr char kRefusalMessage[] =
     "a value does not fit in this client's share of the receiving node's --max-memory";
+
+bool try_write_with_bundle(const GraphCopy& copy, Value root, Bytes& output,
+                           Dependencies& dependencies) {
+  const std::vector<const SegmentInstance*>& mutable_segments = copy.get_findings().large_segments;
+  std::vector<Value> objects;
+  boost::unordered_flat_set<Value> visited;
+  const auto add_object = [&](Value slot) {
+    const SegmentInstance* segment = SegmentInstance::find_containing(slot);
+    if (segment != nullptr && is_in_cell_chain(*segment) &&
+        std::ranges::count(mutable_segments, segment) == 0 && visited.insert(slot).second) {
+      objects.push_back(slot);
+    }
+  };
+  add_object(root);
+  scan_slots(copy.get_words(), add_object);
+  const SegmentInstance* bundle = try_create_bundle(objects);
+  if (bundle == nullptr) return false;
+  GraphWriter writer(output, dependencies, mutable_segments);
+  writer.set_bundle(*bundle);
+  writer.write_graph({root, copy.get_words()});
+  return true;
+}
 
 void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
                                      Dependencies& dependencies) {
@@ -103,7 +126,7 @@ ByteView resolve_accepted_encoding(const Payload& payload) {
     if (copy.get_cell_segment_count() <= kMaxCellSegmentCount) [[likely]] {
       GraphWriter(output, dependencies, copy.get_findings().large_segments)
           .write_graph({root, copy.get_words()});
-    } else {
+    } else if (!try_write_with_bundle(copy, root, output, dependencies)) {
       write_with_merged_cell_contents(copy, root, output, dependencies);
     }
     if (output.size() - start_offset > kMaxInlineSize) {

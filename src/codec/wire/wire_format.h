@@ -36,6 +36,7 @@ enum class Token : uint8_t {
   /// In place of the contents of a hash table's entries and of its buckets, which are the next
   /// object: an entry count, each key and value, and padding up to one byte per word of the two.
   kTableStorage,
+  kBundledObject,  ///< The index of a bundle in Dependencies::blobs, and an index in its vector.
   kFirstSmallFixnum = 32,  ///< This and higher tokens are the fixnums from zero.
 };
 
@@ -46,7 +47,8 @@ enum class BlobFormat : uint8_t {
   kCode,
   kCompactSegment,  ///< The head continues with a graph that has no root.
   kSegmentImage,    ///< The head continues with a word count; see segment_image.h.
-  kSegmentCopy,  ///< The head continues with an id. The only dependency has the content.
+  kSegmentCopy,     ///< The head continues with an id. The only dependency has the content.
+  kSegmentBundle,   ///< See segment_bundle.h.
 };
 
 }  // namespace alate

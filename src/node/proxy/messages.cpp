@@ -4,6 +4,7 @@
 #include "codec/segments/freeze.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/wire/reply_segments.h"
 #include "codec/wire/wire.h"
 #include "value/error.h"
 
@@ -117,6 +118,7 @@ Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
     payload = encode_result_vector(
         heap, filter_results(heap, results, [](const Payload& /*payload*/) { return true; }));
   }
+  record_reply_segments(payload.dependencies);
   Payload fallback;
   if (results.size() > 1 && !payload.dependencies.blobs.empty())
     fallback = encode_result_vector(heap, filter_results(heap, results, is_self_contained));
@@ -129,6 +131,7 @@ std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
                                             size_t expected_count) {
   const std::optional<Payload> part = select_reply_part(payload);
   if (!part) return std::vector(expected_count, OperationResult::make_unavailable());
+  record_reply_segments(part->dependencies);
   const std::span<const Value> slots = decode_vector(heap, *part);
   if (slots.size() < expected_count) throw DecodeError("proxy reply has too few results");
   std::vector<OperationResult> results(expected_count);
