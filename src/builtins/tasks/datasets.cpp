@@ -76,8 +76,9 @@ void start_put(PutRequest request, RequestToken token) {
       token.complete({.data = PutAnswer{completion}});
       return;
     }
-    if (const auto former_hash = std::exchange(request.digest.former_hash, {})) {
-      request.digest.hash = *former_hash;
+    if (!request.digest.former_hashes.empty()) {
+      request.digest.hash = request.digest.former_hashes.back();
+      request.digest.former_hashes.pop_back();
       return start_put(request, token);
     }
     get_datasets().fetch_dataset(request.name, [=](const DatasetStore::FetchResult& result) {

@@ -12,6 +12,7 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
+#include "codec/stored/partition_refinement.h"
 #include "codec/stored/stored_tags.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
@@ -259,11 +260,31 @@ class GraphHasher {
     return std::ranges::any_of(vertices_, &Vertex::has_unordered_entries);
   }
 
+  /// If hashing does not distinguish the vertices within a step limit, each counts as distinct.
   ContentHash compute_digest(Value root) {
     for (size_t index = add_vertex(root); index < vertices_.size(); ++index)
       describe_vertex(vertices_[index]);
-    const std::vector<uint64_t> classes = partition_vertices();
+    std::vector<uint64_t> classes = hash_unfoldings();
+    if (!has_converged_) std::iota(classes.begin(), classes.end(), 0);
     for (Vertex& vertex : vertices_) sort_entries_by_class(vertex, classes);
+    return hash_classes(classes);
+  }
+
+  bool has_converged() const { return has_converged_; }
+
+  /// After compute_digest. Returns the same for all graphs with one unfolding, and the result of
+  /// compute_digest if that converges for any of them.
+  ContentHash compute_minimal_digest() {
+    merge_equivalent_vertices();
+    std::vector<uint64_t> classes(vertices_.size());
+    if (has_sorted_cyclic_keys()) classes = hash_unfoldings();
+    for (Vertex& vertex : vertices_) sort_entries_by_class(vertex, classes);
+    std::iota(classes.begin(), classes.end(), 0);
+    return hash_classes(classes);
+  }
+
+ private:
+  ContentHash hash_classes(const std::vector<uint64_t>& classes) const {
     Bytes output;
     ByteWriter writer(output);
     boost::unordered_flat_map<uint64_t, size_t> class_numbers{{classes[0], 0}};
@@ -279,7 +300,6 @@ class GraphHasher {
     return compute_content_hash("cyclic" + output);
   }
 
- private:
   static constexpr size_t kMaxRefinementStepCount = 20'000'000;
 
   struct Vertex {
@@ -344,12 +364,45 @@ class GraphHasher {
     }
   }
 
-  /// Gives vertices the same number if they have the same unfolding. If that takes too long to
-  /// determine, every vertex gets its own.
-  std::vector<uint64_t> partition_vertices() {
-    std::vector<uint64_t> classes;
+  std::vector<uint64_t> hash_labels() const {
+    std::vector<uint64_t> hashes;
     for (const Vertex& vertex : vertices_)
-      classes.push_back(XXH3_64bits(vertex.label.data(), vertex.label.size()));
+      hashes.push_back(XXH3_64bits(vertex.label.data(), vertex.label.size()));
+    return hashes;
+  }
+
+  std::vector<RefinementEdge> list_edges() const {
+    std::vector<RefinementEdge> edges;
+    for (size_t source = 0; source < vertices_.size(); ++source) {
+      const std::vector<size_t>& children = vertices_[source].children;
+      const bool is_unordered = vertices_[source].has_unordered_entries;
+      for (size_t index = 0; index < children.size(); index += 1 + is_unordered) {
+        edges.push_back(
+            {source, is_unordered ? 0 : index, children[index], children[index + is_unordered]});
+      }
+    }
+    return edges;
+  }
+
+  /// Keeps the first of each set of vertices that have the same unfolding.
+  void merge_equivalent_vertices() {
+    const std::vector<size_t> classes = refine_partition(hash_labels(), list_edges());
+    std::vector<size_t> new_indexes(vertices_.size(), SIZE_MAX);
+    std::deque<Vertex> merged;
+    for (size_t index = 0; !vertices_.empty(); ++index, vertices_.pop_front()) {
+      if (new_indexes[classes[index]] != SIZE_MAX) continue;
+      new_indexes[classes[index]] = merged.size();
+      merged.push_back(std::move(vertices_.front()));
+    }
+    for (Vertex& vertex : merged) {
+      for (size_t& child : vertex.children) child = new_indexes[classes[child]];
+    }
+    vertices_ = std::move(merged);
+  }
+
+  /// Gives vertices the same hash if they have the same unfolding, and only then if it converges.
+  std::vector<uint64_t> hash_unfoldings() {
+    std::vector<uint64_t> classes = hash_labels();
     size_t class_count = 0;
     for (size_t step_count = 0; step_count < kMaxRefinementStepCount;
          step_count += vertices_.size()) {
@@ -364,12 +417,13 @@ class GraphHasher {
           classes[index] = mix_bits(classes[index] * kGoldenRatio + previous[child]);
       }
     }
-    std::iota(classes.begin(), classes.end(), 0);
+    has_converged_ = false;
     return classes;
   }
 
   NanCanonicalizer& nans_;
   const bool sorts_cyclic_keys_;
+  bool has_converged_ = true;
   std::deque<Vertex> vertices_;
   boost::unordered_flat_map<Value, size_t> indexes_;
 };
@@ -378,23 +432,25 @@ class GraphHasher {
 
 EqualityDigest compute_equality_digest(Value value) {
   NanCanonicalizer nans;
-  bool is_cyclic = false;
+  EqualityDigest digest;
   bool has_cyclic_keys = false;
-  const auto compute_hash = [&](bool sorts_cyclic_keys) {
-    if (const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value))
-      return *hash;
-    GraphHasher hasher(nans, sorts_cyclic_keys);
-    const ContentHash hash = hasher.compute_digest(value);
-    is_cyclic = true;
+  const std::optional<ContentHash> tree_hash = TreeHasher(nans).compute_digest(value);
+  if (tree_hash) {
+    digest.hash = *tree_hash;
+  } else {
+    GraphHasher hasher(nans, /*sorts_cyclic_keys=*/true);
+    digest.hash = hasher.compute_digest(value);
     has_cyclic_keys = hasher.has_sorted_cyclic_keys();
-    return hash;
-  };
-  EqualityDigest digest{
-      .hash = compute_hash(/*sorts_cyclic_keys=*/true),
-      .is_ambiguous = is_cyclic || nans.has_found_nan || nans.has_found_qualified_type};
+    if (!hasher.has_converged())
+      digest.former_hashes.push_back(std::exchange(digest.hash, hasher.compute_minimal_digest()));
+  }
+  digest.is_ambiguous = !tree_hash || nans.has_found_nan || nans.has_found_qualified_type;
   nans.is_enabled = false;
-  if (nans.has_changed_bits || has_cyclic_keys)
-    digest.former_hash = compute_hash(/*sorts_cyclic_keys=*/false);
+  if (nans.has_changed_bits || has_cyclic_keys) {
+    const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value);
+    digest.former_hashes.push_back(
+        hash ? *hash : GraphHasher(nans, /*sorts_cyclic_keys=*/false).compute_digest(value));
+  }
   return digest;
 }
 

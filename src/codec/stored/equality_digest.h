@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "base/content_hash.h"
 #include "value/value.h"
@@ -12,11 +12,12 @@ struct EqualityDigest {
   /// otherwise different.
   ContentHash hash;
   /// What a store of an earlier release has for the same value, if that differs: it covers the
-  /// bits of the NaNs in float vectors, and the order of the cyclic keys of hash tables.
-  std::optional<ContentHash> former_hash;
+  /// bits of the NaNs in float vectors, the order of the cyclic keys of hash tables, and the
+  /// unrolling of long cycles.
+  std::vector<ContentHash> former_hashes;
   /// Whether a store may have yet another hash for an `equal?` value. That holds for one with such
   /// NaNs or a record of a qualified type, and for a cyclic one, whose hash is not canonical if it
-  /// takes thousands of steps to tell its objects apart.
+  /// takes thousands of steps to tell the keys of a hash table apart.
   bool is_ambiguous = false;
 };
 
