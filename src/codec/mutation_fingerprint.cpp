@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <mutex>
 
 #include "base/mix_bits.h"
 #include "bytecode/closure.h"
@@ -47,11 +48,9 @@ void clear_table_indexes(std::span<Value> words) {
 }
 
 /// Returns the objects that count by identity, as a list that ends in a hash of the rest. So the
-/// hash covers no node-local bits. One object stands for its whole segment. Overwrites the words of
-/// `copy`.
-Value hash_copy(Heap& heap, const GraphCopy& copy) {
-  const std::span words(const_cast<Value*>(copy.get_words().data()), copy.get_words().size());
-  clear_table_indexes(words);
+/// hash covers no node-local bits. One object stands for its whole segment. Overwrites `words`,
+/// which are part of `copy`.
+Value hash_words(Heap& heap, const GraphCopy& copy, std::span<Value> words) {
   std::vector<Value> objects;
   boost::unordered_flat_map<Value, uint64_t> indexes;
   uint64_t hash = 0;
@@ -80,6 +79,16 @@ Value hash_copy(Heap& heap, const GraphCopy& copy) {
                         Value::from_fixnum(static_cast<int64_t>(hash & Value::kMaxFixnum)));
 }
 
+std::span<Value> prepare_words(const GraphCopy& copy) {
+  const std::span words(const_cast<Value*>(copy.get_words().data()), copy.get_words().size());
+  clear_table_indexes(words);
+  return words;
+}
+
+Value hash_copy(Heap& heap, const GraphCopy& copy) {
+  return hash_words(heap, copy, prepare_words(copy));
+}
+
 /// Returns #f if the copy of `value`, with the segments that satisfy `filter`, exceeds `max_size`.
 Value hash_through_segments(Heap& heap, Value value, const SegmentFilter& filter, size_t max_size) {
   GraphCopy copy(kFingerprintPolicy);
@@ -97,12 +106,166 @@ bool have_same_elements(Value first, Value second) {
   return first == second;
 }
 
-}  // namespace
+bool is_mutable(const SegmentInstance& segment) {
+  return segment.get_kind() == SegmentKind::kCopyOnWrite;
+}
 
-Value compute_mutation_fingerprint(Heap& heap, Value value) {
-  static const SegmentFilter is_mutable = [](const SegmentInstance& segment) {
-    return segment.get_kind() == SegmentKind::kCopyOnWrite;
+// A part is what a value reaches in one copy-on-write segment, and its roots are the objects there
+// that the private remainder points to. Its hash stays valid when it leaves the segment.
+
+/// Bounds the size of a fingerprint.
+constexpr size_t kMaxPartObjectCount = 256;
+
+/// Returns the roots of each part, or nothing if there are too many.
+std::vector<std::vector<Value>> list_part_roots(const GraphCopy& copy) {
+  const std::vector<const SegmentInstance*>& segments = copy.get_findings().large_segments;
+  if (segments.empty()) return {};
+  std::vector<std::vector<Value>> parts(segments.size());
+  boost::unordered_flat_set<Value> roots;
+  scan_slots(copy.get_words(), [&](Value slot) {
+    const SegmentInstance* segment = SegmentInstance::find_containing(slot);
+    if (segment != nullptr && is_mutable(*segment) && roots.size() <= kMaxPartObjectCount &&
+        roots.insert(slot).second) {
+      parts[std::ranges::find(segments, segment) - segments.begin()].push_back(slot);
+    }
+  });
+  std::erase(parts, std::vector<Value>());
+  if (roots.size() > kMaxPartObjectCount) parts.clear();
+  return parts;
+}
+
+/// As hash_words for `words` from `start` on, wherever they are in `copy`. They may point to the
+/// objects at `outer_offsets`. The result also covers the positions of those at `root_offsets`.
+Value hash_range(Heap& heap, const GraphCopy& copy, std::span<Value> words, size_t start,
+                 std::span<const Value> root_offsets, std::span<const Value> outer_offsets) {
+  const auto get_object_number = [&](Value slot) -> uint64_t {
+    if (!is_offset(slot) || slot.get_bits() < start * sizeof(Value))
+      return std::ranges::find(outer_offsets, slot) - outer_offsets.begin();
+    return outer_offsets.size() + 1 + slot.get_bits() / (2 * sizeof(Value)) - start / 2;
   };
+  scan_slots(words.subspan(start), [&](Value& slot) {
+    const SegmentInstance* segment = SegmentInstance::find_containing(slot);
+    if (is_offset(slot) || (segment != nullptr && is_mutable(*segment)))
+      slot = Value::from_bits(get_object_number(slot) * 2 * sizeof(Value) + Value::kPairTag);
+  });
+  Value hash = hash_words(heap, copy, words.subspan(start));
+  for (const Value offset : root_offsets)
+    hash =
+        heap.make_pair(Value::from_fixnum(static_cast<int64_t>(get_object_number(offset))), hash);
+  return hash;
+}
+
+/// Returns the cached or new hash_range of a part. Returns #f if that is too long, or if the
+/// segment has been hashed several times over, so that a call does not take time linear in its
+/// size.
+Value obtain_part_hash(Heap& heap, const std::vector<Value>& roots) {
+  constexpr size_t kMaxPassCount = 4;
+  constexpr size_t kMaxPartSize = size_t{64} << 20;  // Bounds the temporary memory.
+  static std::mutex mutex;
+  const SegmentInstance& segment = *SegmentInstance::find_containing(roots.front());
+  const uint64_t key = XXH3_64bits(roots.data(), roots.size() * sizeof(Value));
+  std::unique_lock lock(mutex);
+  if (!segment.part_hashes) segment.part_hashes = std::make_unique<SegmentInstance::PartHashes>();
+  SegmentInstance::PartHashes& cache = *segment.part_hashes;
+  if (const auto entry = cache.hashes.find(key); entry != cache.hashes.end()) {
+    const std::span<const Value> elements = entry->second;
+    lock.unlock();
+    std::ranges::for_each(elements, mark_if_collecting);
+    return heap.make_list(elements.first(elements.size() - 1), elements.back());
+  }
+  if (cache.hashed_size >= kMaxPassCount * segment.get_size()) return kFalse;
+  lock.unlock();
+
+  const SegmentFilter filter = is_mutable;
+  GraphCopy copy(kFingerprintPolicy);
+  copy.set_copy_filter(&filter);
+  copy.set_size_limit(kMaxPartSize);
+  std::vector<Value> offsets = roots;
+  for (Value& offset : offsets) offset = copy.add_root(offset);
+  Value hash = copy.has_exceeded_limit()
+                   ? kFalse
+                   : hash_range(heap, copy, prepare_words(copy), 0, offsets, {});
+  std::vector<Value> elements;
+  Value rest = hash;
+  for (; rest.is_pair(); rest = get_cdr(rest)) elements.push_back(get_car(rest));
+  elements.push_back(rest);
+  if (elements.size() > 2 * kMaxPartObjectCount) {
+    hash = kFalse;
+    elements = {hash};
+  }
+  lock.lock();
+  cache.hashed_size += std::max(copy.get_size(), kMaxSmallValueSize);
+  cache.hashes.try_emplace(key, elements);
+  return hash;
+}
+
+/// Returns #(shallow-hash remainder-hash roots part-hash ...), where each `roots` is a vector, or
+/// else `shallow_hash`.
+Value add_part_hashes(Heap& heap, Value value, Value shallow_hash,
+                      const std::vector<std::vector<Value>>& parts) {
+  std::vector<Value> fields = {shallow_hash, kFalse};
+  std::vector<Value> all_roots;
+  for (const std::vector<Value>& roots : parts) {
+    const Value hash = obtain_part_hash(heap, roots);
+    if (hash.is_false()) return shallow_hash;
+    fields.insert(fields.end(), {heap.make_object(ObjectType::kVector, roots), hash});
+    all_roots.insert(all_roots.end(), roots.begin(), roots.end());
+  }
+  GraphCopy copy(kFingerprintPolicy);
+  copy.add_root(value);
+  copy.restore_source();
+  fields[1] = hash_range(heap, copy, prepare_words(copy), 0, {}, all_roots);
+  return heap.make_object(ObjectType::kVector, fields);
+}
+
+/// Selects the segments into which objects may have moved since `hashes` were computed, in a send
+/// or when a cell was shared.
+SegmentFilter make_new_segment_filter(std::span<const Value> hashes) {
+  boost::unordered_flat_set<const SegmentInstance*> listed_segments;
+  for (Value rest : hashes) {
+    for (; rest.is_pair(); rest = get_cdr(rest))
+      listed_segments.insert(find_data_segment(get_car(rest)));
+  }
+  return [listed_segments = std::move(listed_segments)](const SegmentInstance& segment) {
+    return (is_mutable(segment) || segment.get_kind() == SegmentKind::kCellContent) &&
+           !listed_segments.contains(&segment);
+  };
+}
+
+/// `fields` are those of a result of add_part_hashes.
+bool matches_part_hashes(Heap& heap, Value value, std::span<const Value> fields) {
+  const SegmentFilter is_new = make_new_segment_filter(fields.subspan(1));
+  GraphCopy copy(kFingerprintPolicy);
+  copy.set_copy_filter(&is_new);
+  std::vector<Value> offsets;
+  std::vector<size_t> root_counts;
+  for (size_t index = 2; index + 1 < fields.size(); index += 2) {
+    if (!VectorRef::matches(fields[index])) return false;
+    root_counts.push_back(VectorRef(fields[index]).get_length());
+    std::ranges::copy(VectorRef(fields[index]).get_slots(), std::back_inserter(offsets));
+  }
+  std::vector<size_t> part_ends(root_counts.size());
+  for (size_t part = 0, root = 0; part < root_counts.size(); root += root_counts[part++]) {
+    for (Value& offset : std::span(offsets).subspan(root, root_counts[part]))
+      offset = copy.add_root(offset);
+    part_ends[part] = copy.get_words().size();
+  }
+  copy.add_root(value);
+  copy.restore_source();
+  const std::span<Value> words = prepare_words(copy);
+  size_t start = 0;
+  for (size_t part = 0, root = 0; part < root_counts.size(); root += root_counts[part++]) {
+    const Value hash = hash_range(heap, copy, words.first(part_ends[part]), start,
+                                  std::span(offsets).subspan(root, root_counts[part]), {});
+    if (!have_same_elements(hash, fields[2 * part + 3])) return false;
+    start = part_ends[part];
+  }
+  return have_same_elements(hash_range(heap, copy, words, start, {}, offsets), fields[1]);
+}
+
+/// Hashes `value`, where a large part counts by the id of its segment. Stores the roots of those in
+/// `parts` unless that is null.
+Value compute_shallow_hash(Heap& heap, Value value, std::vector<std::vector<Value>>* parts) {
   const Value fingerprint = hash_through_segments(heap, value, is_mutable, kMaxSmallValueSize);
   if (!fingerprint.is_false()) return fingerprint;
   GraphCopy copy(kFingerprintPolicy);
@@ -120,23 +283,28 @@ Value compute_mutation_fingerprint(Heap& heap, Value value) {
     copy.add_root(value);
     copy.restore_source();
   }
+  if (parts != nullptr) *parts = list_part_roots(copy);
   return hash_copy(heap, copy);
 }
 
+}  // namespace
+
+Value compute_mutation_fingerprint(Heap& heap, Value value) {
+  std::vector<std::vector<Value>> parts;
+  const Value hash = compute_shallow_hash(heap, value, &parts);
+  return parts.empty() ? hash : add_part_hashes(heap, value, hash, parts);
+}
+
 Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint) {
-  const Value current = compute_mutation_fingerprint(heap, value);
-  if (have_same_elements(current, fingerprint)) return current;
-  // Parts that were private may have moved into segments, in a send or when a cell was shared.
-  boost::unordered_flat_set<const SegmentInstance*> listed_segments;
-  for (Value rest = fingerprint; rest.is_pair(); rest = get_cdr(rest))
-    listed_segments.insert(find_data_segment(get_car(rest)));
-  const SegmentFilter is_new = [&](const SegmentInstance& segment) {
-    return SegmentKindSet{SegmentKind::kCellContent, SegmentKind::kCopyOnWrite}.contains(
-               segment.get_kind()) &&
-           !listed_segments.contains(&segment);
-  };
-  const Value unmoved = hash_through_segments(heap, value, is_new, SIZE_MAX);
-  return have_same_elements(unmoved, fingerprint) ? current : kFalse;
+  const bool has_parts = VectorRef::matches(fingerprint) && VectorRef(fingerprint).get_length() > 2;
+  const std::span<const Value> fields =
+      has_parts ? VectorRef(fingerprint).get_slots() : std::span<const Value>(&fingerprint, 1);
+  if (have_same_elements(compute_shallow_hash(heap, value, nullptr), fields[0])) return fingerprint;
+  const Value unmoved =
+      hash_through_segments(heap, value, make_new_segment_filter(fields.first(1)), SIZE_MAX);
+  const bool is_unmodified = have_same_elements(unmoved, fields[0]) ||
+                             (has_parts && matches_part_hashes(heap, value, fields));
+  return is_unmodified ? compute_mutation_fingerprint(heap, value) : kFalse;
 }
 
 }  // namespace alate

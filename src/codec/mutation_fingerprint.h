@@ -12,7 +12,7 @@ Value compute_mutation_fingerprint(Heap& heap, Value value);
 
 /// Returns the present fingerprint of `value` if nothing that it reaches has been modified since
 /// `fingerprint` was computed, other than the state of node-bound values, and otherwise #f. A large
-/// part that has left its copy-on-write segment counts as modified.
+/// part that has left its copy-on-write segment counts as modified if it was too costly to hash.
 Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint);
 
 }  // namespace alate

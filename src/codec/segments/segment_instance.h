@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -139,6 +140,12 @@ class alignas(16) SegmentInstance final : public Segment {
   // For the primary; see codec/wire/segment_bundle.h.
   mutable std::atomic<bool> exceeds_bundle_limits = false;
   mutable std::atomic<const SegmentInstance*> checkpoint = nullptr;
+  /// A cache of codec/mutation_fingerprint.cpp, which has its lock.
+  struct PartHashes {
+    std::map<uint64_t, std::vector<Value>> hashes;
+    size_t hashed_size = 0;
+  };
+  mutable std::unique_ptr<PartHashes> part_hashes;
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;

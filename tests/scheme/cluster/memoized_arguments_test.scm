@@ -59,3 +59,18 @@
                 (vector-set! names 2000 last-name)
                 (check-equal (join-names names) (list first-name last-name))))
             '(#\b #\c)))
+
+;; One large part of an argument becomes the content of a shared cell, after a write or none.
+(for-each
+ (lambda (modify!)
+   (let* ((draw-number (memoize (lambda (argument index) (random-real))))
+          (argument (vector (make-vector 300000 (make-trade 1)) (map list (iota 20000)) (list 1)))
+          (draw-numbers (lambda () (map (lambda (index) (draw-number argument index)) (iota 10))))
+          (first-results (draw-numbers)))
+     (when modify! (modify! argument))
+     (share-argument! (vector-ref argument 0))
+     (check-equal (count = first-results (draw-numbers)) (if modify! 0 10))))
+ (list #f
+       (lambda (argument) (vector-set! (vector-ref argument 0) 200000 #f))
+       (lambda (argument) (set-car! (last (vector-ref argument 1)) #f))
+       (lambda (argument) (set-car! (vector-ref argument 2) #f))))
