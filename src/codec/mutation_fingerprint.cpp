@@ -165,9 +165,8 @@ Value obtain_part_hash(Heap& heap, const std::vector<Value>& roots) {
   const SegmentInstance& segment = *SegmentInstance::find_containing(roots.front());
   const uint64_t key = XXH3_64bits(roots.data(), roots.size() * sizeof(Value));
   std::unique_lock lock(mutex);
-  if (!segment.part_hashes) segment.part_hashes = std::make_unique<SegmentInstance::PartHashes>();
-  SegmentInstance::PartHashes& cache = *segment.part_hashes;
-  if (const auto entry = cache.hashes.find(key); entry != cache.hashes.end()) {
+  SegmentInstance::Extension& cache = segment.obtain_extension();
+  if (const auto entry = cache.part_hashes.find(key); entry != cache.part_hashes.end()) {
     const std::span<const Value> elements = entry->second;
     lock.unlock();
     std::ranges::for_each(elements, mark_if_collecting);
@@ -195,7 +194,7 @@ Value obtain_part_hash(Heap& heap, const std::vector<Value>& roots) {
   }
   lock.lock();
   cache.hashed_size += std::max(copy.get_size(), kMaxSmallValueSize);
-  cache.hashes.try_emplace(key, elements);
+  cache.part_hashes.try_emplace(key, elements);
   return hash;
 }
 

@@ -8,8 +8,6 @@
 namespace alate {
 namespace {
 
-/// A node that receives the identity of a copy makes the copy in one step.
-constexpr size_t kMaxCopySize = size_t{16} << 20;
 /// For all copies that this node has made for its processes.
 constexpr size_t kMaxTotalSize = size_t{64} << 20;
 
@@ -42,14 +40,15 @@ uint64_t obtain_receipt_id(SegmentUse& use, const SegmentInstance& segment) {
 void record_segment_creator(Heap& heap, SegmentInstance& segment) {
   uint64_t& creator_id = heap.get_segment_use().creator_id;
   if (creator_id == 0) creator_id = segment.id;
-  segment.creator_id = creator_id;
+  segment.obtain_extension().creator_id = creator_id;
 }
 
 const SegmentInstance* obtain_receipt_copy(Heap& heap, const SegmentInstance& segment,
                                            SegmentKind kind) {
   SegmentUse& use = heap.get_segment_use();
   const size_t size = segment.get_size();
-  if (size > kMaxCopySize || (use.creator_id != 0 && segment.creator_id == use.creator_id))
+  if (size > SegmentInstance::kMaxCopySize ||
+      (use.creator_id != 0 && segment.obtain_extension().creator_id == use.creator_id))
     return nullptr;
   const uint64_t id = mix_bits(obtain_receipt_id(use, segment)) + static_cast<uint64_t>(kind);
   CopyTable& table = get_copy_table();

@@ -91,13 +91,28 @@ SegmentInstance& SegmentInstance::create_copy(SegmentKind kind) const {
   primary_->mark();
   SegmentInstance& copy = allocate(word_count_, kind);
   relocate_objects(primary_->get_words(), copy.get_incomplete_words().data());
-  copy.original_ = primary_->original_ != nullptr ? primary_->original_ : primary_;
-  if (kind == SegmentKind::kCellContent) copy.original_->has_cell_instance_ = true;
+  const SegmentInstance* original = primary_->get_original();
+  copy.obtain_extension().original = original != nullptr ? original : primary_;
+  if (kind == SegmentKind::kCellContent) copy.get_original()->has_cell_instance_ = true;
   return copy;
 }
 
+SegmentInstance::Extension& SegmentInstance::obtain_extension() const {
+  Extension* existing = extension_;
+  if (existing != nullptr) return *existing;
+  auto extension = std::make_unique<Extension>();
+  return extension_.compare_exchange_strong(existing, extension.get()) ? *extension.release()
+                                                                       : *existing;
+}
+
+const SegmentInstance* SegmentInstance::get_original() const {
+  const Extension* extension = extension_;
+  return extension != nullptr ? extension->original : nullptr;
+}
+
 SegmentInstance::~SegmentInstance() {
-  if (original_ != nullptr) unregister_receipt_copy(*this);
+  if (get_original() != nullptr) unregister_receipt_copy(*this);
+  delete extension_.load();
   delete blob_.load();
   delete closed_.load();
   delete cell_exits_.load();
@@ -110,8 +125,7 @@ SegmentInstance::~SegmentInstance() {
 void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
-  if (original_ != nullptr) original_->mark();
-  if (const SegmentInstance* bundle = checkpoint) bundle->mark();
+  if (const SegmentInstance* original = get_original()) original->mark();
   if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
   if (const ClosedSegment* closed = closed_) closed->instance->mark();
   const SegmentBlob* blob = get_attached_blob();
@@ -199,7 +213,8 @@ const SegmentInstance& SegmentInstance::obtain_instance(
   primary_->mark();
   if (kind == SegmentKind::kCellContent) {
     primary_->has_cell_instance_ = true;
-    if (primary_->original_ != nullptr) primary_->original_->has_cell_instance_ = true;
+    if (const SegmentInstance* original = primary_->get_original())
+      original->has_cell_instance_ = true;
   }
   SegmentKind unassigned = SegmentKind::kUnassigned;
   if (primary_->get_kind() == unassigned &&

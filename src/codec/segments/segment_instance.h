@@ -122,30 +122,34 @@ class alignas(16) SegmentInstance final : public Segment {
   /// Creates a primary with the same content and an identity of its own. Its blob refers to that of
   /// this segment, so the content is not transferred again.
   SegmentInstance& create_copy(SegmentKind kind) const;
-  /// For a result of create_copy, the primary that supplies the content. Otherwise null.
-  const SegmentInstance* get_original() const { return original_; }
+  /// The limit for create_copy: a node that receives such a blob makes the copy in one step.
+  static constexpr size_t kMaxCopySize = size_t{16} << 20;
+
+  /// State that few segments have, kept apart because each store in a cell creates a segment.
+  struct Extension {
+    /// For a result of create_copy, the primary that supplies the content.
+    const SegmentInstance* original = nullptr;
+    /// SegmentUse::creator_id of the process whose objects were moved into this instance, or 0.
+    uint64_t creator_id = 0;
+    // A cache of codec/mutation_fingerprint.cpp, which has its lock.
+    std::map<uint64_t, std::vector<Value>> part_hashes;
+    size_t hashed_size = 0;
+  };
+  Extension& obtain_extension() const;
+  const SegmentInstance* get_original() const;
 
   static uint64_t generate_id();
-  /// SegmentUse::creator_id of the process whose objects were moved into this instance, or 0.
-  uint64_t creator_id = 0;
   /// Differs from that of every other instance in the cluster, unless its creator has replaced it.
   uint64_t id = generate_id();
   const Instant creation_time = Clock::now();
   /// Whether the hash covers `id`, so that no node takes equal segments for one object.
   bool has_identity = false;
-  /// GraphCopy::get_cell_segment_count of a segment that was made here or arrived in a bundle.
-  uint32_t reached_cell_segment_count = 0;
   /// Whether the objects are in the order of a FlatGraph, which the compact encoding needs.
   bool is_in_traversal_order = true;
-  // For the primary; see codec/wire/segment_bundle.h.
+  /// For the primary; see codec/wire/segment_bundle.h.
   mutable std::atomic<bool> exceeds_bundle_limits = false;
-  mutable std::atomic<const SegmentInstance*> checkpoint = nullptr;
-  /// A cache of codec/mutation_fingerprint.cpp, which has its lock.
-  struct PartHashes {
-    std::map<uint64_t, std::vector<Value>> hashes;
-    size_t hashed_size = 0;
-  };
-  mutable std::unique_ptr<PartHashes> part_hashes;
+  /// GraphCopy::get_cell_segment_count of a segment that was made here or arrived in a bundle.
+  uint32_t reached_cell_segment_count = 0;
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;
@@ -170,7 +174,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
   const SegmentInstance* primary_ = this;
-  const SegmentInstance* original_ = nullptr;
+  mutable std::atomic<Extension*> extension_ = nullptr;
   // A process that receives a graph while it holds the previous receipt alternates between two
   // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
   mutable std::atomic<const SegmentInstance*> spare_ = nullptr;  // Dangles after the deadline.

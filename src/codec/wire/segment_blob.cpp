@@ -61,6 +61,22 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
   return end_index;
 }
 
+void SegmentBlob::trace() const {
+  NodeBlob::trace();
+  if (const SegmentInstance* bundle = checkpoint_) bundle->mark();
+}
+
+void SegmentBlob::set_checkpoint(const SegmentInstance& bundle) const {
+  bundle.mark();
+  const SegmentInstance* existing = nullptr;
+  if (!checkpoint_.compare_exchange_strong(existing, &bundle)) return;
+  const BlobManifest& manifest = bundle.get_attached_blob()->get_manifest();
+  ByteReader head(manifest.head);
+  head.read_fixed<BlobFormat>();
+  own_entry_count_ = head.read_varint() + manifest.dependency_hashes.size();
+  checkpoint_entry_count_ += own_entry_count_;
+}
+
 const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content) {
   return segment.attach_blob(std::make_unique<SegmentBlob>(
       segment, std::move(content), SegmentLayout::compute(segment.get_words())));
@@ -88,6 +104,8 @@ const NodeBlob& decode_segment_copy_blob(NodeBlob::Content content) {
   const SegmentInstance* original =
       blobs.size() == 1 ? NodeBlob::from_pointer(blobs.front()).find_segment() : nullptr;
   if (original == nullptr) throw DecodeError("a segment copy does not depend on one segment");
+  if (original->get_size() > SegmentInstance::kMaxCopySize)
+    throw DecodeError("a segment copy is too large");
   return attach_head_blob(original->create_copy(SegmentKind::kUnassigned), std::move(content));
 }
 

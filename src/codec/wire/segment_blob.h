@@ -29,15 +29,30 @@ class SegmentBlob : public NodeBlob {
  public:
   SegmentBlob(const SegmentInstance& segment, Content content, SegmentLayout layout)
       : NodeBlob(segment, std::move(content)), layout_(std::move(layout)) {}
+  ~SegmentBlob() override { checkpoint_entry_count_ -= own_entry_count_; }
 
   bool is_object_start(uint64_t unit_index) const {
     return unit_index < layout_.object_starts.size() && layout_.object_starts[unit_index];
   }
   /// Whether trace() marks everything that the segment refers to.
   virtual bool has_import_table() const { return false; }
+  void trace() const override;
+
+  /// The segment of a bundle, or null; see segment_bundle.h.
+  const SegmentInstance* get_checkpoint() const { return checkpoint_; }
+  /// Keeps `bundle` alive, unless there is a checkpoint.
+  void set_checkpoint(const SegmentInstance& bundle) const;
+  /// The number of members and dependencies of all checkpoints on this node.
+  static size_t get_checkpoint_entry_count() { return checkpoint_entry_count_; }
 
  protected:
   SegmentLayout layout_;
+
+ private:
+  static inline std::atomic<size_t> checkpoint_entry_count_ = 0;
+
+  mutable std::atomic<const SegmentInstance*> checkpoint_ = nullptr;
+  mutable size_t own_entry_count_ = 0;
 };
 
 inline bool has_format(const BlobManifest& manifest, BlobFormat format) {

@@ -11,8 +11,11 @@ namespace {
 
 // A reader gets every segment, also if little of it is reachable, and each costs it several hundred
 // bytes more than its objects.
-constexpr size_t kMaxTotalSegmentCount = 16384;
+constexpr size_t kMaxTotalSegmentCount = 4096;
+constexpr size_t kMaxTotalPointerCount = 16384;  ///< From one segment to another.
 constexpr size_t kMaxTotalSegmentSize = size_t{8} << 20;
+/// Likewise for all cells together; see SegmentBlob::get_checkpoint_entry_count.
+constexpr size_t kMaxNodeEntryCount = 32768;
 /// A longer head would delay other frames.
 constexpr size_t kMaxHeadSize = size_t{1} << 20;
 /// For the distance between checkpoints, this many bytes count as one more segment.
@@ -26,10 +29,17 @@ const SegmentInstance* find_member_primary(Value value) {
   return segment != nullptr && is_in_cell_chain(*segment) ? &segment->get_primary() : nullptr;
 }
 
+const SegmentInstance* find_checkpoint(const SegmentInstance& primary) {
+  const SegmentBlob* blob = primary.get_attached_blob();
+  return blob != nullptr ? blob->get_checkpoint() : nullptr;
+}
+
 void visit_dependencies(const SegmentInstance& segment, const auto& visit) {
+  const SegmentInstance* previous = nullptr;
   scan_slots(segment.get_words(), [&](Value slot) {
     if (segment.get_offset(slot) < segment.get_size()) return;
-    if (const SegmentInstance* other = find_member_primary(slot)) visit(other);
+    const SegmentInstance* other = find_member_primary(slot);
+    if (other != nullptr && std::exchange(previous, other) != other) visit(other);
   });
 }
 
@@ -39,10 +49,10 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
   enum class Visit : uint8_t { kNew, kExpanded, kListed };
   boost::unordered_flat_map<const SegmentInstance*, Visit> visits;
   SegmentList segments;
-  for (size_t total_size = 0; !pending.empty();) {
+  for (size_t total_size = 0, pointer_count = 0; !pending.empty();) {
     const SegmentInstance& segment = *pending.back();
     Visit& visit = visits[&segment];
-    if (visit != Visit::kNew || (stops_at_checkpoints && segment.checkpoint != nullptr)) {
+    if (visit != Visit::kNew || (stops_at_checkpoints && find_checkpoint(segment) != nullptr)) {
       if (std::exchange(visit, Visit::kListed) == Visit::kExpanded) segments.push_back(&segment);
       pending.pop_back();
       continue;
@@ -53,7 +63,11 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
         segment.exceeds_bundle_limits) {
       return std::nullopt;
     }
-    visit_dependencies(segment, [&](const SegmentInstance* other) { pending.push_back(other); });
+    visit_dependencies(segment, [&](const SegmentInstance* other) {
+      pending.push_back(other);
+      ++pointer_count;
+    });
+    if (pointer_count > kMaxTotalPointerCount) return std::nullopt;
   }
   return segments;
 }
@@ -64,10 +78,7 @@ SegmentList select_checkpoint_segments(const SegmentList& segments) {
   boost::unordered_flat_map<const SegmentInstance*, size_t> weights;
   for (const SegmentInstance* segment : segments) {
     size_t weight = 1 + segment->get_size() / kBytesPerWeightUnit;
-    const SegmentInstance* previous = nullptr;
-    visit_dependencies(*segment, [&](const SegmentInstance* other) {
-      if (std::exchange(previous, other) != other) weight += weights[other];
-    });
+    visit_dependencies(*segment, [&](const SegmentInstance* other) { weight += weights[other]; });
     if (weight < kMaxCellSegmentCount || !is_in_cell_chain(*segment)) {
       weights[segment] = weight;
     } else {
@@ -77,16 +88,10 @@ SegmentList select_checkpoint_segments(const SegmentList& segments) {
   return selected;
 }
 
-void set_checkpoint(const SegmentInstance& segment, const SegmentInstance& bundle) {
-  bundle.mark();
-  const SegmentInstance* existing = nullptr;
-  segment.checkpoint.compare_exchange_strong(existing, &bundle);
-}
-
 /// What a bundle depends on for `blob`, which is not among its members.
 BlobPtr replace_with_checkpoint(const BlobPtr& blob) {
   const SegmentInstance* segment = NodeBlob::from_pointer(blob).find_segment();
-  const SegmentInstance* checkpoint = segment != nullptr ? segment->checkpoint.load() : nullptr;
+  const SegmentInstance* checkpoint = segment != nullptr ? find_checkpoint(*segment) : nullptr;
   return checkpoint != nullptr ? checkpoint->get_attached_blob() : blob;
 }
 
@@ -96,8 +101,9 @@ BlobPtr resolve_checkpoint(const BlobPtr& blob) {
   const SegmentInstance& bundle = *NodeBlob::from_pointer(blob).find_segment();
   const SegmentInstance* segment = SegmentInstance::find_containing(bundle.get_words()[1]);
   if (segment == nullptr || segment == &bundle) throw DecodeError("a checkpoint names no segment");
-  set_checkpoint(segment->get_primary(), bundle);
-  return &obtain_blob(*segment);
+  const auto& resolved = static_cast<const SegmentBlob&>(obtain_blob(*segment));
+  resolved.set_checkpoint(bundle);
+  return &resolved;
 }
 
 class BundleWriter {
@@ -205,11 +211,15 @@ bool try_create_checkpoints(const SegmentList& roots) {
   const auto segments = list_segments(roots, /*stops_at_checkpoints=*/true);
   if (!segments) return false;
   const SegmentList selected = select_checkpoint_segments(*segments);
-  if (!selected.empty() && !list_segments(roots, /*stops_at_checkpoints=*/false)) return false;
+  if (selected.empty()) return true;
+  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > kMaxNodeEntryCount ||
+      !list_segments(roots, /*stops_at_checkpoints=*/false)) {
+    return false;
+  }
   return std::ranges::all_of(selected, [](const SegmentInstance* segment) {
     const Value object = segment->get_first_object();
     const SegmentInstance* bundle = try_encode_bundle({&object, 1}, {segment});
-    if (bundle != nullptr) set_checkpoint(*segment, *bundle);
+    if (bundle != nullptr) segment->get_attached_blob()->set_checkpoint(*bundle);
     return bundle != nullptr;
   });
 }
@@ -219,9 +229,11 @@ bool try_create_checkpoints(const SegmentList& roots) {
 const SegmentInstance* try_create_bundle(std::span<const Value> objects) {
   SegmentList roots;
   std::ranges::transform(objects, std::back_inserter(roots), find_member_primary);
-  if (try_create_checkpoints(roots)) return try_encode_bundle(objects, roots);
-  if (roots.size() == 1) roots.front()->exceeds_bundle_limits = true;
-  return nullptr;
+  const SegmentInstance* bundle =
+      try_create_checkpoints(roots) ? try_encode_bundle(objects, roots) : nullptr;
+  // Later encodings of this content must give the same objects, also once the node has room.
+  if (bundle == nullptr && roots.size() == 1) roots.front()->exceeds_bundle_limits = true;
+  return bundle;
 }
 
 const NodeBlob& decode_segment_bundle(NodeBlob::Content content) {
