@@ -7,9 +7,10 @@
   segment](bug-store-of-task-capture-loses-identity.md), as in 2491d04.
 - **Fix:** A capture of at most 4 KB has an identity. The hash of a larger one, of each of its parts and of a large request of a remote
   `box-update!` covers a hash of each original, which the collector preserves in a weak table. The same holds for a job.
-- **Cost:** Each `async` transfers its small capture. A large one takes a table lookup per object, and beyond 8,192 objects it is
-  transferred again after a collection. Private copies are distinct, so 3,000 processes that each capture 56 KB in a task send 169 MB instead of
-  0.75 MB; `processes_resend_one_capture` is an expected failure. Avoiding that needs a transfer that names content apart from identity.
+- **Cost:** Each `async` transfers its small capture. A large one takes a table lookup per object.
+- **Regression:** 3,000 processes that each captured 56 KB in a task sent 169 MB instead of 0.75 MB. The blob of a capture of 2 KB to 4 MB now has only
+  its identity and the hash of a blob with the content, and they send 1.1 MB (`processes_resend_one_capture`). A capture that is used once takes
+  one more copy on each node.
 - **Failed attempts:** Addresses alone change with every major collection, which tripled the traffic of a small heap.
   Copying at the store caused the loss of identity above and [a transfer per store](bug-store-copies-task-capture.md).
   Moving the capture of a local `spawn` into a segment avoided the transfer per process, but [merged the copies](bug-large-private-copies-are-aliased-in-cell.md) in a cell.

@@ -8,7 +8,7 @@
   After a drop only the digest remains, so that now orders cyclic keys by their class in the minimal graph. A conflict is
   retried with the former digest.
 - **Cost:** A conflicting put of a cyclic value fetches the dataset. A value with cyclic keys is hashed twice.
-- **Still open:** `equal_long_ring_refused_after_drop`. Minimization is quadratic for such a ring and stops at a step limit.
-  A faster algorithm has not been tried. The put raises, and changes nothing.
+- **Long rings:** Minimization by hashing is quadratic for them and stops at a step limit. Partition refinement then completes it, and a conflict is
+  retried with the former digest. See `equal_long_ring_refused_after_drop` and `equal_long_rings_have_one_digest`.
 - **Test:** `tests/cases/values/equal_cyclic_value_refused.scm`, `equal_cyclic_value_refused_after_drop.scm`, and
   `tests/scheme/cluster/value_identity_test.scm`.

@@ -7,9 +7,10 @@
 - **Fix:** After a mismatch, the fingerprint is computed again through the segments that the old one did not refer to.
   If that matches, the entry stays.
 - **Cost:** One more traversal of a modified argument.
-- **Still open:** An argument of 64 KB or more is in a copy-on-write segment, and its fingerprint has only the id of
-  that. Sharing copies it out as a write does, so the two cannot be told apart. Hashing the whole argument at each miss
-  would make a small computation on a large argument linear. The procedure is called once more, with the right argument.
-  `memoize_repeats_call_after_large_content_is_shared` is an expected failure.
-- **Test:** `tests/cases/language/memoize_repeats_call_after_cell_is_shared.scm`, and
+- **Large arguments:** One of 64 KB or more is in a copy-on-write segment, and its fingerprint had only the id of that. Sharing copies it
+  out as a write does. The fingerprint now also has a hash of the content, which the segment caches, so the first call takes one more pass.
+- **Still open:** So that a miss does not take linear time, a segment is hashed at most 4 times over, and not at all for over 64 MB or
+  for hundreds of objects that count by identity. The procedure is then called once more, with the right argument.
+  `memoize_repeats_call_for_overlapping_arguments` is an expected failure.
+- **Test:** The cases `memoize_repeats_call_after_cell_is_shared` and `memoize_repeats_call_after_large_content_is_shared`, and
   `tests/scheme/cluster/memoized_arguments_test.scm`.

@@ -1,7 +1,10 @@
-# A remote `box-update!` does not find an element by `eq?` (open)
+# A remote `box-update!` did not find an element by `eq?`
 
 - **Found by:** A model, as a lead that another confirmed.
 - **Symptom:** Removing an element of an earlier `unbox` by `eq?` works on the box's node, and removes nothing from another. 0.2.0 does the same.
-- **Cause:** A remote read returns a copy of the content, and the procedure takes a copy of that element to the home.
-- **Not attempted:** Sending a part of a content that was read as a reference to the original. The home would have to keep the original for every reader.
-- **Test:** The expected failure `remote_update_misses_element_by_identity`.
+- **Cause:** A remote read refers to the home's segments, but the request of the update copied the element out of them.
+- **Fix:** The request refers to every segment that has been in a reply to a proxy. The home finds its own by the hash.
+- **Cost:** As with `set-box!`, an update that captures a part of another cell's content transfers the segments of that part once, and keeps them alive
+  if it stores the part.
+- **Still open:** A content that is [merged](bug-drain-breaks-identity-in-long-cell-list.md).
+- **Test:** The case `remote_update_misses_element_by_identity`, and `tests/scheme/cluster/cell_identity_test.scm`.

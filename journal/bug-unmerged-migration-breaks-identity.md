@@ -5,5 +5,5 @@
   `eq?` and `memq` with a new read gave `#f`.
 - **Cause:** Since 1101528d a migration sent the original segments, while the reply to a remote read still merged them into a copy.
 - **Fix:** That commit is reverted, so every encoding merges in the same way.
-- **Cost:** [The bug that it fixed](bug-drain-breaks-identity-in-long-cell-list.md) is open again.
+- **Cost:** [The bug that it fixed](bug-drain-breaks-identity-in-long-cell-list.md) needed another fix.
 - **Test:** The cases `migration_breaks_identity_with_home_cell` and `drain_breaks_identity_for_remote_reader`.

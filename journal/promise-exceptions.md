@@ -36,7 +36,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X28 | A lone client and `--nodes N` store in memory | Limit. The README and guarantees.md now state the condition. |
 | X29 | A forced recovery loses what had not reached its machine | Limit. |
 | X30 | An unrecognized stale disk votes | Bug. Copies of `DIR/data` are recognized; `rolled_back_state_directory_votes` remains. |
-| X31 | An `equal?` cyclic value is refused | Bug. Fixed while the dataset exists; `equal_long_ring_refused_after_drop` remains. |
+| X31 | An `equal?` cyclic value is refused | Bug. Fixed. |
 | X32 | A dropped dataset stays in caches | Limit: maps work without a quorum. A client's read is now bounded by 2 s. |
 | X33 | A task is tried at most 8 times | Limit. guarantees.md now links to it. |
 | X34 | An `idempotent` attempt writes late; output combines two runs | Limit. |
@@ -90,4 +90,4 @@ No fix was attempted. Each case is an expected failure, and passes with `--contr
 | `lost_update_through_setter_after_second_read` | The total is 101 instead of 201 or an error. | A store through a setter is checked only against the process's last read. |
 | `lost_update_through_message_from_parameter` | The total is 1 instead of 101 or an error. | A message carries only the reads of its own expression. |
 | `late_error_when_every_server_is_paused` | `with-dataset` raises after 7 to 8 s in about half of the clients. So does a plain `async`. | [Fixed](bug-late-error-when-every-server-is-paused.md). |
-| `equal_long_ring_refused_after_drop` | The put raises a dataset error. | A tombstone has only the digest, which is not canonical for that value. |
+| `equal_long_ring_refused_after_drop` | The put raises a dataset error. | [Fixed](bug-equal-cyclic-value-refused.md). |

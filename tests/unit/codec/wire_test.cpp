@@ -160,6 +160,30 @@ TEST_F(WireTest, SegmentsThatHoldDifferentCellsHaveDifferentHashes) {
   EXPECT_NE(hash_new_box(), hash_new_box());
 }
 
+TEST_F(WireTest, ABundleKeepsIdentityAndADamagedOneIsRejectedOrDecoded) {
+  Heap& heap = sender_.heap;
+  Value list = kNull;
+  for (int index = 0; index < 70; ++index) {
+    list = freeze_value(heap, heap.make_pair(Value::from_fixnum(index), list),
+                        SegmentKind::kCellContent);
+  }
+  const Bytes archive = write_archive(encode_root(list, {.keeps_read_only = true}));
+  EXPECT_EQ(decode_value(receiver_.heap, read_archive(archive)), list);
+  size_t rejected_count = 0;
+  for (size_t index = 0; index < archive.size(); ++index) {
+    for (const int mask : {1, 2, 0x40}) {
+      Bytes damaged = archive;
+      damaged[index] = static_cast<char>(damaged[index] ^ mask);
+      try {
+        decode_value(receiver_.heap, read_archive(damaged));
+      } catch (const DecodeError&) {
+        ++rejected_count;
+      }
+    }
+  }
+  EXPECT_GT(rejected_count, archive.size());
+}
+
 TEST_F(WireTest, AHandleRaisesInTheSenderAndLeavesTheOutputUnchanged) {
   struct Handle final : TypedNodeObject<Handle, ObjectType::kHandle> {};
   const Value handle = (new Handle)->get_value();
