@@ -126,7 +126,11 @@ void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
   if (const SegmentInstance* original = get_original()) original->mark();
-  if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
+  if (const Extension* extension = extension_; extension != nullptr &&
+                                               extension->spare != nullptr &&
+                                               Clock::now() < extension->spare_deadline.load()) {
+    extension->spare.load()->mark();
+  }
   if (const ClosedSegment* closed = closed_) closed->instance->mark();
   const SegmentBlob* blob = get_attached_blob();
   if (blob != nullptr) blob->trace();
@@ -226,8 +230,9 @@ const SegmentInstance& SegmentInstance::obtain_instance(
   const SegmentInstance& secondary = obtain_secondary(
       kind, false, [&](const SegmentInstance& instance) { return !is_excluded(instance); });
   if (kind == SegmentKind::kCopyOnWrite && primary_->get_kind() == kind) {
-    primary_->spare_ = &secondary;
-    primary_->spare_deadline_ = Clock::now() + kSpareLifetime;
+    Extension& extension = primary_->obtain_extension();
+    extension.spare = &secondary;
+    extension.spare_deadline = Clock::now() + kSpareLifetime;
   }
   return secondary;
 }

@@ -134,6 +134,10 @@ class alignas(16) SegmentInstance final : public Segment {
     // A cache of codec/mutation_fingerprint.cpp, which has its lock.
     std::map<uint64_t, std::vector<Value>> part_hashes;
     size_t hashed_size = 0;
+    // A process that receives a graph while it holds the previous receipt alternates between two
+    // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
+    std::atomic<const SegmentInstance*> spare = nullptr;  // Dangles after the deadline.
+    std::atomic<Instant> spare_deadline = Instant();
   };
   Extension& obtain_extension() const;
   const SegmentInstance* get_original() const;
@@ -175,10 +179,6 @@ class alignas(16) SegmentInstance final : public Segment {
   size_t word_count_;
   const SegmentInstance* primary_ = this;
   mutable std::atomic<Extension*> extension_ = nullptr;
-  // A process that receives a graph while it holds the previous receipt alternates between two
-  // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
-  mutable std::atomic<const SegmentInstance*> spare_ = nullptr;  // Dangles after the deadline.
-  mutable std::atomic<Instant> spare_deadline_ = Instant();
   mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.
   mutable std::atomic<SegmentBlob*> blob_ = nullptr;
   mutable std::atomic<ClosedSegment*> closed_ = nullptr;
