@@ -5,7 +5,7 @@
 - **Cause:** An encoding merges a chain of more than 32 cell segments into a new one. The process and the cell are encoded separately.
 - **Fix:** Every encoding sends such a chain in bundles, in which each segment keeps its hash. Later bundles refer to earlier ones.
 - **Cost:** Several hundred bytes per store at the home and at each reader, which also gets the unreachable parts of those stores.
-  Remote updates of a small content that reuses a part of the previous one took about 20% longer.
+  Remote updates of a small content that reuses a part of the previous one take 250 µs instead of 40 µs; those of a growing list take half as long.
 - **Still open:** A chain of over 4,096 segments, 16,384 references or 8 MB is merged as before, and so is any once a node has about 30,000 segments in bundles.
 - **Failed attempts:**
   - A migration that does not merge: the drain of 300 daemons with 2,000 elements each took 17 to 26 s instead of 0.3 to 5 s.

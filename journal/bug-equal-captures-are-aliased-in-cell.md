@@ -10,7 +10,7 @@
 - **Cost:** Each `async` transfers its small capture. A large one takes a table lookup per object.
 - **Regression:** 3,000 processes that each captured 56 KB in a task sent 169 MB instead of 0.75 MB. The blob of a capture of 2 KB to 4 MB now has only
   its identity and the hash of a blob with the content, and they send 1.1 MB (`processes_resend_one_capture`). A capture that is used once takes
-  one more copy on each node.
+  one more copy on each node: a task with a new capture of 16 KB takes 380 µs instead of 220 µs.
 - **Failed attempts:** Addresses alone change with every major collection, which tripled the traffic of a small heap.
   Copying at the store caused the loss of identity above and [a transfer per store](bug-store-copies-task-capture.md).
   Moving the capture of a local `spawn` into a segment avoided the transfer per process, but [merged the copies](bug-large-private-copies-are-aliased-in-cell.md) in a cell.
