@@ -7,6 +7,7 @@
 - **Fix:** All sends of a procedure share a budget of 8,192 variables. Each later one follows 4, with smaller code.
 - **Cost:** Beyond the budget, a more distant read is not checked.
 - **Failed attempts:** The budget alone left 1,000 calls of a sender too large.
-- **Still open:** `long_sender_chain_exceeds_procedure_size`. The verifier limits registers times instructions, and each such variable takes four registers.
-  1,200 calls with three arguments fail; 0.2.0 compiles 2,000.
+- **Second fix:** The verifier limits registers times instructions, and each such variable took four registers, so 1,200 calls with three arguments failed
+  (`long_sender_chain_exceeds_procedure_size`). In a procedure with over 1,024 sent operands, each now carries all reads since the entry, which takes one
+  register in total. A receiver's computed store may then raise for a read that its message does not depend on.
 - **Test:** The cases `many_sender_calls_exceed_procedure_size`, `chained_sends_exceed_procedure_size` and `lost_update_through_long_variable_chain`.

@@ -188,10 +188,11 @@ class CellConversion {
 
 }  // namespace
 
-Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin) {
+Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin,
+                            SetterValues setter_values) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
   if (origin == CodeOrigin::kProgram) attach_message_reads(arena, *expression, cells);
-  const bool has_stores = add_store_checks(arena, expression, cells, origin);
+  const bool has_stores = add_store_checks(arena, expression, cells, origin, setter_values);
   remove_guard_markers(*expression);
   if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));
   return CellConversion(arena, std::move(cells), origin).convert_expression(expression);

@@ -82,7 +82,7 @@ class StoreChecker {
   void add_named_reads(const Expression& expression, Variable* start, ReadSet& reads) const {
     const ReadSummary summary = named_reads_.summarize_evaluation(expression);
     for (const CellName& cell : graph_.get_stored_cells()) {
-      if (summary.has_unknown_callee || summary.cells.contains(cell))
+      if (cell != kAnyCell && (summary.has_unknown_callee || summary.cells.contains(cell)))
         reads.add_reads({.named_reads = {{start, cell}}});
     }
   }
@@ -265,20 +265,31 @@ class StoreChecker {
   }
 
   Expression* rewrite_lambda(Expression& lambda, const ReadSet& tests) {
-    if (!graph_.starts_procedure(lambda)) return rewrite_lambda_body(lambda, tests);
+    if (!graph_.starts_procedure(lambda)) {
+      // No shadow parameter can follow a rest parameter.
+      return lambda.has_rest ? rewrite_callee(lambda, tests) : rewrite_lambda_body(lambda, tests);
+    }
     auto outer_scope = std::exchange(scope_, {});
     Variable* outer_clock = std::exchange(entry_clock_, get_builder(lambda).make_variable("clock"));
-    Procedure outer_procedure = std::exchange(procedure_, {.lambda = &lambda});
-    rewrite_lambda_body(lambda, {});
-    const ExpressionBuilder builder = get_builder(lambda);
-    for (const auto& [index, reads] : procedure_.argument_reads) {
-      const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForStore};
-      lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
-    }
-    procedure_ = std::move(outer_procedure);
+    auto outer_callees = std::exchange(callees_, {});
+    rewrite_callee(lambda, {});
+    callees_ = std::move(outer_callees);
     lambda.get_body() =
         bind_clock_if_used(std::exchange(entry_clock_, outer_clock), lambda.get_body());
     scope_ = std::move(outer_scope);
+    return &lambda;
+  }
+
+  /// Rewrites `lambda` so that it takes the reads behind the arguments that it stores.
+  Expression* rewrite_callee(Expression& lambda, const ReadSet& tests) {
+    callees_.push_back({.lambda = &lambda});
+    rewrite_lambda_body(lambda, tests);
+    const ExpressionBuilder builder = get_builder(lambda);
+    for (const auto& [index, reads] : callees_.back().argument_reads) {
+      const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForStore};
+      lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
+    }
+    callees_.pop_back();
     return &lambda;
   }
 
@@ -363,19 +374,20 @@ class StoreChecker {
 
   /// Returns the variables with the caller's reads for the parameters that `value` depends on.
   std::vector<Variable*> list_argument_reads(Expression& value) {
-    if (!procedure_.lambda) return {};
-    const std::vector<Variable*>& parameters = procedure_.lambda->variables;
-    if (std::ranges::none_of(parameters, [&](const Variable* parameter) {
-          return parameter_uses_.accepts_reads(parameter);
-        }))
-      return {};
-    const VariableSet used_parameters = parameter_uses_.find_parameters(value);
     std::vector<Variable*> result;
-    for (size_t index = 0; index < parameters.size(); ++index) {
-      if (!used_parameters.contains(parameters[index])) continue;
-      Variable*& reads = procedure_.argument_reads[index];
-      if (!reads) reads = get_builder(value).make_variable("reads");
-      result.push_back(reads);
+    for (Callee& callee : callees_) {
+      const std::vector<Variable*>& parameters = callee.lambda->variables;
+      if (std::ranges::none_of(parameters, [&](const Variable* parameter) {
+            return parameter_uses_.accepts_reads(parameter);
+          }))
+        continue;
+      const VariableSet used_parameters = parameter_uses_.find_parameters(value);
+      for (size_t index = 0; index < parameters.size(); ++index) {
+        if (!used_parameters.contains(parameters[index])) continue;
+        Variable*& reads = callee.argument_reads[index];
+        if (!reads) reads = get_builder(value).make_variable("reads");
+        result.push_back(reads);
+      }
     }
     return result;
   }
@@ -384,8 +396,8 @@ class StoreChecker {
   std::vector<Variable*> list_stored_argument_reads(const Expression& store) {
     if (!is_overwriting_store(store)) return {};
     const CellName cell = find_stored_cell(store).value_or(kUnnamedBox);
-    if (parameter_uses_.is_created_by_binding(cell) &&
-        !graph_.is_outer_variable(cell.variable, procedure_.lambda))
+    if (callees_.size() == 1 && parameter_uses_.is_created_by_binding(cell) &&
+        !graph_.is_outer_variable(cell.variable, callees_[0].lambda))
       return {};
     return list_argument_reads(*store.operands.back());
   }
@@ -397,6 +409,15 @@ class StoreChecker {
     std::vector<Expression*> statements;
     std::vector<Variable*> variables(call.get_arguments().size());
     for (Variable*& variable : variables) variable = builder.make_variable("argument");
+    const size_t callee_index = find_callee_index(call);
+    // It is null if the name of the callee and the index of an argument identify the parameter.
+    Variable* callee = callee_index > 0 ? variables[0] : nullptr;
+    Expression*& procedure = call.operands[0];
+    if (!callee && (summary.rest_index || !procedure->operands.empty())) {
+      callee = append_binding(*binding, builder.make_variable("callee"),
+                              rewrite_expression(procedure, tests));
+      procedure = builder.make_reference(callee);
+    }
     for (size_t index = 0; index < variables.size(); ++index) {
       Expression*& argument = call.operands[index + 1];
       const std::set<CellName>& cells = summary.uses[index].stored_cells;
@@ -416,10 +437,13 @@ class StoreChecker {
                     [&](const auto& read) { return !cells.contains(read.second); });
       for (auto& [start, cell] : std::exchange(reads.named_reads, {}))
         reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
-      const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
+      const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index - callee_index,
                                 ArgumentReadKind::kForStore};
+      const bool is_spread = callee_index > 0 && index + 1 == variables.size();
+      Expression* put =
+          callee ? key.make_callee_put(builder, callee, is_spread) : key.make_put(builder, {});
       statements.push_back(
-          make_conditional_put(builder, key, reads, forwarded,
+          make_conditional_put(builder, put, reads, forwarded,
                                make_sharing_test(builder, summary.uses[index], variables)));
     }
     statements.push_back(&call);
@@ -438,27 +462,25 @@ class StoreChecker {
     return cell ? builder.make_builtin_call("%shared-cell?", {cell}) : builder.make_constant(kTrue);
   }
 
-  /// Passes `reads` and `forwarded`, unless no cell has been read or shared for either, or
+  /// Runs `put` with `reads` and `forwarded`, unless no cell has been read or shared for either, or
   /// `sharing_test` is false.
-  static Expression* make_conditional_put(const ExpressionBuilder& builder,
-                                          const ArgumentReadKey& key, const ReadSet& reads,
+  static Expression* make_conditional_put(const ExpressionBuilder& builder, Expression* put,
+                                          const ReadSet& reads,
                                           const std::vector<Variable*>& forwarded,
                                           Expression* sharing_test) {
     ReadSet extended_reads = reads;
     for (const auto& [start, cell] : reads.named_reads)
       extended_reads.add_reads({.intervals = {{start, nullptr}}});
     Expression* is_empty = extended_reads.make_emptiness_test(builder);
-    std::vector<Expression*> arguments;
+    std::vector<Expression*>& arguments = put->operands;
     if (!reads.is_empty()) arguments.push_back(reads.make_store_argument(builder, kUnnamedBox));
     for (Variable* variable : forwarded) {
       arguments.push_back(builder.make_reference(variable));
       is_empty = builder.make_if(builder.make_reference(variable), builder.make_constant(kFalse),
                                  is_empty);
     }
-    return builder.make_if(
-        is_empty, builder.make_constant(kFalse),
-        builder.make_if(sharing_test, key.make_put(builder, std::move(arguments)),
-                        builder.make_constant(kFalse)));
+    return builder.make_if(is_empty, builder.make_constant(kFalse),
+                           builder.make_if(sharing_test, put, builder.make_constant(kFalse)));
   }
 
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
@@ -604,7 +626,7 @@ class StoreChecker {
     return cell;
   }
 
-  struct Procedure {
+  struct Callee {
     const Expression* lambda = nullptr;
     std::map<size_t, Variable*> argument_reads;  ///< By the index of a parameter.
   };
@@ -612,7 +634,8 @@ class StoreChecker {
   Arena& arena_;
   const ReadDependence& graph_;
   const ParameterUseAnalysis& parameter_uses_;
-  Procedure procedure_;  ///< The one that is being rewritten.
+  std::vector<Callee>
+      callees_;  ///< The current procedure, and its entered lambdas with rest lists.
   NamedReadAnalysis named_reads_;
   const bool is_program_;
   Variable* last_clock_ = nullptr;   ///< Of append_clock_load, which merges consecutive loads.
@@ -625,11 +648,12 @@ class StoreChecker {
 
 }  // namespace
 
-bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells,
-                      CodeOrigin origin) {
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
+                      SetterValues setter_values) {
   rebind_mutated_variables(arena, *root, cells);
-  const auto parameter_uses =
-      origin == CodeOrigin::kProgram ? ParameterUseAnalysis(*root) : ParameterUseAnalysis();
+  const auto parameter_uses = origin == CodeOrigin::kProgram
+                                  ? ParameterUseAnalysis(*root, setter_values)
+                                  : ParameterUseAnalysis();
   const ReadDependence graph(*root, cells, parameter_uses);
   if (!graph.has_stores()) return false;
   root = StoreChecker(arena, graph, parameter_uses, *root, origin).rewrite_expression(root, {});

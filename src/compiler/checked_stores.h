@@ -19,6 +19,7 @@ void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet&
 /// depends on if the cell is shared; see node/cell_access_log.h. `cells` are the local variables
 /// that need cells. Returns false if `root` has no store; otherwise it may have new assigned
 /// variables.
-bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin);
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
+                      SetterValues setter_values);
 
 }  // namespace alate

@@ -37,6 +37,9 @@ enum class CodeOrigin : uint8_t {
   kLibrary,
 };
 
+/// Whether a procedure that is called as a value may store an argument; see parameter_uses.h.
+enum class SetterValues : uint8_t { kNone, kPossible };
+
 enum class ExpressionKind : uint8_t {
   kLiteral,           ///< `datum`.
   kBuiltin,           ///< `builtin`.

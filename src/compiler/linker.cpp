@@ -90,7 +90,7 @@ class Namespace::Linker {
       });
     }
     summarize_exits(forms);
-    summarize_parameter_uses(forms);
+    names_.setter_values_ = summarize_parameter_uses(forms, names_.setter_values_);
     recompile_dependents(context.get_replaced_variables(), list_changed_summaries(old_summaries),
                          state.programs);
     std::vector<Value> thunks;
@@ -260,7 +260,8 @@ class Namespace::Linker {
       Variable* result = builder.make_variable("result");
       form = builder.make_let({result}, {form}, builder.make_reference(result));
     }
-    const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
+    const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form),
+                                                   CodeOrigin::kProgram, names_.setter_values_);
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {

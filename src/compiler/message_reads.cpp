@@ -15,6 +15,10 @@ constexpr size_t kVariableBudget = 8192;
 constexpr size_t kMinVariableCount = 4;
 /// The sends of one procedure follow this many of Sources::unshared_reads in total.
 constexpr size_t kUnsharedReadBudget = 256;
+/// In a procedure with more sent operands, each carries all reads since the entry of the procedure.
+/// Following a variable takes three registers, and the verifier limits registers times
+/// instructions.
+constexpr size_t kMaxSentOperandCount = 1024;
 
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
@@ -82,6 +86,29 @@ void sort_loads(std::span<Expression*> loads) {
                            [](const Expression* load) { return format_expression(*load); });
 }
 
+/// Returns the variables that the jumps to `label` in its `lambda` accumulate in parameter `index`,
+/// directly or through `let` variables.
+std::vector<const Variable*> list_accumulated_variables(Expression& lambda, const Variable* label,
+                                                        size_t index) {
+  std::unordered_map<const Variable*, Expression*> values;
+  std::vector<const Variable*> result;
+  visit_expressions(lambda, [&](Expression& part) {
+    for (size_t position = 0; part.kind == kLet && position < part.variables.size(); ++position)
+      values[part.variables[position]] = part.operands[position];
+    if (part.kind != kJump || part.variable != label) return;
+    std::vector<const Variable*> inputs = list_free_variables(*part.operands[index]);
+    VariableSet visited;
+    for (size_t position = 0; position < inputs.size(); ++position) {
+      const Variable* input = inputs[position];
+      if (visited.insert(input).second && values.contains(input))
+        std::ranges::copy(list_free_variables(*values[input]), std::back_inserter(inputs));
+    }
+    if (visited.contains(lambda.variables[index]))
+      std::ranges::copy(inputs, std::back_inserter(result));
+  });
+  return result;
+}
+
 class MessageRewriter {
  public:
   MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
@@ -102,7 +129,16 @@ class MessageRewriter {
     const Expression* outer_procedure = std::exchange(procedure_, &procedure);
     const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
     const size_t outer_read_budget = std::exchange(unshared_read_budget_, kUnsharedReadBudget);
+    const ExpressionBuilder builder(arena_, procedure.position);
+    const bool is_large =
+        procedure.is_lambda() && count_sent_operands(procedure) > kMaxSentOperandCount;
+    Variable* outer_clock =
+        std::exchange(entry_clock_, is_large ? builder.make_variable("clock") : nullptr);
     rewrite_expression(procedure, scope);
+    if (entry_clock_)
+      procedure.get_body() =
+          builder.make_let({entry_clock_}, {make_read_clock_load(builder)}, procedure.get_body());
+    entry_clock_ = outer_clock;
     unshared_read_budget_ = outer_read_budget;
     variable_budget_ = outer_budget;
     procedure_ = outer_procedure;
@@ -113,6 +149,8 @@ class MessageRewriter {
     Expression* value = nullptr;  ///< Null for a parameter or a free variable.
     Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
     Variable* end = nullptr;      ///< The read clock after the value. Set together with `reads`.
+    Variable* shadow = nullptr;   ///< Holds the sources of a parameter of a label.
+    size_t depth = 0;             ///< The size of the Scope once it has the variable.
   };
   /// The visible variables of one procedure.
   using Scope = std::unordered_map<const Variable*, Initializer>;
@@ -127,19 +165,109 @@ class MessageRewriter {
     bool names_cells = true;  ///< Whether `cells` include those that initializers read.
     /// The read of one matters only if the send shares it, which takes a procedure.
     bool names_unshared_variables = true;
+    /// Whether a new process captures the value. A message omits the reads of a procedure that is
+    /// called as a value, or else each result of a generic worker would carry all reads of its job.
+    bool is_captured = false;
+    /// Set for an argument of the next iteration of a loop. The variables up to this
+    /// Initializer::depth are not followed.
+    std::optional<size_t> loop_depth;
   };
+  /// The jumps to a label pass the sources of each sent parameter in a further parameter.
+  struct Label {
+    Expression* lambda = nullptr;
+    size_t depth = 0;  ///< The size of the Scope around it.
+    bool is_entered = false;
+  };
+
+  static bool has_inner_lambdas(const Expression& expression) {
+    return expression.kind == kLabels || calls_arguments_synchronously(expression);
+  }
+
+  /// Counts within the current procedure.
+  size_t count_sent_operands(Expression& expression) const {
+    check_stack_depth(expression.position);
+    size_t count = get_sent_operands(expression).size();
+    for (const auto& [index, use] : parameter_uses_.summarize_call(expression).uses)
+      count += use.is_sent;
+    for (Expression* operand : expression.operands) {
+      if (!operand->is_lambda() || has_inner_lambdas(expression))
+        count += count_sent_operands(*operand);
+    }
+    return count;
+  }
+
+  void declare_labels(const Expression& binding, const Scope& scope) {
+    for (size_t index = 0; index < binding.variables.size(); ++index) {
+      labels_[binding.variables[index]] = {binding.operands[index], scope.size()};
+      for (const Variable* parameter : binding.operands[index]->variables) {
+        if (parameter_uses_.get_use(parameter).is_sent && !parameter->is_assigned)
+          shadows_[parameter] = arena_.create(Variable{.name = "reads"});
+      }
+    }
+  }
+
+  void append_shadow_parameters(Expression& lambda) const {
+    for (const Variable* parameter : std::vector(lambda.variables)) {
+      if (shadows_.contains(parameter)) lambda.variables.push_back(shadows_.at(parameter));
+    }
+  }
+
+  std::vector<Expression*> list_jump_sources(const Expression& jump, size_t index,
+                                             Initializer& argument, Scope& scope) {
+    const Label& label = labels_.at(jump.variable);
+    const bool is_captured = parameter_uses_.get_use(label.lambda->variables[index]).is_captured;
+    if (!label.is_entered)
+      return list_sources(argument, scope, {.is_captured = is_captured},
+                          list_accumulated_variables(*label.lambda, jump.variable, index));
+    // An accumulator has had the sources of the outer variables since the first iteration.
+    std::vector<Expression*> sources =
+        list_sources(argument, scope,
+                     {.names_cells = false, .is_captured = is_captured, .loop_depth = label.depth});
+    const Variable* shadow = shadows_.at(label.lambda->variables[index]);
+    if (std::ranges::count(sources, shadow, &Expression::variable) > 0) return sources;
+    return list_sources(argument, scope,
+                        {.names_cells = false, .is_captured = is_captured, .loop_depth = 0});
+  }
+
+  void rewrite_jump(Expression& jump, Scope& scope) {
+    const ExpressionBuilder builder(arena_, jump.position);
+    const Label& label = labels_.at(jump.variable);
+    std::vector<Initializer> arguments = list_arguments(jump);
+    std::vector<Expression*> shadow_values;
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      if (!shadows_.contains(label.lambda->variables[index])) continue;
+      std::vector<Expression*> sources = list_jump_sources(jump, index, arguments[index], scope);
+      std::ranges::reverse(sources);  // A merge keeps the first ones, which are then the oldest.
+      shadow_values.push_back(sources.size() == 1
+                                  ? sources[0]
+                                  : make_attachment(builder,
+                                                    builder.make_builtin_call("%merge-sources", {}),
+                                                    sources, builder.make_constant(kFalse)));
+    }
+    Expression& inner_jump = std::ranges::any_of(arguments, &Initializer::reads)
+                                 ? bind_arguments(jump, arguments)
+                                 : jump;
+    std::ranges::copy(shadow_values, std::back_inserter(inner_jump.operands));
+  }
 
   void rewrite_expression(Expression& expression, Scope& scope) {
     check_stack_depth(expression.position);
-    const bool has_inner_lambdas =
-        expression.kind == kLabels || calls_arguments_synchronously(expression);
+    if (expression.kind == kLabels) declare_labels(expression, scope);
     for (Expression*& operand : expression.operands) {
       const bool is_body = &operand == &expression.operands.back();
       for (size_t index = 0; is_body && index < expression.variables.size(); ++index) {
-        scope[expression.variables[index]].value =
-            expression.is_lambda() ? nullptr : expression.operands[index];
+        const Variable* variable = expression.variables[index];
+        const size_t depth = scope.size() + 1;
+        scope[variable] = {.value = expression.is_lambda() ? nullptr : expression.operands[index],
+                           .shadow = shadows_.contains(variable) ? shadows_.at(variable) : nullptr,
+                           .depth = depth};
       }
-      if (!operand->is_lambda() || has_inner_lambdas) {
+      if (expression.kind == kLabels && !is_body) {
+        Label& label = labels_.at(expression.variables[&operand - expression.operands.data()]);
+        label.is_entered = true;
+        rewrite_expression(*operand, scope);
+        label.is_entered = false;
+      } else if (!operand->is_lambda() || has_inner_lambdas(expression)) {
         rewrite_expression(*operand, scope);
       } else if (contains_send(*operand)) {
         rewrite_procedure(*operand);
@@ -151,6 +279,10 @@ class MessageRewriter {
       expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
                              : bind_reads(expression, index, initializer);
     }
+    if (expression.kind == kJump) return rewrite_jump(expression, scope);
+    for (size_t index = 0; expression.kind == kLabels && index < expression.variables.size();
+         ++index)
+      append_shadow_parameters(*expression.operands[index]);
     if (const size_t index = find_message_index(expression)) {
       rewrite_message(expression.operands[index], scope,
                       get_called_builtin_name(expression) == "reply");
@@ -172,7 +304,8 @@ class MessageRewriter {
     const ExpressionBuilder builder(arena_, call.position);
     Expression* inner_call = arena_.create(call);
     call = *builder.make_expression(kLet);
-    for (Expression*& operand : std::span(inner_call->operands).subspan(1)) {
+    for (Expression*& operand :
+         std::span(inner_call->operands).subspan(inner_call->kind == kCall)) {
       Variable* variable = call.variables.emplace_back(builder.make_variable("argument"));
       call.operands.push_back(std::exchange(operand, builder.make_reference(variable)));
     }
@@ -185,7 +318,7 @@ class MessageRewriter {
 
   static std::vector<Initializer> list_arguments(const Expression& call) {
     std::vector<Initializer> arguments;
-    for (Expression* argument : call.get_arguments()) arguments.push_back({argument});
+    for (Expression* argument : get_call_arguments(call)) arguments.push_back({argument});
     return arguments;
   }
 
@@ -198,15 +331,22 @@ class MessageRewriter {
     const bool is_recursive = summary.procedure_name == procedure_->name;
     const ExpressionBuilder builder(arena_, call.position);
     std::vector<Initializer> arguments = list_arguments(call);
-    std::vector<Expression*> statements;
+    std::map<size_t, std::vector<Expression*>> parameter_sources;
     for (const auto& [index, use] : summary.uses) {
       if (!use.is_sent) continue;
       // An argument that a recursion computes is a loop variable.
       const Expression& argument = *arguments[index].value;
       if (is_recursive && (argument.kind != kLocalReference || !is_parameter(argument.variable)))
         continue;
-      const std::vector<Expression*> sources =
-          list_sources(arguments[index], scope, {.names_unshared_variables = use.is_captured});
+      std::ranges::copy(
+          list_sources(
+              arguments[index], scope,
+              {.names_unshared_variables = use.is_captured, .is_captured = use.is_captured}),
+          std::back_inserter(
+              parameter_sources[std::min(index, summary.rest_index.value_or(index))]));
+    }
+    std::vector<Expression*> statements;
+    for (const auto& [index, sources] : parameter_sources) {
       if (sources.empty()) continue;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
@@ -226,7 +366,8 @@ class MessageRewriter {
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> sources;
     for (Initializer& argument : std::span(arguments).subspan(index - 1))
-      std::ranges::copy(list_sources(argument, scope, {}), std::back_inserter(sources));
+      std::ranges::copy(list_sources(argument, scope, {.is_captured = true}),
+                        std::back_inserter(sources));
     if (sources.empty()) return;
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
     Expression* attachment =
@@ -308,9 +449,15 @@ class MessageRewriter {
     ReadSummary summary =
         named_reads_.summarize_evaluation(*initializer.value, ReadFilter::kResultOnly);
     // The REPL may compile the first `set!` of a top-level variable later.
-    if (std::ranges::any_of(summary.cells, [&](const CellName& cell) {
-          return may_be_cell(cell) || (cell.global && !summary.callees.contains(cell.global));
-        })) {
+    const bool has_unnamed_reads =
+        summary.has_unknown_callee &&
+        (sources.is_captured || contains_expression(*initializer.value, forces_promise));
+    const auto may_become_cell = [&](const CellName& cell) {
+      return may_be_cell(cell) ||
+             (cell.global && !summary.callees.contains(cell.global) && !sources.loop_depth);
+    };
+    if (!entry_clock_ &&
+        (has_unnamed_reads || std::ranges::any_of(summary.cells, may_become_cell))) {
       add_reads(builder, initializer, sources);
       omit_unused_reads(*initializer.value, summary, scope, sources.arguments.back());
     }
@@ -322,7 +469,7 @@ class MessageRewriter {
       if (!cell || !sources.names_cells || summary.cells.erase(*cell) == 0) return;
       sources.cells.push_back(*cell);
     });
-    if (!sources.names_cells) return;
+    if (!sources.names_cells || entry_clock_) return;
     for (const CellName& cell : summary.cells) {
       if (may_be_cell(cell) && !summary.callees.contains(cell.global))
         sources.unshared_reads.emplace_back(cell, initializer.end);
@@ -358,12 +505,14 @@ class MessageRewriter {
     }
   }
 
-  /// Returns an expression for each source that `sent_value` depends on.
-  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources) {
+  /// Returns an expression for each source that `sent_value` or one of `inputs` depends on.
+  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources,
+                                        const std::vector<const Variable*>& inputs = {}) {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
     std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
+    std::ranges::copy(inputs, std::back_inserter(pending));
     // For each of Sources::cells, the Initializer::end of the variable that names it, or nullptr.
     std::vector<Variable*> ends(sources.cells.size());
     const size_t max_count = std::max(variable_budget_, kMinVariableCount);
@@ -371,7 +520,10 @@ class MessageRewriter {
       const auto entry = scope.find(pending[index]);
       if (entry == scope.end() || !visited.insert(entry->first).second) continue;
       auto& [variable, initializer] = *entry;
-      if (initializer.value) {
+      if (sources.loop_depth && initializer.depth <= *sources.loop_depth) continue;
+      if (initializer.shadow) {
+        sources.arguments.push_back(builder.make_reference(initializer.shadow));
+      } else if (initializer.value) {
         add_initializer(initializer, scope, sources);
         ends.resize(sources.cells.size(), initializer.end);
         std::ranges::copy(list_free_variables(*initializer.value), std::back_inserter(pending));
@@ -380,7 +532,10 @@ class MessageRewriter {
       }
     }
     variable_budget_ -= std::min(variable_budget_, visited.size());
-    add_definitions(sources);
+    if (entry_clock_)
+      sources.arguments.push_back(
+          builder.make_builtin_call("%encode-reads-since", {builder.make_reference(entry_clock_)}));
+    if (!sources.loop_depth) add_definitions(sources);
     ends.resize(sources.cells.size());
     std::set<CellName> loaded_cells;
     for (size_t index = 0; index < sources.cells.size(); ++index) {
@@ -421,9 +576,14 @@ class MessageRewriter {
 
   /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`
   /// replaces the call if all are.
-  static Expression* make_attachment(const ExpressionBuilder& builder, Expression* call,
-                                     const std::vector<Expression*>& sources,
-                                     Expression* alternative) {
+  Expression* make_attachment(const ExpressionBuilder& builder, Expression* call,
+                              const std::vector<Expression*>& sources,
+                              Expression* alternative) const {
+    if (sources.empty()) return alternative;
+    if (entry_clock_) {  // The test only saves time, at the cost of larger code.
+      std::ranges::copy(sources, std::back_inserter(call->operands));
+      return call;
+    }
     std::vector<Variable*> variables;
     Expression* has_source = builder.make_constant(kFalse);
     for (size_t index = 0; index < sources.size(); ++index) {
@@ -440,6 +600,9 @@ class MessageRewriter {
   const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
   size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
   size_t unshared_read_budget_ = 0;        ///< What remains of its kUnsharedReadBudget.
+  Variable* entry_clock_ = nullptr;        ///< Null unless it exceeds kMaxSentOperandCount.
+  std::unordered_map<const Variable*, Label> labels_;
+  std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;

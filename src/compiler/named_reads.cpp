@@ -134,6 +134,11 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
 
 }  // namespace
 
+bool forces_promise(const Expression& expression) {
+  return expression.kind == kBuiltin &&
+         (expression.builtin->name == "force" || expression.builtin->name == "%force-promise");
+}
+
 class NamedReadAnalysis::Search {
  public:
   Search(const NamedReadAnalysis& analysis, ReadFilter filter)
@@ -156,6 +161,7 @@ class NamedReadAnalysis::Search {
     }
     summary_.has_effect |=
         expression.kind == kLocalAssignment || expression.kind == kGlobalAssignment;
+    summary_.has_unknown_callee |= forces_promise(expression);
     if (expression.kind == kJump) add_call(expression);
     if (expression.kind == kCall) add_call(*expression.operands[0]);
     const bool calls_operands = calls_arguments_synchronously(expression);

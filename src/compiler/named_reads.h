@@ -11,11 +11,16 @@ namespace alate {
 
 /// Stands for any box that no variable in scope names.
 inline constexpr CellName kUnnamedBox{nullptr, nullptr, true};
+/// Stands for the cells that an unknown callee stores to. No read names it.
+inline constexpr CellName kAnyCell{nullptr, nullptr, false};
 
 enum class ReadFilter : uint8_t {
   kAll,
   kResultOnly,  ///< Omits each statement that only prints, or computes an unused value.
 };
+
+/// Whether `expression` is a built-in that calls the thunk of a promise.
+bool forces_promise(const Expression& expression);
 
 /// Follows calls of local and top-level procedures by name, within one process.
 class NamedReadAnalysis {

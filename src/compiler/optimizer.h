@@ -32,7 +32,8 @@ void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
 
 /// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
 /// neither a closure nor a continuation can capture it. Also runs add_store_checks.
-Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin);
+Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin,
+                            SetterValues setter_values);
 
 /// Runs the passes that simplify_expression requires, on the output of the expander.
 inline void prepare_expression(Arena& arena, Expression& expression) {
@@ -42,12 +43,13 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
 }
 
 inline Expression* optimize_expression(Arena& arena, Expression* expression,
-                                       CodeOrigin origin = CodeOrigin::kProgram) {
+                                       CodeOrigin origin = CodeOrigin::kProgram,
+                                       SetterValues setter_values = SetterValues::kNone) {
   prepare_expression(arena, *expression);
   nest_stores_after_exits(arena, *expression);
   expression = simplify_expression(arena, expression);
   convert_tail_calls_to_jumps(arena, *expression);
-  return introduce_cells(arena, expression, origin);
+  return introduce_cells(arena, expression, origin, setter_values);
 }
 
 }  // namespace alate

@@ -1,6 +1,7 @@
 #include "compiler/parameter_uses.h"
 
 #include "bytecode/instruction.h"
+#include "compiler/builtin_library.h"
 #include "compiler/message_reads.h"
 
 namespace alate {
@@ -8,10 +9,16 @@ namespace {
 
 using enum ExpressionKind;
 
+/// Returns the innermost body of the bindings that `expression` starts with.
+Expression* find_result(Expression* expression) {
+  while (expression->kind == kLet || expression->kind == kFix) expression = expression->get_body();
+  return expression;
+}
+
 /// Returns the lambda that is the value of `expression`, or nullptr.
 Expression* find_result_lambda(Expression* expression) {
-  while (expression->kind == kLet || expression->kind == kFix) expression = expression->get_body();
-  return expression->is_lambda() ? expression : nullptr;
+  Expression* result = find_result(expression);
+  return result->is_lambda() ? result : nullptr;
 }
 
 bool calls_only_builtins(const Expression& lambda) {
@@ -33,6 +40,13 @@ Expression* ArgumentReadKey::make_put(const ExpressionBuilder& builder,
   std::vector<Expression*> arguments = make_key_arguments(builder, *this);
   std::ranges::move(reads, std::back_inserter(arguments));
   return builder.make_builtin_call("%put-argument-reads", std::move(arguments));
+}
+
+Expression* ArgumentReadKey::make_callee_put(const ExpressionBuilder& builder, Variable* callee,
+                                             bool is_spread) const {
+  return builder.make_builtin_call(
+      "%put-callee-reads", {builder.make_reference(callee), builder.make_integer(parameter_index),
+                            builder.make_constant(Value::from_boolean(is_spread))});
 }
 
 Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
@@ -61,9 +75,9 @@ bool is_overwriting_store(const Expression& expression) {
   });
 }
 
-ParameterUseAnalysis::ParameterUseAnalysis(Expression& root) {
+ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
+    : setter_values_(setter_values) {
   visit_expressions(root, [&](Expression& part) { add_bindings(part); });
-  if (parameters_.empty()) return;
   visit_expressions(root, [&](Expression& part) { add_flows(part); });
   visit_expressions(root, [&](Expression& part) { add_uses(part); });
 }
@@ -72,11 +86,18 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
   if (expression.kind == kGlobalDefinition || get_called_builtin_name(expression) == "%define!") {
     for (Expression* operand : expression.operands) add_procedure(find_result_lambda(operand));
   }
+  if (setter_values_ == SetterValues::kPossible && expression.kind != kLabels &&
+      expression.kind != kCaseLambda) {
+    for (const Expression* operand : expression.operands) {
+      if (operand->is_lambda()) add_procedure(operand);
+    }
+  }
   for (size_t index = 0; !expression.is_lambda() && index < expression.variables.size(); ++index) {
     const Variable* variable = expression.variables[index];
     Expression* value = values_[variable].emplace_back(expression.operands[index]);
     if (variable->is_assigned) continue;
     if (get_called_builtin_name(*value) == "box") new_boxes_.insert(variable);
+    if (value->kind == kGlobalReference) aliases_[variable] = value;
     if (!value->is_lambda()) continue;
     procedures_[variable] = value;
     if (expression.kind != kLabels) add_procedure(value);
@@ -84,7 +105,7 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
 }
 
 void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
-  for (size_t index = 0; lambda && index + lambda->has_rest < lambda->variables.size(); ++index) {
+  for (size_t index = 0; lambda && index < lambda->variables.size(); ++index) {
     if (!lambda->variables[index]->is_assigned) parameters_.insert(lambda->variables[index]);
   }
 }
@@ -106,7 +127,7 @@ void ParameterUseAnalysis::add_uses(Expression& expression) {
   if (is_overwriting_store(expression)) {
     propagate_use(*expression.operands.back(),
                   {.stored_cells = {find_stored_cell(expression).value_or(kUnnamedBox)}});
-  } else if (!find_called_variable(expression)) {
+  } else if (!procedures_.contains(find_called_variable(expression))) {
     for (const auto& [index, use] : summarize_call(expression).uses)
       propagate_use(*expression.get_arguments()[index], use);
   }
@@ -132,7 +153,8 @@ bool ParameterUseAnalysis::is_created_by_binding(const CellName& cell) const {
 }
 
 ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
-  ParameterSummary summary{.procedure_name = std::string(lambda.name)};
+  ParameterSummary summary{CalleeKind::kKnown, std::string(lambda.name)};
+  if (lambda.has_rest) summary.rest_index = lambda.variables.size() - 1;
   std::optional<std::vector<const Variable*>> free_variables;
   const auto is_visible = [&](const Variable* variable) {
     if (!free_variables) free_variables = list_free_variables(lambda);
@@ -159,25 +181,88 @@ ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) cons
   return summary;
 }
 
+ParameterSummary ParameterUseAnalysis::summarize_procedure(Expression& procedure) const {
+  Expression& result = *find_result(&procedure);
+  if (result.is_lambda()) return summarize_lambda(result);
+  if (result.kind == kBuiltin) return {.callee_kind = CalleeKind::kKnown};
+  if (result.kind == kGlobalReference && !result.global->is_assigned)
+    return result.global->parameter_uses;
+  if (result.kind == kLocalReference && procedures_.contains(result.variable))
+    return summarize_lambda(*procedures_.at(result.variable));
+  if (result.kind == kLocalReference && aliases_.contains(result.variable))
+    return summarize_procedure(*aliases_.at(result.variable));
+  return {.callee_kind = CalleeKind::kValue};
+}
+
 ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) const {
   if (call.kind != kCall) return {};
-  const Expression& callee = *call.operands[0];
-  ParameterSummary summary;
-  if (callee.kind == kGlobalReference && !callee.global->is_assigned) {
-    summary = callee.global->parameter_uses;
-  } else if (const auto local = procedures_.find(find_called_variable(call));
-             local != procedures_.end()) {
-    summary = summarize_lambda(*local->second);
+  const size_t callee_index = find_callee_index(call);
+  ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
+  if (summary.callee_kind == CalleeKind::kUndefined ||
+      (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
+    summary.rest_index = 0;
+    summary.uses[0].stored_cells = {kAnyCell};
   }
-  summary.uses.erase(summary.uses.lower_bound(call.get_arguments().size()), summary.uses.end());
-  for (auto& [index, use] : summary.uses) {
-    if (!use.stored_cells.contains(kUnnamedBox)) continue;
-    for (const Expression* argument : call.get_arguments()) {
-      if (const std::optional<CellName> name = find_read_cell(*argument); name && !name->is_box)
-        use.stored_cells.insert({name->variable, name->global, true});
+  const size_t argument_count = call.get_arguments().size();
+  for (const auto& [index, use] : std::exchange(summary.uses, {})) {
+    // The list of an `apply` supplies all remaining parameters.
+    const size_t start = callee_index == 0 ? index : std::min(index + 1, argument_count - 1);
+    const size_t end = index == summary.rest_index ? SIZE_MAX : start + 1;
+    for (size_t position = start; position < std::min(end, argument_count); ++position) {
+      if (callee_index == 0) {
+        summary.uses[position] = use;
+      } else {
+        summary.uses[position].stored_cells.insert(use.stored_cells.begin(),
+                                                   use.stored_cells.end());
+      }
     }
   }
+  if (!summary.uses.empty()) add_argument_cells(call, summary);
   return summary;
+}
+
+void ParameterUseAnalysis::add_argument_cells(const Expression& call,
+                                              ParameterSummary& summary) const {
+  std::set<CellName> boxes;
+  std::set<CellName> setter_cells;
+  for (Expression* argument : call.get_arguments()) {
+    if (const std::optional<CellName> name = find_read_cell(*argument); name && !name->is_box)
+      boxes.insert({name->variable, name->global, true});
+    for (auto& [index, use] : summarize_procedure(*argument).uses)
+      setter_cells.merge(use.stored_cells);
+  }
+  for (auto& [index, use] : summary.uses) {
+    std::set<CellName>& cells = use.stored_cells;
+    if (cells.contains(kAnyCell)) cells.insert(setter_cells.begin(), setter_cells.end());
+    if (cells.contains(kUnnamedBox)) cells.insert(boxes.begin(), boxes.end());
+  }
+}
+
+bool ParameterUseAnalysis::has_setter_value(Expression& expression, bool is_escaping) const {
+  check_stack_depth(expression.position);
+  const bool is_binding = expression.kind == kLet || expression.kind == kFix;
+  if (is_escaping && !is_binding) {
+    for (const auto& [index, use] : summarize_procedure(expression).uses) {
+      if (use.stored_cells.size() > use.stored_cells.count(kAnyCell)) return true;
+    }
+  }
+  const bool calls_lambdas =
+      calls_arguments_synchronously(expression) || starts_processes(expression);
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    Expression& operand = *expression.operands[index];
+    bool escapes = true;
+    if (is_binding && index < expression.variables.size()) {
+      escapes = !procedures_.contains(expression.variables[index]);
+    } else if (is_binding) {
+      escapes = is_escaping;
+    } else if (expression.kind == kGlobalDefinition) {
+      escapes = is_escaping || expression.global->is_assigned || !find_result_lambda(&operand);
+    } else if (expression.kind == kCall) {
+      escapes = index > find_callee_index(expression) && !(calls_lambdas && operand.is_lambda());
+    }
+    if (has_setter_value(operand, escapes)) return true;
+  }
+  return false;
 }
 
 std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
@@ -196,12 +281,24 @@ std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
   return visited;
 }
 
-void summarize_parameter_uses(const std::vector<Expression*>& forms) {
-  for (Expression* form : sort_definitions(forms)) {
+size_t find_callee_index(const Expression& call) {
+  return remove_clause_index(get_called_builtin_name(call)) == "apply" &&
+                 call.get_arguments().size() > 1 && !call.operands[1]->is_lambda()
+             ? 1
+             : 0;
+}
+
+SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
+                                      SetterValues setter_values) {
+  const std::vector<Expression*> definitions = sort_definitions(forms);
+  for (Expression* form : definitions) {
+    form->global->parameter_uses = {find_result_lambda(form->operands[0]) ? CalleeKind::kKnown
+                                                                          : CalleeKind::kValue};
+  }
+  for (Expression* form : definitions) {
     Expression* lambda = find_result_lambda(form->operands[0]);
-    form->global->parameter_uses = {};
     if (!lambda) continue;
-    ParameterSummary summary = ParameterUseAnalysis(*form).summarize_lambda(*lambda);
+    ParameterSummary summary = ParameterUseAnalysis(*form, setter_values).summarize_lambda(*lambda);
     // The summary outlives the local variables of `form`.
     for (auto& [index, use] : summary.uses) {
       if (std::erase_if(use.stored_cells, [](const CellName& cell) { return cell.variable; }) > 0)
@@ -209,6 +306,15 @@ void summarize_parameter_uses(const std::vector<Expression*>& forms) {
     }
     form->global->parameter_uses = std::move(summary);
   }
+  const auto has_setter_value = [&](Expression* form) {
+    // At the REPL, a later input may pass the defined procedure to one that is compiled before it.
+    const bool is_escaping = forms.size() == 1;
+    return ParameterUseAnalysis(*form, SetterValues::kPossible)
+        .has_setter_value(*form, is_escaping);
+  };
+  if (setter_values == SetterValues::kNone && std::ranges::any_of(forms, has_setter_value))
+    return summarize_parameter_uses(forms, SetterValues::kPossible);
+  return setter_values;
 }
 
 }  // namespace alate

@@ -6,7 +6,9 @@
 #include "compiler/expression.h"
 
 // If a procedure that is called by name stores or sends an argument, the caller passes the reads
-// that the argument depends on, through builtins/sharing/argument_reads.cpp.
+// that the argument depends on, through builtins/sharing/argument_reads.cpp. A *setter* is a
+// procedure that stores an argument. A callee that is not defined yet counts as a setter of all its
+// arguments, and so does every unknown callee once the program uses a setter as a value.
 
 namespace alate {
 
@@ -22,6 +24,10 @@ enum class ArgumentReadKind : uint8_t {
 struct ArgumentReadKey {
   /// Returns code that passes `reads`. It must directly precede the call.
   Expression* make_put(const ExpressionBuilder& builder, std::vector<Expression*> reads) const;
+  /// The same for kForStore, if the parameters are those of the procedure `callee`. If `is_spread`,
+  /// the argument is the list of an `apply`.
+  Expression* make_callee_put(const ExpressionBuilder& builder, Variable* callee,
+                              bool is_spread) const;
   /// Returns code for the entry of the callee. Its value is a vector of the passed reads, or #f.
   Expression* make_take(const ExpressionBuilder& builder) const;
 
@@ -31,33 +37,44 @@ struct ArgumentReadKey {
 };
 
 /// A flow-insensitive analysis of one top-level form. It does not follow a parameter that is
-/// assigned, a rest parameter, or one of a `case-lambda`.
+/// assigned, or one of a `case-lambda`.
 class ParameterUseAnalysis {
  public:
   /// Finds no use.
   ParameterUseAnalysis() = default;
   /// Every other argument must be part of `root`.
-  explicit ParameterUseAnalysis(Expression& root);
+  explicit ParameterUseAnalysis(Expression& root, SetterValues setter_values = SetterValues::kNone);
 
   /// Whether callers may pass reads for `parameter`.
   bool accepts_reads(const Variable* parameter) const { return parameters_.contains(parameter); }
+  ParameterUse get_use(const Variable* variable) const {
+    return uses_.contains(variable) ? uses_.at(variable) : ParameterUse();
+  }
   /// Whether the binding of the local variable that names `cell` creates it.
   bool is_created_by_binding(const CellName& cell) const;
   /// Returns the uses of the arguments of `call`, which may be any expression.
   ParameterSummary summarize_call(const Expression& call) const;
   /// For a lambda. The result has no local variables, except free ones of `lambda`.
   ParameterSummary summarize_lambda(Expression& lambda) const;
+  /// Whether `expression` uses a setter other than by calling or binding it. `is_escaping` says
+  /// that its own value is used in such a way.
+  bool has_setter_value(Expression& expression, bool is_escaping) const;
   /// Returns the variables that `expression` depends on, and that accept reads.
   std::unordered_set<const Variable*> find_parameters(Expression& expression) const;
 
  private:
+  ParameterSummary summarize_procedure(Expression& procedure) const;
+  /// Adds the cells that the arguments of `call` name, for a callee that does not name its cell.
+  void add_argument_cells(const Expression& call, ParameterSummary& summary) const;
   void add_bindings(Expression& expression);
   void add_procedure(const Expression* lambda);
   void add_flows(Expression& expression);
   void add_uses(Expression& expression);
   void propagate_use(Expression& value, const ParameterUse& use);
 
+  SetterValues setter_values_ = SetterValues::kNone;
   std::unordered_map<const Variable*, Expression*> procedures_;
+  std::unordered_map<const Variable*, Expression*> aliases_;  ///< Of top-level variables.
   std::unordered_set<const Variable*> parameters_;
   std::unordered_set<const Variable*> new_boxes_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
@@ -67,7 +84,12 @@ class ParameterUseAnalysis {
 /// Whether `expression` is a store, other than an atomic form, whose value does not name its cell.
 bool is_overwriting_store(const Expression& expression);
 
+/// Returns the index of the operand of `call` that is the called procedure: 1 for `apply`, else 0.
+size_t find_callee_index(const Expression& call);
+
 /// Sets GlobalVariable::parameter_uses for each definition in `forms`. Needs their `call_reads`.
-void summarize_parameter_uses(const std::vector<Expression*>& forms);
+/// `setter_values` describes the earlier forms, and the result also `forms`.
+SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
+                                      SetterValues setter_values);
 
 }  // namespace alate

@@ -126,7 +126,8 @@ bool ReadDependence::calls_setter(const Expression& expression) const {
 
 void ReadDependence::add_stored_cell(const CellName& cell) {
   if (std::ranges::count(stored_cells_, cell) == 0) stored_cells_.push_back(cell);
-  has_box_store_ |= cell.is_box;
+  has_unknown_store_ |= cell == kAnyCell;
+  has_box_store_ |= cell.is_box || has_unknown_store_;
   if (!cell.is_box)
     stored_variables_.insert(cell.global ? static_cast<const void*>(cell.global) : cell.variable);
 }
@@ -143,7 +144,10 @@ void ReadDependence::add_stored_arguments(const Use& call) {
 bool ReadDependence::may_read_cell(const Expression& expression) const {
   if (is_procedure_kind(expression.kind)) return false;
   return contains_expression(expression, [&](const Expression& part) {
-    if (is_reference(part)) return stored_variables_.contains(get_variable_key(part));
+    if (is_reference(part)) {
+      return stored_variables_.contains(get_variable_key(part)) ||
+             (has_unknown_store_ && (part.global || cells_.contains(part.variable)));
+    }
     if (part.kind != kCall) return false;
     const std::string_view name = get_called_builtin_name(part);
     return name.empty() || part.operands[0]->builtin->form || name == "call" ||

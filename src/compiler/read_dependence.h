@@ -120,6 +120,7 @@ class ReadDependence {
   std::vector<CellName> stored_cells_;
   std::unordered_set<const void*> stored_variables_;
   bool has_box_store_ = false;
+  bool has_unknown_store_ = false;  ///< Whether `stored_cells_` has kAnyCell.
 };
 
 }  // namespace alate

@@ -62,8 +62,16 @@ struct ParameterUse {
   bool is_captured = false;  ///< Whether it is sent with the procedure of a new process or task.
 };
 
+enum class CalleeKind : uint8_t {
+  kUndefined,  ///< A top-level variable that no compiled form defines.
+  kValue,      ///< Any procedure may be the callee.
+  kKnown,
+};
+
 struct ParameterSummary {
+  CalleeKind callee_kind = CalleeKind::kUndefined;
   std::string procedure_name;
+  std::optional<size_t> rest_index;
   std::map<size_t, ParameterUse> uses;  ///< By the index of the parameter.
 };
 

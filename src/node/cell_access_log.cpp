@@ -360,6 +360,16 @@ TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value e
   return Table(call).list_last_reads(convert_time(start), convert_time(end), get_read_clock(call));
 }
 
+TaskReads CellAccessLog::list_first_reads(CallContext& call, Value start) {
+  TaskReads reads = list_last_reads(call, start, call.get_dynamic(DynamicRegister::kReadClock));
+  for (auto& [cell_hash, count] : reads) {
+    const Entry entry = Table::get_entry(call, cell_hash);
+    if (entry.first_read_time < 0 && entry.creation_time > convert_time(start)) count = 0;
+    if (entry.stale_read_time > convert_time(start)) count = -1;
+  }
+  return reads;
+}
+
 bool CellAccessLog::has_only_unshared_reads(const CallContext& call, const BoundObject& cell,
                                             Value end) {
   const Entry entry = Table::get_entry(call, hash_cell(cell));

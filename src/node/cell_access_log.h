@@ -67,6 +67,8 @@ class CellAccessLog {
   /// Returns the last reads that the process made itself, of the cells that it read after the clock
   /// value `start` and up to `end`. The versions omit its own writes; see add_own_writes.
   static TaskReads list_last_reads(CallContext& call, Value start, Value end);
+  /// The same for the first read of each cell after `start`.
+  static TaskReads list_first_reads(CallContext& call, Value start);
   /// Whether the log shows a read of `cell` before a first send that followed the time `end`.
   static bool has_only_unshared_reads(const CallContext& call, const BoundObject& cell, Value end);
   /// Converts a result of list_last_reads to the present versions.

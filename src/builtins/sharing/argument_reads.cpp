@@ -1,10 +1,15 @@
 // Passes the reads behind the arguments of a call; see compiler/parameter_uses.h. They are the
 // first entries of DynamicRegister::kProcessLocals, from just before the call until the callee's
 // entry.
+//
+// The reads for a store are a vector of *chains*, separated by #f. A chain has the read sets along
+// one path of forwarding calls, the latest call first.
 
 #include <boost/container/small_vector.hpp>
 
+#include "bytecode/closure.h"
 #include "compiler/parameter_uses.h"
+#include "heap/unlimited_allocation.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -13,6 +18,8 @@ namespace {
 
 /// Bounds the reads that a chain of calls accumulates. Those of the latest calls are kept.
 constexpr size_t kMaxForwardedCount = 16;
+constexpr size_t kMaxChainVectorLength = 128;
+constexpr std::string_view kTakeSignature = "(%take-argument-reads procedure-name index)";
 
 using ValueBuffer = boost::container::small_vector<Value, kMaxForwardedCount>;
 
@@ -44,17 +51,62 @@ Value take_argument_reads(CallContext& call, Value procedure_name, Value index) 
   return reads;
 }
 
-void put_argument_reads(CallContext& call, Value procedure_name, Value index, RestArguments parts) {
+std::vector<std::span<const Value>> split_chains(std::span<const Value> elements) {
+  std::vector<std::span<const Value>> chains;
+  while (!elements.empty()) {
+    const size_t length = std::ranges::find(elements, kFalse) - elements.begin();
+    chains.push_back(elements.first(length));
+    elements = elements.subspan(std::min(length + 1, elements.size()));
+  }
+  return chains;
+}
+
+/// Appends each chain of the vector `chains` to `result`, after `prefix` unless that is #f.
+void append_chains(Value prefix, Value chains, ValueBuffer& result) {
+  for (const auto suffix : split_chains(VectorRef(chains).get_slots())) {
+    ValueBuffer chain;
+    if (!prefix.is_false()) chain.push_back(prefix);
+    std::ranges::copy(suffix.first(std::min(suffix.size(), kMaxForwardedCount - chain.size())),
+                      std::back_inserter(chain));
+    const auto is_duplicate = [&](const auto other) { return std::ranges::equal(other, chain); };
+    if (result.size() >= kMaxChainVectorLength ||
+        std::ranges::any_of(split_chains({result.data(), result.size()}), is_duplicate))
+      continue;
+    if (!result.empty()) result.push_back(kFalse);
+    std::ranges::copy(chain, std::back_inserter(result));
+  }
+}
+
+/// `parts` are an optional read set of the argument itself, and then forwarded vectors or #f.
+ValueBuffer list_chains(RestArguments parts) {
+  const Value own_reads = parts.empty() || VectorRef::matches(parts[0]) ? kFalse : parts[0];
+  ValueBuffer chains;
+  for (const Value part : parts) {
+    if (VectorRef::matches(part)) append_chains(own_reads, part, chains);
+  }
+  if (chains.empty() && !own_reads.is_false()) chains.push_back(own_reads);
+  return chains;
+}
+
+void append_sources(std::span<const Value> sources, ValueBuffer& result) {
+  for (const Value source : sources) {
+    if (result.size() < kMaxForwardedCount && std::ranges::count(result, source) == 0)
+      result.push_back(source);
+  }
+}
+
+ValueBuffer list_sources(RestArguments parts) {
   ValueBuffer reads;
   std::ranges::copy_if(parts, std::back_inserter(reads),
                        [](Value part) { return !part.is_false() && !VectorRef::matches(part); });
   for (const Value part : parts) {
-    if (!VectorRef::matches(part)) continue;
-    for (const Value forwarded : VectorRef(part).get_slots()) {
-      if (reads.size() < kMaxForwardedCount && std::ranges::count(reads, forwarded) == 0)
-        reads.push_back(forwarded);
-    }
+    if (VectorRef::matches(part)) append_sources(VectorRef(part).get_slots(), reads);
   }
+  return reads;
+}
+
+/// Replaces the entry for `index`.
+void put_entry(CallContext& call, Value procedure_name, Value index, const ValueBuffer& reads) {
   take_argument_reads(call, procedure_name, index);
   Heap& heap = call.get_heap();
   const Value entry = heap.make_object(
@@ -66,12 +118,72 @@ void put_argument_reads(CallContext& call, Value procedure_name, Value index, Re
                                   call.get_dynamic(DynamicRegister::kProcessLocals)));
 }
 
+void put_argument_reads(CallContext& call, Value procedure_name, size_t index,
+                        RestArguments parts) {
+  const bool is_for_store = static_cast<ArgumentReadKind>(index % 2) == ArgumentReadKind::kForStore;
+  put_entry(call, procedure_name, Value::from_fixnum(static_cast<int64_t>(index)),
+            is_for_store ? list_chains(parts) : list_sources(parts));
+}
+
+/// Calls `visit` with the `index` operand of each `%take-argument-reads` in `code`.
+template <typename Visitor>
+void visit_taken_indexes(const CodeDefinition& code, const Visitor& visit) {
+  const auto take = std::ranges::find_if(code.constants, [](Value constant) {
+    const Builtin* builtin =
+        constant.is_closure() ? ClosureRef(constant).get_code().builtin : nullptr;
+    return builtin && builtin->signature == kTakeSignature;
+  });
+  if (take == code.constants.end()) return;
+  for (size_t position = 1; position < code.instructions.size(); ++position) {
+    const Instruction instruction = code.instructions[position];
+    if (instruction.get_opcode() != Opcode::kCallBuiltin) continue;
+    const auto [constant_index, argument_count] = BuiltinOperand::decode(instruction.get_c());
+    // The preceding instruction loads the last operand.
+    if (code.constants[constant_index] == *take) visit(code.instructions[position - 1].get_c());
+  }
+}
+
+/// Adds only entries that `callee` takes, since another procedure may have the same name.
+void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Value is_spread,
+                      RestArguments parts) {
+  if (!callee.is_closure()) return;
+  const CodeDefinition& code = ClosureRef(callee).get_code().get_definition();
+  static const Value kEmptyName = intern_permanent_symbol("");
+  const Value name = code.name.is_false() ? kEmptyName : code.name;
+  const int64_t rest_index = 2 * int64_t{code.required_count};
+  const int64_t first_index = std::min(2 * static_cast<int64_t>(argument_index), rest_index);
+  visit_taken_indexes(code, [&](int64_t index) {
+    if (index % 2 != 0 || index < first_index || (index > first_index && is_spread.is_false()))
+      return;
+    const UnlimitedAllocation allocation(call.get_heap());  // A retry would lose `other_chains`.
+    const Value key = Value::from_fixnum(index);
+    ValueBuffer chains = list_chains(parts);
+    const Value other_chains = index == rest_index ? take_argument_reads(call, name, key) : kFalse;
+    if (!other_chains.is_false()) append_chains(kFalse, other_chains, chains);
+    put_entry(call, name, key, chains);
+  });
+}
+
+Value merge_sources(Heap& heap, RestArguments sources) {
+  ValueBuffer merged;
+  for (const Value& source : sources) {
+    if (source.is_false()) continue;
+    append_sources(
+        VectorRef::matches(source) ? VectorRef(source).get_slots() : std::span(&source, 1), merged);
+  }
+  return heap.make_object(ObjectType::kVector, std::span(merged.data(), merged.size()));
+}
+
 constexpr Builtin kArgumentReadBuiltins[] = {
     {"(%put-argument-reads procedure-name index reads ...)",
      "Passes each `reads` other than #f, or its elements if it is a vector, to the next call.",
      invoke_builtin<put_argument_reads>},
-    {"(%take-argument-reads procedure-name index)",
-     "Returns a vector of the reads that the caller has passed, or #f.",
+    {"(%put-callee-reads callee argument-index spread? reads ...)",
+     "As `%put-argument-reads`, for the stored parameters of `callee` that receive the argument.",
+     invoke_builtin<put_callee_reads>},
+    {"(%merge-sources source ...)", "Returns one source of a message for the first distinct ones.",
+     invoke_builtin<merge_sources>},
+    {kTakeSignature, "Returns a vector of the reads that the caller has passed, or #f.",
      invoke_builtin<take_argument_reads>},
 };
 

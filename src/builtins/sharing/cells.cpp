@@ -184,12 +184,17 @@ void check_argument_reads(CallContext& call, Value cell, Value argument_reads, V
   const CellAccessLog log(call, get_shared_cell(cell));
   if (log.find_expected_version(value_reads) || log.find_expected_version(test_reads)) return;
   const std::optional<int64_t> last_version = log.find_last_read_version();
+  // An argument with reads of its own is not checked against those of its operands, which follow in
+  // its chain; see argument_reads.cpp.
+  bool is_chain_checked = false;
   for (const Value reads : convert_argument<VectorRef>(argument_reads).get_slots()) {
+    if (reads.is_false()) is_chain_checked = false;
+    if (reads.is_false() || is_chain_checked) continue;
     const auto version =
         log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell)));
     if (!version) continue;
     if (last_version && *version < *last_version) throw_lost_update_error(cell);
-    return;  // An argument with reads of its own is not checked against those of its operands.
+    is_chain_checked = true;
   }
 }
 

@@ -21,6 +21,10 @@ Value encode_interval_reads(CallContext& call, Value start, Value end) {
   return encode_reads(call.get_heap(), CellAccessLog::list_last_reads(call, start, end));
 }
 
+Value encode_reads_since(CallContext& call, Value start) {
+  return encode_reads(call.get_heap(), CellAccessLog::list_first_reads(call, start));
+}
+
 Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
   TaskReads reads;
   parse_read_trailer(get_raw_bytes(encoded_reads), reads);
@@ -111,6 +115,8 @@ Value attach_result_reads(CallContext& call, Value value) {
 constexpr Builtin kReadAttachmentBuiltins[] = {
     {"(%encode-reads start end)", "Returns the reads between two values of the read clock, or #f.",
      invoke_builtin<encode_interval_reads>},
+    {"(%encode-reads-since start)", "Returns the first read of each cell after `start`, or #f.",
+     invoke_builtin<encode_reads_since>},
     {"(%omit-reads reads cell ...)", "Returns a result of `%encode-reads` without each `cell`.",
      invoke_builtin<omit_reads>},
     {"(%find-earlier-read cell end)",

@@ -27,7 +27,12 @@ class CompilerTest : public testing::Test {
  private:
   const Expression& expand_and_optimize(std::string_view source) {
     const Syntax& form = *Reader(*arena_, source, {}).read_datum();
-    return *optimize_expression(*arena_, Expander(*arena_, scope_).expand_expression(form));
+    Expression* expression = Expander(*arena_, scope_).expand_expression(form);
+    // Each free name stands for a defined procedure that stores no argument.
+    visit_expressions(*expression, [](Expression& part) {
+      if (part.global) part.global->parameter_uses.callee_kind = CalleeKind::kKnown;
+    });
+    return *optimize_expression(*arena_, expression);
   }
 
   std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
