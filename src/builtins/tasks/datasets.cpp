@@ -66,9 +66,11 @@ struct PutAnswer {
 
 void start_put(PutRequest request, RequestToken token) {
   const auto handle_completion = [request, token](const Completion& completion) mutable {
-    if (completion && try_await_catalog_client(&*completion, [request, token] {
-          if (token.is_pending()) start_put(request, token);
-        })) {
+    const auto retry = [request, token] {
+      if (token.is_pending()) start_put(request, token);
+    };
+    if (completion && (try_await_catalog_client(&*completion, retry) ||
+                       try_schedule_retry(&*completion, retry))) {
       return;
     }
     if (!completion || completion->kind != FailureKind::kInvalidName ||

@@ -150,9 +150,19 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
       coordinator == self || compute_payload_size(put->value) > kMaxInlineFileSize;
   put->may_commit = !request.needs_confirmation;
   awaited_attempts_[request.attempt_id] = put;
+  const Instant attempt_time = context_.endpoint.get_now();
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
     awaited_attempts_.erase(put->request.attempt_id);
     const bool may_have_committed = std::exchange(put->may_commit, false);
+    // The coordinator ends the epoch of a client that sleeps, which is no failure of its own. An
+    // attempt can begin in that epoch just after the wake.
+    const Endpoint& endpoint = context_.endpoint;
+    if (!reply && !put->is_done && !context_.membership.is_down(coordinator) &&
+        endpoint.has_resumed_within(endpoint.get_now() - attempt_time + kFailureTimeout) &&
+        ++put->failure_count < kMaxPutAttemptCount) {
+      put->has_unknown_outcome |= may_have_committed;
+      return send_put(put);
+    }
     if (!reply) {
       return handle_put_failure(
           put, coordinator,
