@@ -3,8 +3,13 @@
 - **Found by:** A model developer, from an intermittent failure of `known_slow_migration_breaks_link.py`.
 - **Symptom:** The destination of a 160 MB migration runs for 5 ms between pauses of 1 s, and `migrate!` raises
   node-down in most runs. The process and its links continue at the source.
-- **Cause:** The destination times out. One of its workers is busy for about 20 ms of CPU time, which spans three pauses.
-  Why the heartbeat thread does not answer in time was not traced.
+- **Cause:** Heartbeats wait behind a window of 1 MiB. A destination that reads part of it between pauses echoes only old timestamps, so the source
+  times out although data is being acknowledged. The destination likewise reads only old echoes, and uses up its grace ticks.
+- **Partial fix:** An acknowledgement that reopens a full window postpones the timeout, as a stall notice does, and new bytes renew the grace after a stall.
+  With 8 pauses and runs of 1 ms, 2 of 8 runs failed before and 0 of 8 after; with the case's timing, 1 of 8 and 0 of 8. `EndpointBacklogTest` shows it deterministically.
+- **Cost:** While a slow peer reads its backlog, a one-way partition towards it is detected only by that peer.
+- **Remaining:** A destination that sends nothing for 3.5 s, because one long step uses all of its short runs, still times out. So does a migration over a link
+  of 1 Mbit/s (seen before the partial fix), where the window delays the source's own echoes. That would need a window that follows the link's rate.
 - **Failed attempt:** Growing the buffer of a partial frame by a factor of 64, and letting the heartbeat thread read a
   backlog every 200 microseconds, changed nothing: 16 of 20 runs failed before, and 10 of 12 after.
   Letting that thread answer the frames that a poll has taken but not handled did not help either: 1 of 16 runs failed before, and 5 of 16 after.

@@ -11,6 +11,8 @@ namespace {
 
 /// A receiver acknowledges at once after this many bytes, so that the window stays open.
 constexpr size_t kAcknowledgementThreshold = 64 << 10;
+/// An acknowledgement may be delayed, so it does not show that a later packet would have arrived.
+constexpr uint64_t kMinProgressAgeMs = 750;
 
 }  // namespace
 
@@ -102,6 +104,10 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
   const bool is_bulk = (header.flags & PacketHeader::kBulk) != 0;
   LaneState& lane = channel.get_lane(is_bulk ? Lane::kBulk : Lane::kNormal);
   channel.has_used_bulk_lane |= is_bulk;
+  // By the peer's own clock, this packet was sent no earlier than this.
+  const uint64_t send_timestamp_ms =
+      std::max(channel.confirmed_timestamp_ms, channel.stall_timestamp_ms) +
+      (header.timestamp_ms - std::min(header.timestamp_ms, channel.peer_timestamp_ms));
   apply_timestamps(channel, header);
 
   if (!is_enabled(Safeguard::kSequenceCheck)) lane.received_offset = header.body_offset;
@@ -113,7 +119,16 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
     const uint64_t epoch = channel.epoch;
     apply_stream_bytes(channel, lane, body.substr(duplicate_size));
     if (channel.epoch != epoch) return;
+    channel.has_extended_deadline = false;  // A recent echo may be queued behind these bytes.
     mark_active(channel);
+  }
+  const bool could_send = lane.output.has_sendable_bytes();
+  lane.output.handle_received(header.received_offset);
+  // A heartbeat waits behind a full window, so a peer that reads slowly echoes only old timestamps.
+  if (!could_send && lane.output.has_sendable_bytes() && get_timestamp_ms() > kMinProgressAgeMs) {
+    channel.stall_timestamp_ms =
+        std::max(channel.stall_timestamp_ms,
+                 std::min(send_timestamp_ms, get_timestamp_ms() - kMinProgressAgeMs));
   }
   apply_acknowledgement(channel, lane, header, is_in_order);
 
@@ -154,7 +169,6 @@ void Endpoint::apply_stream_bytes(Channel& channel, LaneState& lane, ByteView by
 
 void Endpoint::apply_acknowledgement(Channel& channel, LaneState& lane, const PacketHeader& header,
                                      bool is_in_order) {
-  lane.output.handle_received(header.received_offset);
   // Every packet that was in flight behind a lost one reports the gap. Only a report caused by a
   // packet sent after the last rewind means that the retransmission was lost too.
   if ((header.flags & PacketHeader::kReportsGap) != 0 && is_enabled(Safeguard::kRetransmission) &&

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "unit/cluster/simulated_network.h"
 
 namespace alate {
@@ -213,6 +215,37 @@ TEST_F(EndpointTest, RepeatedOwnStallsDoNotEndTheEpoch) {
   }
   network_.run_for(10s);
   EXPECT_EQ(sender_events_.epoch_end_count, 0);
+}
+
+TEST(EndpointBacklogTest, PeerThatReadsAFullWindowBetweenPausesDoesNotTimeOut) {
+  struct QueuedNode final : PacketSink {
+    explicit QueuedNode(NodeId id) : endpoint({.node_id = id, .start_time = Instant(1h)}, *this) {}
+    void send_packet(NodeId, Lane, ByteView header, ByteView body) override {
+      sent_packets.push_back(Bytes(header) + Bytes(body));
+    }
+    void run_step(Instant now, QueuedNode& peer, size_t max_packet_count) {
+      endpoint.advance_time(now);
+      for (; max_packet_count > 0 && !peer.sent_packets.empty(); --max_packet_count) {
+        endpoint.handle_packet(peer.endpoint.get_node_id(), peer.sent_packets.front());
+        peer.sent_packets.pop_front();
+      }
+      endpoint.handle_timeout();
+      endpoint.flush();
+    }
+    std::deque<Bytes> sent_packets;
+    Endpoint endpoint;
+  };
+  QueuedNode sender(1);
+  QueuedNode receiver(2);
+  receiver.endpoint.watch_peer(1);
+  for (int step = 0; step < 1000; ++step) {
+    const Instant now = Instant(1h) + step * 10ms;
+    if (step == 200) sender.endpoint.send_frame(2, ServiceId::kJobs, Bytes(8 << 20, 'x'));
+    sender.run_step(now, receiver, SIZE_MAX);
+    if (step < 200 || step % 120 == 0) receiver.run_step(now, sender, 2);
+  }
+  EXPECT_EQ(sender.endpoint.get_counters().timeout_count, 0);
+  EXPECT_EQ(receiver.endpoint.get_counters().timeout_count, 0);
 }
 
 TEST_F(EndpointTest, StallNoticesPostponeTheTimeoutButConfirmNothing) {
