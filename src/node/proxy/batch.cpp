@@ -91,6 +91,14 @@ void OperationBatch::add_operation(const Operation& operation, RequestToken toke
   add_waiter(operation, token);
 }
 
+void OperationBatch::withdraw_abandoned_operations() {
+  for (size_t index = 0; index < operations_.size(); ++index) {
+    if (waiters_[index].token.is_pending()) continue;
+    operations_[index] = {OperationKind::kRead};
+    waiters_[index].kind = OperationKind::kRead;
+  }
+}
+
 Bytes OperationBatch::encode_details() const {
   Bytes details;
   ByteWriter writer(details);

@@ -25,6 +25,8 @@ class OperationBatch {
   bool has_writes() const { return !waiters_.empty(); }
 
   // These need the NodeLock.
+  /// Replaces by a read each operation whose process no longer waits for it.
+  void withdraw_abandoned_operations();
   Bytes encode_details() const;
   Payload encode_request();
   /// Wakes every waiting process with its own result, or with a node-down error.

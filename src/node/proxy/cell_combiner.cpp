@@ -12,6 +12,7 @@ void CellCombiner::submit_operation(Proxy& proxy, const Operation& operation, Re
 }
 
 std::optional<CellCombiner::EncodedBatch> CellCombiner::encode_batch(OperationBatch& batch) {
+  batch.withdraw_abandoned_operations();
   try {
     return EncodedBatch{batch.encode_details(), batch.encode_request()};
   } catch (const SchemeError&) {

@@ -1,0 +1,18 @@
+;; A write that is still queued on its own node when its process is killed is not applied.
+;; case: severity=3 nodes=3
+(define (run-on-node node thunk) (await (async node thunk)))
+(define owner (run-on-node 'n0 (lambda () (box #f))))
+(define (compute-for seconds)
+  (do ((deadline (+ (current-second) seconds))) ((> (current-second) deadline))))
+(unless (get-environment-variable "CASE_CONTROL")
+  (spawn 'n0 (lambda () (box-update! owner (lambda (old) (compute-for 3) old)))))
+(sleep 0.5)
+(spawn (lambda () (set-box! owner 'first)))
+(sleep 0.3)
+(define-values (writer ref) (spawn-monitor (lambda () (set-box! owner 'killed-writer) (recv))))
+(sleep 0.3)
+(kill writer)
+(recv (('down _ _ 'killed) #t))
+(run-on-node 'n0 (lambda () (set-box! owner 'reset)))
+(sleep 1)
+(unless (memq (unbox owner) '(reset first)) (error "expected reset or first, but got" (unbox owner)))
