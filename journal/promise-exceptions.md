@@ -46,7 +46,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X38 | A restart with a changed `--load` file replaces its processes | Limit. |
 | X39 | An undecided snapshot is discarded after 10 minutes | [Fixed](bug-sleeping-source-loses-migrated-daemon.md): only if its process has ended with its client. |
 | X40 | What fails while a client sleeps | Limit. Spawns survive, and a crash of the sender's node is reported. |
-| X41 | A node exceeds `--max-memory` | Bug: `runaway_senders_exceed_max_memory`. The excess of one collection is a limit. |
+| X41 | A node exceeds `--max-memory` | Fixed: `runaway_senders_exceed_max_memory`. The excess of one collection is a limit. |
 | X42 | A flood stops its receiver | Bug, without a test: [it did not reproduce](bug-splits-and-floods-not-reproduced.md). |
 | X43 | Tasks that grow late get a limit error | Limit: a task's memory is unknown until it has grown. |
 | X44 | A long call delays other processes | Bug, not measured: cancelling a large map stops its node. The bounded thread pools are a limit. |

@@ -150,8 +150,12 @@ void Worker::cancel_handoff() {
 }
 
 [[gnu::noinline]] bool Worker::suspend_for_review(Process& process) {
+  MemoryShare& share = process.get_account().get_share();
+  // The review may have ended since switch_account(), often in an action of this process. Only a
+  // process that is about to handle a limit error, and so to release memory, skips the next one.
+  if (!process.flags.needs_collection) review_if_node_is_full(runtime_, share);
   meter_.flush_memory();
-  if (!wait_for_memory_review(process.get_account().get_share(), process.get_pid())) return false;
+  if (!wait_for_memory_review(share, process.get_pid())) return false;
   detach_process(process, false);
   return true;
 }
