@@ -1,4 +1,5 @@
 #include "builtins/processes/process_support.h"
+#include "cluster/membership/reconnection.h"
 #include "cluster/wire_format.h"
 #include "data/lists.h"
 #include "node/components/signal_component.h"
@@ -9,16 +10,22 @@
 namespace alate {
 namespace {
 
-Value list_nodes(Heap& heap) {
+Value list_nodes(CallContext& call) {
+  constexpr std::chrono::milliseconds kRetryInterval{100};
   const NodeLock lock;
   const Membership& membership = get_node().get_membership();
   const std::vector<const Member*>& servers = membership.get_servers();
-  ListBuilder names(heap);
+  ListBuilder names(call.get_heap());
   if (servers.empty() && get_node().get_options().join_addresses.empty()) {
     names.append_element(get_local_node_name());
   } else if (membership.get_self().is_client &&
              std::ranges::all_of(
                  servers, [&](const Member* server) { return membership.is_down(server->id); })) {
+    if (may_reconnect_to_any_server(get_node().get_endpoint(), membership) &&
+        !get_process(call).is_in_critical_section()) {
+      get_worker(call).wake_at(Clock::now() + kRetryInterval);
+      return call.suspend();
+    }
     SchemeError error(ErrorKind::kNodeDown, "no server is reachable");
     error.outcome = ErrorOutcome::kNotApplied;
     throw error;

@@ -52,10 +52,7 @@ bool try_schedule_retry(const Failure* failure, std::function<void()> retry) {
                              failure->kind != FailureKind::kHoldersLost))
     return false;
   Endpoint& endpoint = get_node().get_endpoint();
-  const Membership& membership = get_node().get_membership();
-  const bool may_succeed = std::ranges::any_of(membership.get_servers(), [&](const Member* server) {
-    return may_reconnect(endpoint, membership, server->id);
-  });
+  const bool may_succeed = may_reconnect_to_any_server(endpoint, get_node().get_membership());
   if (may_succeed) endpoint.start_timer(kRetryInterval, std::move(retry));
   return may_succeed;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/membership/membership.h"
 
 namespace alate {
@@ -12,6 +14,12 @@ inline bool may_reconnect(const Endpoint& endpoint, const Membership& membership
     return false;
   const Member* member = membership.find_member(node);
   return member != nullptr && !member->is_client && member->is_live() && !endpoint.has_exited(node);
+}
+
+inline bool may_reconnect_to_any_server(const Endpoint& endpoint, const Membership& membership) {
+  return std::ranges::any_of(membership.get_servers(), [&](const Member* server) {
+    return may_reconnect(endpoint, membership, server->id);
+  });
 }
 
 }  // namespace alate
