@@ -124,6 +124,8 @@
 
 ;; Gives `pid` the symbol `name` on this node, until it exits. Raises if `name` is in use.
 (define (register! name pid)
+  (let ((holder (and (symbol? name) (whereis name))))
+    (when (and holder (not (eqv? holder pid))) (%unregister-if-exited! holder)))
   (unless (%try-register! name pid)
     (process-info pid)                  ; Raises if the process has exited or its node is down.
     (call (%spawn-helper (lambda ()
@@ -133,3 +135,10 @@
                            (recv)))
           #f)
     (register! name pid)))
+
+;; A third node may learn of an exit on another node before this one does.
+(define (%unregister-if-exited! pid)
+  (unless (eq? (node-of pid) (current-node))
+    (guard (error ((no-process-error? error) (%unregister-process! pid))
+                  ((node-down-error? error) #f))
+      (process-info pid))))

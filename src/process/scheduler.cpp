@@ -153,7 +153,9 @@ void Scheduler::run_on_process(Value pid, ProcessAction action) {
 DeliveryStatus Scheduler::deliver_signal(const Signal& signal, MessagePtr&& payload) {
   // A process that learns of an exit may reuse the name at once.
   if (signal.kind == SignalKind::kDown || signal.kind == SignalKind::kExit) {
-    runtime_->names.unregister_remote_process(signal.sender);
+    const bool has_exited =
+        signal.failure == SignalFailure::kNone || signal.failure == SignalFailure::kNoProcess;
+    runtime_->names.unregister_remote_process(signal.sender, has_exited);
   }
   return alate::deliver_signal(*runtime_, signal, std::move(payload));
 }

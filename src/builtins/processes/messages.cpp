@@ -213,6 +213,8 @@ void keep_remote_names(PidRef pid) {
   add_exit_handler([pid] { get_runtime().names.unregister_process(pid); });
 }
 
+void unregister_process(PidRef pid) { get_runtime().names.unregister_process(pid); }
+
 Value unregister_name(CallContext& call, Symbol& name) {
   if (!acquire_effect_permission()) return call.suspend();
   get_runtime().names.unregister_name(name.get_value());
@@ -254,6 +256,8 @@ constexpr Builtin kMessageBuiltins[] = {
      invoke_builtin<get_process_info>},
     {"(%try-register! name pid)", "Returns #f unless this node would learn of the exit of `pid`.",
      invoke_builtin<register_name>},
+    {"(%unregister-process! pid)", "Removes the names of `pid`, which has exited.",
+     invoke_builtin<unregister_process>},
     {"(%keep-remote-names! pid)",
      "Allows names for `pid` until the caller leaves this node or exits.",
      invoke_builtin<keep_remote_names>},

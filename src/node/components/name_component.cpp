@@ -73,7 +73,7 @@ void NameComponent::restore_names(ByteView names, GlobalId pid) {
 }
 
 void NameComponent::record_departure(GlobalId pid) {
-  if (!get_runtime().names.contains_process(make_pid(pid))) return;
+  if (!get_runtime().names.add_departed_process(make_pid(pid))) return;
   departed_pids_.try_emplace(pid);
   schedule_departure_check();
 }

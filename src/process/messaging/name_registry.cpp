@@ -33,9 +33,21 @@ void NameRegistry::add_remote_process(Value pid) {
   has_remote_pids_ = true;
 }
 
-void NameRegistry::unregister_remote_process(Value pid) {
+bool NameRegistry::add_departed_process(Value pid) {
+  const std::lock_guard guard(mutex_);
+  if (!names_by_pid_.contains(pid)) return false;
+  departed_pids_.insert(pid);
+  has_remote_pids_ = true;
+  return true;
+}
+
+void NameRegistry::unregister_remote_process(Value pid, bool has_exited) {
   if (!has_remote_pids_) return;
-  if (const std::shared_lock guard(mutex_); !remote_pids_.contains(pid)) return;
+  {
+    const std::shared_lock guard(mutex_);
+    const bool may_have_name = departed_pids_.contains(pid) || !announced_names_.empty();
+    if (!remote_pids_.contains(pid) && !(has_exited && may_have_name)) return;
+  }
   unregister_process(pid);
 }
 
@@ -57,7 +69,10 @@ void NameRegistry::unregister_process(Value pid) {
   for (const Value name : names_by_pid_[pid]) entries_by_name_.erase(name);
   names_by_pid_.erase(pid);
   down_pids_.erase(pid);
-  if (remote_pids_.erase(pid) != 0) has_remote_pids_ = !remote_pids_.empty();
+  remote_pids_.erase(pid);
+  departed_pids_.erase(pid);
+  erase_if(announced_names_, [pid](const auto& entry) { return entry.second.pid == pid; });
+  has_remote_pids_ = !remote_pids_.empty() || !departed_pids_.empty() || !announced_names_.empty();
 }
 
 bool NameRegistry::contains_process(Value pid) const {
@@ -81,6 +96,7 @@ void NameRegistry::set_announced_names(NodeId source,
   for (const auto& [key, pid] : names) {
     const Value name = intern_symbol(key);
     announced_names_.emplace(name, AnnouncedName{Pinned(name), pid, source});
+    has_remote_pids_ = true;
   }
 }
 

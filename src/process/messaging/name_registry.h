@@ -19,8 +19,11 @@ class NameRegistry {
   Value register_name(Value name, Value pid, ProcessTable& table, Account& account);
   /// Allows names for `pid`, which is on another node. The caller must call unregister_process.
   void add_remote_process(Value pid);
-  /// Removes the names of `pid` if it was passed to add_remote_process. Cheap if no pid was.
-  void unregister_remote_process(Value pid);
+  /// `pid` has migrated from this node. Returns whether it has had a name here.
+  bool add_departed_process(Value pid);
+  /// Removes the names of `pid` if it was passed to add_remote_process, or if it `has_exited` and
+  /// was passed to add_departed_process. Cheap if no pid was.
+  void unregister_remote_process(Value pid, bool has_exited);
   void unregister_name(Value name);
   void unregister_process(Value pid);
   /// Whether register_name accepts `pid` while it is on another node.
@@ -60,6 +63,7 @@ class NameRegistry {
   boost::unordered_flat_map<Value, Entry> entries_by_name_;
   boost::unordered_flat_map<Value, std::vector<Value>> names_by_pid_;
   boost::unordered_flat_set<Value> remote_pids_;
+  boost::unordered_flat_set<Value> departed_pids_;
   boost::unordered_flat_set<Value> down_pids_;
   boost::unordered_flat_map<Value, AnnouncedName> announced_names_;
   std::atomic<bool> has_remote_pids_ = false;
