@@ -20,6 +20,7 @@ void write_member(ByteWriter& writer, const Member& member) {
   writer.write_varint(member.join_order);
   writer.write_fixed(member.store_id);
   writer.write_fixed(member.drain_backlog);
+  if (member.is_draining) writer.write_fixed(member.daemon_destination);
 }
 
 Member read_member(ByteReader& reader) {
@@ -37,6 +38,7 @@ Member read_member(ByteReader& reader) {
   member.join_order = reader.read_varint();
   member.store_id = reader.read_fixed<uint64_t>();
   member.drain_backlog = read_enum(reader, DrainBacklog::kUnrepeatableWork);
+  if (member.is_draining) member.daemon_destination = reader.read_fixed<NodeId>();
   if (member.id == kNoNode || member.state > MemberState::kExited) {
     throw DecodeError("member record has an invalid id or state");
   }

@@ -30,6 +30,7 @@ struct Member {
   uint64_t join_order = 0;  ///< Exceeds that of every server known when this one joined.
   uint64_t store_id = 0;    ///< Of its data directory, or zero if it has none.
   DrainBacklog drain_backlog = DrainBacklog::kNone;
+  NodeId daemon_destination = kNoNode;  ///< Of a draining server: where its daemons go.
 
   bool is_live() const { return state <= MemberState::kSuspect; }
 };

@@ -22,7 +22,8 @@ constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
 /// Bounds a client's idle traffic.
 constexpr size_t kMaxMachineWatchCount = 16;
-constexpr size_t kMaxRecentClientExitCount = 512;
+constexpr size_t kMaxRecordedClientExitCount = 65536;
+constexpr ptrdiff_t kMaxResentClientExitCount = 512;
 /// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
 constexpr Duration kMinNeighborUpdateDelay = 20ms;
 constexpr Duration kNeighborUpdateDelayPerServer = 200us;
@@ -59,6 +60,7 @@ enum class Membership::FrameType : uint8_t {
   kDigestRequest,  // A digest. Answered by kRecords and kDigest.
   kDigest,         // A digest. Answered by kRecords.
   kClientExits,    // Node ids.
+  kExitHistory,    // Those of the clients that exited before a server's admission.
 };
 
 Membership::Membership(Endpoint& endpoint, Member self)
@@ -107,11 +109,16 @@ std::string Membership::get_name(NodeId node) const {
 void Membership::set_draining(bool is_draining) {
   if (std::exchange(self_.is_draining, is_draining) == is_draining) return;
   self_.drain_backlog = DrainBacklog::kNone;
+  self_.daemon_destination = kNoNode;
   publish_self();
 }
 
 void Membership::set_drain_backlog(DrainBacklog backlog) {
   if (std::exchange(self_.drain_backlog, backlog) != backlog) publish_self();
+}
+
+void Membership::set_daemon_destination(NodeId destination) {
+  if (std::exchange(self_.daemon_destination, destination) != destination) publish_self();
 }
 
 void Membership::leave_cluster() {
@@ -151,6 +158,8 @@ void Membership::handle_frame(NodeId source, ByteView payload) {
     case FrameType::kClientExits:
       while (!reader.is_at_end()) endpoint_.report_peer_exit(reader.read_fixed<NodeId>());
       return;
+    case FrameType::kExitHistory:
+      return merge_exit_history(reader);
   }
   throw DecodeError("unknown membership frame type");
 }
@@ -187,6 +196,9 @@ void Membership::admit_member(const Member& member) {
   if (member.is_client) {
     apply_record(member);
     subscribers_.insert(member.id);
+  } else if (!recent_client_exits_.empty()) {
+    send_frame(member.id, FrameType::kExitHistory,
+               encode_words({recent_client_exits_.begin(), recent_client_exits_.end()}));
   }
   send_records(member.id, FrameType::kAdmission, servers_.select_newer_records({}));
 }
@@ -435,9 +447,26 @@ void Membership::handle_peer_exit(NodeId peer) {
   clients_.erase(peer);
   if (self_.is_client) return;
   exited_clients_.push_back(peer);
-  recent_client_exits_.push_back(peer);
-  if (recent_client_exits_.size() > kMaxRecentClientExitCount) recent_client_exits_.pop_front();
+  record_client_exit(peer);
   endpoint_.request_flush(ServiceId::kMembership);
+}
+
+void Membership::record_client_exit(NodeId client) {
+  recent_client_exits_.push_back(client);
+  if (recent_client_exits_.size() > kMaxRecordedClientExitCount) recent_client_exits_.pop_front();
+}
+
+// Each seed sends its history.
+void Membership::merge_exit_history(ByteReader& reader) {
+  boost::unordered_flat_set<NodeId> known(recent_client_exits_.begin(), recent_client_exits_.end());
+  while (!reader.is_at_end()) {
+    const auto client = reader.read_fixed<NodeId>();
+    if (known.insert(client).second) record_client_exit(client);
+  }
+}
+
+bool Membership::has_client_exited(NodeId client) const {
+  return endpoint_.has_exited(client) || std::ranges::count(recent_client_exits_, client) > 0;
 }
 
 void Membership::handle_peer_reachable(NodeId peer) {
@@ -515,8 +544,9 @@ void Membership::synchronize_with(NodeId server) {
 void Membership::resynchronize_with(NodeId server) {
   synchronize_with(server);
   if (recent_client_exits_.empty()) return;
+  const ptrdiff_t count = std::min(std::ssize(recent_client_exits_), kMaxResentClientExitCount);
   send_frame(server, FrameType::kClientExits,
-             encode_words({recent_client_exits_.begin(), recent_client_exits_.end()}));
+             encode_words({recent_client_exits_.end() - count, recent_client_exits_.end()}));
 }
 
 void Membership::schedule_neighbor_update() {

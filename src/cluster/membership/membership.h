@@ -56,6 +56,8 @@ class Membership final : public Service {
   const Member* find_member(std::string_view name) const;
   /// The name of any node. An unknown one is taken for a client with the default name.
   std::string get_name(NodeId node) const;
+  /// On a server, it also covers the clients that exited before this node joined.
+  bool has_client_exited(NodeId client) const;
   /// Whether gossip or this node's own channel reports that `node` is down. kNoNode is down.
   bool is_down(NodeId node) const {
     return node == kNoNode || (servers_.is_down(node) && node != self_.id) ||
@@ -96,6 +98,8 @@ class Membership final : public Service {
   void set_draining(bool is_draining);
   /// Gossips a change with a new version, which makes senders discard their lookups.
   void set_drain_backlog(DrainBacklog backlog);
+  /// Likewise.
+  void set_daemon_destination(NodeId destination);
   /// Gossips this node's record with a new version.
   void publish_self();
   /// Makes every node treat this server as down, for good.
@@ -137,6 +141,8 @@ class Membership final : public Service {
   void synchronize_with(NodeId server);
   /// Also sends the client exits that `server` may have missed, which no checksum covers.
   void resynchronize_with(NodeId server);
+  void record_client_exit(NodeId client);
+  void merge_exit_history(ByteReader& reader);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
   bool is_update_source(NodeId peer) const;

@@ -39,6 +39,12 @@ void SignalRetries::retry_lost_signals(NodeId node) {
   retry_parked_signals(node);
 }
 
+bool SignalRetries::has_parked_kill(NodeId node) const {
+  const auto parked = parked_signals_.find(node);
+  return parked != parked_signals_.end() &&
+         std::ranges::count(parked->second.signals, SignalKind::kKill, &RoutedSignal::kind) > 0;
+}
+
 void SignalRetries::retry_parked_signals(NodeId node) {
   const auto parked = parked_signals_.find(node);
   if (parked == parked_signals_.end()) return;

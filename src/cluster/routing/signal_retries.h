@@ -16,6 +16,7 @@ class SignalRetries {
   /// it. An answer may have been applied, so node-down replaces it.
   void park_signal(const RoutedSignal& signal, NodeId node);
   void retry_lost_signals(NodeId node);
+  bool has_parked_kill(NodeId node) const;
 
  private:
   /// Signals that must arrive, for a node that is down.

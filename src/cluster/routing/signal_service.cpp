@@ -59,14 +59,14 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                            });
   requests.register_method(Bytes(kHasExitedMethod), [this](ReplyAddress address, ByteView request) {
     const auto node = ByteReader(request).read_fixed<NodeId>();
-    requests_.send_reply(address, encode_fields(context_.endpoint.has_exited(node)));
+    requests_.send_reply(address, encode_fields(context_.membership.has_client_exited(node)));
   });
   resolver_.sweep_routes();
 }
 
 void SignalService::query_client_exit(NodeId client, const std::function<void()>& on_no_exit) {
   if (context_.endpoint.has_exited(client)) return;
-  // A server knows only of the exits since its start.
+  // A server knows of every exit since its start, but of a bounded number of earlier ones.
   const NodeId server = select_oldest_server(context_.membership);
   if (server == kNoNode) return on_no_exit();
   requests_.send_request(server, kHasExitedMethod, encode_fields(client),
@@ -129,6 +129,18 @@ bool SignalService::continue_exit() {
   return retained_.count_unsettled_signals(must_precede_exit) == 0 &&
          context_.undelivered.count_reachable_backlogs() == 0 && !reporter_.is_reconnecting() &&
          check_unreachable_clients();
+}
+
+std::vector<NodeId> SignalService::list_awaited_servers() const {
+  const Membership& membership = context_.membership;
+  std::vector<NodeId> servers = context_.endpoint.list_peers();
+  std::erase_if(servers, [&](NodeId peer) {
+    return !membership.is_down(peer) || is_client_node(membership, peer) ||
+           membership.is_replaced(peer) ||
+           membership.find_member(peer)->state >= MemberState::kLeaving ||
+           !(context_.undelivered.has_backlogs(peer) || retries_.has_parked_kill(peer));
+  });
+  return servers;
 }
 
 void SignalService::withdraw_monitors() {

@@ -36,6 +36,8 @@ class SignalService final : public Service {
   /// Returns whether every signal that must precede this node's exit has been applied or has
   /// failed.
   bool continue_exit();
+  /// The servers that are down but may return, for which only this node has a message or a kill.
+  std::vector<NodeId> list_awaited_servers() const;
   /// Ends the monitors and calls of this node's processes at their targets, just before it exits.
   void withdraw_monitors();
   /// Only servers are told of every exit of a client. Asks one, and reports an exit to the

@@ -8,6 +8,7 @@
 #include "node/components/catalog_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
+#include "node/components/signal_component.h"
 #include "node/components/task_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/cell_migration_component.h"
@@ -130,11 +131,7 @@ void DrainComponent::continue_drain() {
   Endpoint& endpoint = node_.get_endpoint();
   const Instant start_time = Clock::now();
   const std::vector<NodeId> destinations = list_destinations();
-  if (std::ranges::count(destinations, daemon_destination_) == 0 ||
-      endpoint.get_now() > daemon_destination_expiry_) {
-    daemon_destination_ = select_destination(destinations);
-    daemon_destination_expiry_ = endpoint.get_now() + kDaemonDestinationTimeout;
-  }
+  update_daemon_destination(destinations);
   if (!destinations.empty()) {
     evict_processes(destinations);
     node_.get_component<CellMigrationComponent>().get_migration().evict_cells(daemon_destination_);
@@ -148,6 +145,11 @@ void DrainComponent::continue_drain() {
   names.continue_drain(daemon_destination_, listed_daemon_count_ > 0, status_.remaining);
   status_.notices = names.describe_conflicts();
   node_.get_component<ProxyComponent>().get_console_relay().continue_drain(status_.remaining);
+  for (const NodeId server :
+       node_.get_component<SignalComponent>().get_signal_service().list_awaited_servers()) {
+    status_.remaining.push_back("messages for the unreachable server " +
+                                node_.get_node_name(server));
+  }
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
     service.continue_drain(service.can_move_state() ? status_.remaining : immovable);
@@ -196,7 +198,33 @@ NodeId DrainComponent::redirect_spawn(NodeId requested_node, bool has_client) {
   if (destinations.empty()) return requested_node;
   // Daemons that are spawned on one node stay together.
   return has_client ? select_destination(destinations)
-                    : destinations[requested_node % destinations.size()];
+                    : find_daemon_host(requested_node, destinations);
+}
+
+NodeId DrainComponent::find_daemon_host(NodeId server, const std::vector<NodeId>& destinations) {
+  const Membership& membership = node_.get_membership();
+  // The destination may have been drained in turn, and two drains may name each other.
+  for (std::set<NodeId> visited; visited.insert(server).second;) {
+    if (std::ranges::count(destinations, server) > 0) return server;
+    const Member* member = membership.find_member(server);
+    if (member != nullptr && member->daemon_destination != kNoNode)
+      server = member->daemon_destination;
+  }
+  return destinations.empty() ? kNoNode : destinations[server % destinations.size()];
+}
+
+void DrainComponent::update_daemon_destination(const std::vector<NodeId>& destinations) {
+  const Instant now = node_.get_endpoint().get_now();
+  if (status_.remaining.empty() || std::ranges::count(destinations, daemon_destination_) == 0) {
+    daemon_destination_ = find_daemon_host(node_.get_id(), destinations);
+    if (node_.get_membership().get_self().daemon_destination == kNoNode)
+      node_.get_membership().set_daemon_destination(daemon_destination_);
+  } else if (now > daemon_destination_expiry_) {
+    daemon_destination_ = select_destination(destinations);
+  } else {
+    return;
+  }
+  daemon_destination_expiry_ = now + kDaemonDestinationTimeout;
 }
 
 NodeId DrainComponent::select_destination(const std::vector<NodeId>& destinations) {
@@ -221,6 +249,7 @@ void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
     // After a move, its messages to the rest of its task would be outside effects.
     if (node_.get_component<TaskComponent>().may_abandon_process(process.pid)) continue;
     const bool is_colocated = process.is_daemon && daemon_count_ <= kMaxColocatedDaemonCount;
+    if (is_colocated) node_.get_membership().set_daemon_destination(daemon_destination_);
     migration.evict_process(get_global_id(process.pid),
                             is_colocated ? daemon_destination_ : select_destination(destinations));
   }

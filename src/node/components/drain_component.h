@@ -45,6 +45,9 @@ class DrainComponent {
   void collect_remote_proxies();
   std::vector<NodeId> list_destinations();
   NodeId select_destination(const std::vector<NodeId>& destinations);
+  /// The one of `destinations` that has the daemons of the draining `server`, or is to get them.
+  NodeId find_daemon_host(NodeId server, const std::vector<NodeId>& destinations);
+  void update_daemon_destination(const std::vector<NodeId>& destinations);
   void evict_processes(const std::vector<NodeId>& destinations);
 
   Node& node_;
