@@ -40,28 +40,32 @@
 ;; Returns the result of `task`, or raises what it raised. After `timeout` seconds it raises a
 ;; timeout error and leaves the task running.
 (define (await task #!optional timeout)
-  (%call-at-task-home task (lambda (proxy-marker) (%await task timeout proxy-marker))))
+  (%call-at-task-home task timeout
+                      (lambda (remaining-timeout proxy-marker)
+                        (%await task timeout remaining-timeout proxy-marker))))
 
 ;; Kills `task` and the processes and tasks that it started, unless it has finished. `await` then
 ;; raises an error.
 (define (task-cancel! task)
-  (%call-at-task-home task (lambda (proxy-marker) (%task-cancel! task proxy-marker))))
+  (%call-at-task-home task #f (lambda (timeout proxy-marker) (%task-cancel! task proxy-marker))))
 
 (define (%task-proxy-marker) #f)
 
-;; `operation` returns its argument if `task` is a proxy. A process at the home then repeats it.
-(define (%call-at-task-home task operation)
-  (let ((result (operation %task-proxy-marker)))
+;; `operation` returns its second argument if `task` is a proxy. A process at the home then repeats
+;; it, with what remains of `timeout`.
+(define (%call-at-task-home task timeout operation)
+  (let ((result (operation timeout %task-proxy-marker)))
     (if (eq? result %task-proxy-marker)
-        (match (%call-at-home task (%make-task-delegate task operation))
+        (match (%call-at-home task (%make-task-delegate task operation)
+                              (and timeout (%make-deadline timeout)))
           ((reads 'returned value) (%import-reads! reads) value)
           ((reads 'raised object index) (%import-reads! reads) (%raise-for-task object index)))
         result)))
 
 (define (%make-task-delegate task operation)
-  (lambda ()
+  (lambda (#!optional timeout)
     (let ((outcome (guard (object (#t (list 'raised object (error-task-index object))))
-                     (list 'returned (operation %task-proxy-marker)))))
+                     (list 'returned (operation timeout %task-proxy-marker)))))
       (cons (%export-reads) outcome))))
 
 ;; Returns a group with one task per position of `lists`, up to the end of the shortest.

@@ -263,20 +263,40 @@ TaskError get_task_error(CallContext& call, const AwaitedGroup& group) {
   return error;
 }
 
+/// A fence kills one process at a time, and one that it covers must not see the kill of its tasks.
+bool kill_if_fenced(Process& process) {
+  if (!get_runtime().owners.is_fenced(process.owner->get_id())) return false;
+  const std::lock_guard guard(process.lock);
+  if (process.can_recover()) return false;
+  get_runtime().request_kill(process);
+  return true;
+}
+
 Value raise_for_task(CallContext& call, Value raised, Value index) {
   record_task_index(call, raised, index);
   return call.raise(raised);
 }
 
-Value call_at_object_home(CallContext& call, Value object, ProcedureRef thunk) {
+Value call_at_object_home(CallContext& call, Value object, ProcedureRef thunk,
+                          std::optional<Value> deadline) {
   if (!BoundObject::matches(object)) throw_type_error("a node-bound object", object);
-  return call_at_home(call, BoundObject::from_value(object), thunk);
+  Value start = thunk;
+  // A migration repeats the request.
+  if (deadline && deadline->is_fixnum()) {
+    const Instant now = Clock::now() + get_process(call).get_clock_offset();
+    const std::chrono::duration<double> timeout =
+        std::max(Instant(Duration(deadline->get_fixnum())), now) - now;
+    Heap& heap = call.get_heap();
+    start = heap.make_list({thunk, kNull, heap.make_float(timeout.count())});
+  }
+  return call_at_home(call, BoundObject::from_value(object), start);
 }
 
-Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marker) {
+Value await_task(CallContext& call, Value task, Value timeout, Value remaining_timeout,
+                 Value proxy_marker) {
   if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
   RequestOptions options;
-  if (!timeout.is_false()) options.timeout = convert_seconds(timeout);
+  if (!timeout.is_false()) options.timeout = convert_seconds(remaining_timeout);
   AwaitedGroup& group = *convert_argument<TaskHandle&>(task).group;
   const auto answer = await_request([&](RequestToken token) { add_waiter(group, token); }, options);
   if (!answer) return call.suspend();
@@ -286,6 +306,7 @@ Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marke
   }
   CellAccessLog::import_reads(call, group.reads);
   if (!group.failed_index) return group.decode_result(call.get_heap(), 0);
+  if (kill_if_fenced(get_process(call))) return call.suspend();
   const auto [raised, index] = get_task_error(call, group);
   return raise_for_task(call, raised, index);
 }
@@ -308,6 +329,7 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   const std::optional<size_t> failed_index = handle.group->failed_index;
   set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
+  if (kill_if_fenced(get_process(call))) return call.suspend();
   const Value raised = get_task_error(call, *handle.group).raised;
   handle.release_group();
   return raise_for_task(call, raised, Value::from_fixnum(*failed_index));
@@ -355,8 +377,8 @@ bool have_same_code(Value first, Value second) {
 }
 
 constexpr Builtin kTaskBuiltins[] = {
-    {"(%await task timeout proxy-marker)", "Returns `proxy-marker` away from the task's home.",
-     invoke_builtin<await_task>},
+    {"(%await task timeout remaining-timeout proxy-marker)",
+     "Returns `proxy-marker` away from the task's home.", invoke_builtin<await_task>},
     {"(%task-cancel! task proxy-marker)", "Returns `proxy-marker` away from the task's home.",
      invoke_builtin<cancel_task>},
     {"(error-task-index raised)",
@@ -368,7 +390,8 @@ constexpr Builtin kTaskBuiltins[] = {
     {"(%track-handler-call! object)",
      "Ends the `error-task-index` of an object that is raised anew.",
      invoke_builtin<track_handler_call>},
-    {"(%call-at-home object thunk)", "Calls `thunk` at the home of a node-bound object.",
+    {"(%call-at-home object proc [deadline])",
+     "Calls `proc` at the home of a node-bound object, with the seconds until any `deadline`.",
      invoke_builtin<call_at_object_home>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
     {"(%wait-for-task-room)", "Blocks while many tasks of the caller's level are unplaced.",

@@ -166,6 +166,8 @@ void JobRun::start_thunk(Payload thunk) {
       reconcile_record();
     });
   }
+  group->on_process_loss =
+      bind_to_phase([this] { schedule_stall_check(services_.endpoint.get_now()); });
   group->on_done = bind_to_phase([this] { handle_thunk_exit(); });
   group->add_task({}, "");
   dispatcher_.submit_group(group);

@@ -13,6 +13,7 @@ constexpr uint64_t kMaxRunCount = 10;
 constexpr Duration kMaxRestartDelay = 1min;
 /// The same while no server is known to be down. The outage may have ended already.
 constexpr uint64_t kMaxRunCountWithoutOutage = 3;
+constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -72,6 +73,19 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   wait_for_servers(services_.endpoint.get_now() + (waits_for_servers ? delay : Duration()),
                    awaits_named_node ? raised.node_name : "");
   return true;
+}
+
+void JobRun::schedule_stall_check(Instant loss_time) {
+  const auto check_stall = [this, loss_time] {
+    if (needs_claim_ || group_->tasks[0].live_attempts.empty()) return;
+    const AttemptId attempt{{services_.endpoint.get_node_id(), group_->first_serial},
+                            group_->tasks[0].live_attempts.front().number};
+    // A monitor may fire slightly before the dispatcher learns of the failure.
+    services_.host.is_waiting_uninformed(attempt, loss_time - kStallCheckInterval)
+        ? hand_over_job()
+        : schedule_stall_check(loss_time);
+  };
+  services_.endpoint.start_timer(kStallCheckInterval, bind_to_phase(check_stall));
 }
 
 void JobRun::wait_for_servers(Instant deadline, const std::string& node_name) {

@@ -32,6 +32,12 @@ void FenceService::issue_fence(const Fence& fence) {
   if (fence.kind == Fence::Kind::kJob) send_issued_fences();
 }
 
+void FenceService::forward_fence(NodeId peer, const Fence& fence) {
+  Bytes frame;
+  if (const auto entry = records_.find(fence); entry != records_.end()) write_fence(frame, *entry);
+  send_fences(peer, frame);
+}
+
 void FenceService::record_process_destination(NodeId node) {
   const Member* member = membership_.find_member(node);
   if ((member == nullptr || member->is_client) && node != endpoint_.get_node_id() &&

@@ -33,6 +33,8 @@ class FenceService final : public Service {
 
   /// Applies `fence` on this node at once, and on all others as soon as they are reachable.
   void issue_fence(const Fence& fence);
+  /// Sends `fence` to `peer` ahead of later frames, if it was issued here or received.
+  void forward_fence(NodeId peer, const Fence& fence);
   /// Call when this node starts a process on `node`. Gossip does not list clients, so if `node` is
   /// one, this node forwards every later fence to it.
   void record_process_destination(NodeId node);

@@ -216,10 +216,15 @@ AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
 
 void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kClaim);
+  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kAbsent);
   if (type == DispatcherFrame::kResults) return handle_results(source, reader);
-  handle_join(source, read_attempt_id(reader, services_.endpoint.get_node_id()),
-              type == DispatcherFrame::kClaim);
+  const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
+  if (type <= DispatcherFrame::kClaim)
+    return handle_join(source, id, type == DispatcherFrame::kClaim);
+  if (TaskAttempt* attempt = find_attempt(id).attempt) {
+    std::erase(attempt->occupied_nodes, source);
+    if (type == DispatcherFrame::kPresent) attempt->occupied_nodes.push_back(source);
+  }
 }
 
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
@@ -441,6 +446,8 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   task.exclusivity = Exclusivity::kNone;
   // The executor never got the permit, and no other node was sent one.
   if (cause == ResultKind::kNotFound && lost.joined_nodes.empty()) task.is_claimed = false;
+  // No permit is sent until the parent has the claim.
+  if (group->request_parent_claim) task.is_claimed = false;
 
   const auto fail = [&](const std::string& reason) {
     const FailureKind kind =
@@ -504,6 +511,9 @@ bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
   const bool may_resume = may_resume_attempts(peer);
+  const Member* member = services_.membership.find_member(peer);
+  const bool is_drained =
+      member != nullptr && member->is_draining && member->drain_backlog == DrainBacklog::kNone;
   Bytes resumed_ids;
   ByteWriter writer(resumed_ids);
   for (const AttemptId& id : attempts_by_peer_.list_keys(peer)) {
@@ -514,6 +524,9 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
     // Any other attempt may be waiting for its process on a joined node that has failed.
     if (is_resumable && location.attempt->node != peer) {
       location.group->has_lost_joined_node = true;
+      if (location.group->on_process_loss && !is_drained &&
+          std::erase(location.attempt->occupied_nodes, peer) > 0)
+        location.group->on_process_loss();
       continue;
     }
     if (is_resumable && may_resume) {

@@ -32,6 +32,8 @@ enum class DispatcherFrame : uint8_t {
   kResults,  ///< The results of any number of direct attempts.
   kJoin,     ///< The sender has processes of the attempt, and needs kPermit or kCancel in the end.
   kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
+  kPresent,  ///< The sender has live processes of the attempt of a job.
+  kAbsent,   ///< They have all exited or migrated.
 };
 
 enum class ResultKind : uint8_t {

@@ -114,6 +114,19 @@ bool JobComponent::has_job_state(const std::optional<JobUsers>& jobs) {
              is_job_object);
 }
 
+bool JobComponent::is_waiting_uninformed(const AttemptId& attempt, Instant since) {
+  Runtime& runtime = get_runtime();
+  bool is_waiting = false;
+  for (const OwnerPtr& owner : runtime.owners.list_attempt_owners(attempt.task, attempt.number)) {
+    if (owner->last_node_down_time.load() > since) return false;
+    owner->visit_pids([&](Value pid) {
+      const LockedProcess process = runtime.processes.find_process(pid);
+      is_waiting |= process && process->flags.wakes_on_message && !process->flags.is_ready;
+    });
+  }
+  return is_waiting;
+}
+
 bool JobComponent::can_start_job(const std::string& user) {
   return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
 }

@@ -26,6 +26,7 @@ class JobComponent final : private JobHost {
   RaisedValue describe_raised_value(const Payload& value) override;
   void fence_job(const std::string& name) override;
   bool has_job_state(const std::optional<JobUsers>& jobs) override;
+  bool is_waiting_uninformed(const AttemptId& attempt, Instant since) override;
   bool can_start_job(const std::string& user) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
 

@@ -167,6 +167,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   } else {
     get_task_component().add_permitted_process(owner);
   }
+  get_task_component().get_job_presence().report_arrival(owner);
   alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
   get_node().get_component<ProxyComponent>().get_console_relay().restore_backlog_positions(
       registrations, pid);

@@ -365,6 +365,7 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
     options.lineage = reader.read_fixed<uint64_t>();
     if (reader.read_byte() != 0) get_task_component().add_permitted_process(options.owner);
     get_task_component().add_remote_process(options.owner, signal.sender);
+    get_task_component().get_job_presence().report_arrival(options.owner);
   }
   // A link or monitor reports a refusal, so its parent is stopped only if it carries on regardless.
   const bool is_flood = (options.is_refused && options.watch == nullptr) ||

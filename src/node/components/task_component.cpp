@@ -275,6 +275,14 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
     executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
                                std::move(charge));
   };
+  const auto fence =
+      kind == ExitKind::kKilled ? get_runtime().owners.find_fence(owner.get_id()) : std::nullopt;
+  if (fence) {
+    // The fence may cover the caller too, so it precedes the result.
+    post_to_node([caller = owner.get_id().task.node, fence] {
+      get_fence_service().forward_fence(caller, *fence);
+    });
+  }
   // The output that was buffered for a client precedes the result.
   post_to_node([caller = owner.get_id().task.node, complete = std::move(complete)]() mutable {
     if (!is_client_node(get_node().get_membership(), caller)) return complete();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/tasks/task_executor.h"
+#include "node/components/job_presence_reporter.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -32,6 +33,7 @@ class TaskComponent final : private TaskHost {
   /// Call when a process of `owner` is spawned on this node or migrates here, if its attempt has
   /// the claim. The claim moves with the process, because the node that granted it may be gone.
   void add_permitted_process(const OwnerPtr& owner);
+  JobPresenceReporter& get_job_presence() { return job_presence_; }
   /// Whether `pid` belongs to an attempt that a drain of this node may have rerun elsewhere.
   bool may_abandon_process(Value pid) const;
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
@@ -55,6 +57,7 @@ class TaskComponent final : private TaskHost {
   TaskRelay relay_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
+  JobPresenceReporter job_presence_{services_.endpoint};
   JobProgressLookup find_job_progress_;
 };
 

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/exclusivity.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "process/accounting/map_throttle.h"
 #include "process/spin_lock.h"
 #include "value/value.h"
@@ -92,6 +93,8 @@ class Owner : public std::enable_shared_from_this<Owner> {
     return remote_processes_.contains(pid);
   }
 
+  /// When a link, monitor or request last told one of its processes that a node is down.
+  std::atomic<Instant> last_node_down_time = Instant::min();
   /// Of a task's first process, whose claim guards it.
   std::optional<MapThrottle::Member> throttle_member;
 

@@ -137,7 +137,7 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
     entry = owner ? std::next(entry) : owners.erase(entry);
   }
   OwnerPtr owner = std::make_shared<Owner>(id, intern_account(id));
-  owner->is_killed_ = killed_client_expiries_.contains(id.client) || has_matching_fence(id);
+  owner->is_killed_ = killed_client_expiries_.contains(id.client) || find_matching_fence(id);
   owners.emplace(hash, owner);
   return owner;
 }
@@ -157,18 +157,22 @@ void OwnerTable::remove_fence(const Fence& fence) {
   fences_.extract(fence);
 }
 
-bool OwnerTable::is_fenced(const OwnerId& id) {
+std::optional<Fence> OwnerTable::find_fence(const OwnerId& id) {
   const std::lock_guard guard(mutex_);
-  return has_matching_fence(id);
+  return find_matching_fence(id);
 }
 
-bool OwnerTable::has_matching_fence(const OwnerId& id) const {
-  if (fences_.empty()) return false;
+std::optional<Fence> OwnerTable::find_matching_fence(const OwnerId& id) const {
+  if (fences_.empty()) return std::nullopt;
   using enum Fence::Kind;
-  const auto is_task_fenced = [this](GlobalId task) { return fences_.contains({kTask, task}); };
-  return is_task_fenced(id.task) || std::ranges::any_of(id.enclosing_tasks, is_task_fenced) ||
-         fences_.contains({kScope, {id.client, id.scope}}) ||
-         fences_.contains({kJob, {}, id.job}) || fences_.contains({kUser, {}, id.user});
+  for (const Fence& fence :
+       {Fence{kUser, {}, id.user}, Fence{kJob, {}, id.job}, Fence{kScope, {id.client, id.scope}}}) {
+    if (fences_.contains(fence)) return fence;
+  }
+  for (const GlobalId task : id.enclosing_tasks) {
+    if (fences_.contains({kTask, task})) return Fence{kTask, task};
+  }
+  return fences_.contains({kTask, id.task}) ? std::optional(Fence{kTask, id.task}) : std::nullopt;
 }
 
 std::vector<OwnerPtr> OwnerTable::list_owners() {

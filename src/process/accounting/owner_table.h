@@ -31,7 +31,9 @@ class OwnerTable {
   /// New owners that match `fence` are born killed, until remove_fence() has been called as often.
   void add_fence(const Fence& fence);
   void remove_fence(const Fence& fence);
-  bool is_fenced(const OwnerId& id);
+  /// Returns the outermost fence that matches `id`.
+  std::optional<Fence> find_fence(const OwnerId& id);
+  bool is_fenced(const OwnerId& id) { return find_fence(id).has_value(); }
   std::vector<OwnerPtr> list_owners();
   /// The owners with this `task` and `attempt`, in constant time.
   std::vector<OwnerPtr> list_attempt_owners(GlobalId task, uint32_t attempt);
@@ -77,7 +79,7 @@ class OwnerTable {
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
   const std::shared_ptr<Account>& intern_account(const OwnerId& id);
   void update_share_limits(Instant now);
-  bool has_matching_fence(const OwnerId& id) const;
+  std::optional<Fence> find_matching_fence(const OwnerId& id) const;
 
   const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<Instant> last_decay_ = Clock::now();
