@@ -22,6 +22,11 @@ constexpr std::chrono::milliseconds kDepartureCheckInterval{500};
 /// For this long both nodes have the name, so a search that visits the new node first finds it.
 constexpr std::chrono::milliseconds kOverlapDuration{250};
 
+bool is_local_daemon(Value pid) {
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  return process && process->owner->get_id().client == kNoNode;
+}
+
 }  // namespace
 
 NameComponent::NameComponent(Node& node) : node_(node) {
@@ -36,6 +41,8 @@ NameComponent::NameComponent(Node& node) : node_(node) {
 Bytes NameComponent::encode_names(GlobalId pid) {
   Bytes names;
   if (!node_.get_membership().get_self().is_draining) return names;
+  // The mailbox of `pid` may report the exit of a daemon whose name has been announced.
+  if (is_local_daemon(make_pid(pid))) withdraw_ended_names();
   for (const std::string& name : get_runtime().names.list_names(make_pid(pid))) {
     ByteWriter(names).write_bytes(name);
     carried_names_.emplace(name, pid);
@@ -144,8 +151,7 @@ void NameComponent::announce_daemon_names(NodeId destination) {
   Bytes names;
   ByteWriter writer(names);
   for (const auto& [name, pid] : runtime.names.list_entries()) {
-    const LockedProcess process = runtime.processes.find_process(pid);
-    if (!process || process->owner->get_id().client != kNoNode) continue;
+    if (!is_local_daemon(pid)) continue;
     writer.write_bytes(name);
     writer.write_fixed(get_global_id(pid));
   }
@@ -154,6 +160,22 @@ void NameComponent::announce_daemon_names(NodeId destination) {
   if (names != announced_names_ ||
       (!names.empty() && node_.get_endpoint().get_now() >= announcement_renewal_time_))
     send_announcement(destination, std::move(names));
+}
+
+void NameComponent::withdraw_ended_names() {
+  Bytes names;
+  ByteWriter writer(names);
+  for (ByteReader reader(announced_names_); !reader.is_at_end();) {
+    const ByteView name = reader.read_bytes();
+    const auto pid = reader.read_fixed<GlobalId>();
+    // A process that has left may have exited at the destination.
+    if (!is_local_daemon(make_pid(pid)) ||
+        get_runtime().names.find_registered_name(intern_symbol(name)) != make_pid(pid))
+      continue;
+    writer.write_bytes(name);
+    writer.write_fixed(pid);
+  }
+  if (names != announced_names_) send_announcement(announcement_destination_, std::move(names));
 }
 
 void NameComponent::send_announcement(NodeId destination, Bytes names) {

@@ -50,6 +50,7 @@ class NameComponent {
 
   void send_name(const Registration& registration, NodeId fallback);
   void adopt_name(ReplyAddress address, ByteView request);
+  void withdraw_ended_names();
   void send_announcement(NodeId destination, Bytes names);
   void handle_announcement(ReplyAddress address, ByteView request);
   void schedule_departure_check();
