@@ -9,6 +9,7 @@
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
+#include "node/components/startup_component.h"
 #include "node/components/task_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/cell_migration_component.h"
@@ -144,6 +145,7 @@ void DrainComponent::continue_drain() {
   auto& names = node_.get_component<NameComponent>();
   names.continue_drain(daemon_destination_, listed_daemon_count_ > 0, status_.remaining);
   status_.notices = names.describe_conflicts();
+  node_.get_component<StartupComponent>().continue_drain(status_.remaining);
   node_.get_component<ProxyComponent>().get_console_relay().continue_drain(status_.remaining);
   for (const NodeId server :
        node_.get_component<SignalComponent>().get_signal_service().list_awaited_servers()) {

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::string_view kDescribeMethod = "startup.describe";
 constexpr std::string_view kStopMethod = "startup.stop";
+/// The request is the node field of a scope, and whether that node still has such processes.
+constexpr std::string_view kDrainReportMethod = "startup.report_drain";
 constexpr std::chrono::milliseconds kExitPollInterval{10};
 constexpr std::chrono::milliseconds kReturnPollInterval{100};
 
@@ -37,6 +39,10 @@ bool is_moved_from(uint64_t scope, const OwnerId& owner) {
          (owner.scope & (kNodeMask | kMovedFlag)) == ((scope & kNodeMask) | kMovedFlag);
 }
 
+bool is_unmoved_from(uint64_t node_hash, const OwnerId& owner) {
+  return is_startup_owner(owner) && (owner.scope & (kNodeMask | kMovedFlag)) == node_hash;
+}
+
 }  // namespace
 
 StartupComponent::StartupComponent(Node& node)
@@ -47,6 +53,15 @@ StartupComponent::StartupComponent(Node& node)
       Bytes(kStopMethod), [this](ReplyAddress address, ByteView request) {
         stop_moved_processes(address, ByteReader(request).read_fixed<uint64_t>());
       });
+  node.get_requests().register_method(Bytes(kDrainReportMethod),
+                                      [this](ReplyAddress address, ByteView request) {
+                                        ByteReader reader(request);
+                                        const auto node_hash = reader.read_fixed<uint64_t>();
+                                        partly_drained_nodes_.erase(node_hash);
+                                        if (reader.read_byte() != 0)
+                                          partly_drained_nodes_.insert(node_hash);
+                                        node_.get_requests().send_reply(address, {});
+                                      });
 }
 
 std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
@@ -81,8 +96,31 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
   return std::nullopt;
 }
 
+void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
+  const bool has_processes =
+      std::ranges::any_of(get_runtime().owners.list_owners(), [this](const OwnerPtr& owner) {
+        return is_unmoved_from(node_hash_, owner->get_id()) && !owner->get_id().is_task() &&
+               owner->get_process_count() > 0;
+      });
+  if (std::exchange(has_reported_processes_, has_processes) != has_processes) {
+    const Membership& membership = node_.get_membership();
+    for (const Member* server : membership.get_servers()) {
+      if (server->id == membership.get_self().id || membership.is_down(server->id)) continue;
+      ++pending_report_count_;
+      node_.get_requests().send_request(server->id, kDrainReportMethod,
+                                        encode_fields(node_hash_, has_processes),
+                                        [this](std::optional<ByteView> reply) {
+                                          --pending_report_count_;
+                                          if (!reply) has_reported_processes_.reset();
+                                        });
+    }
+  }
+  if (pending_report_count_ > 0)
+    remaining.emplace_back("an unconfirmed report on the --load program");
+}
+
 void StartupComponent::mark_eviction(OwnerId& owner) const {
-  if (is_startup_owner(owner) && (owner.scope & (kNodeMask | kMovedFlag)) == node_hash_)
+  if (is_unmoved_from(node_hash_, owner))
     owner.scope |= has_program_ended_ ? kMovedFlag : kMovedFlag | kIncompleteFlag;
 }
 
@@ -140,6 +178,8 @@ void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView r
     const bool is_adoptable = owner->get_id().scope == (scope | kMovedFlag);
     state = std::max(state, is_adoptable ? RunState::kAdoptable : RunState::kObsolete);
   }
+  if (state == RunState::kAbsent) partly_drained_nodes_.erase(scope & kNodeMask);
+  if (partly_drained_nodes_.contains(scope & kNodeMask)) state = RunState::kObsolete;
   Bytes reply = encode_fields(state);
   ByteWriter writer(reply);
   for (const auto& [name, pid] : runtime.names.list_entries()) {

@@ -15,7 +15,7 @@ namespace alate {
 /// 1. The program's processes and their descendants have an OwnerId::scope that identifies the
 ///    node's name and the program's text, and records whether a drain has moved them.
 /// 2. At the next start the moved processes are adopted, and the program does not run, if its text
-///    is the same, it had ended, and each of them kept its registered names.
+///    is the same, it had ended, each of them kept its registered names, and none was left behind.
 /// 3. Otherwise they have exited before the program runs. A server that is unreachable then is
 ///    told to stop them when it returns.
 class StartupComponent {
@@ -25,6 +25,10 @@ class StartupComponent {
   /// Returns the scope in which to run the program `text`, or nothing if its earlier run is
   /// adopted. Blocks. Not for a worker thread.
   std::optional<uint64_t> prepare_program(ByteView text);
+
+  /// As Service::continue_drain(). Tells the other servers whether processes of the program are
+  /// still here.
+  void continue_drain(std::vector<std::string>& remaining);
 
   // These are thread-safe.
   void record_program_end() { has_program_ended_ = true; }
@@ -45,6 +49,9 @@ class StartupComponent {
   Node& node_;
   const uint64_t node_hash_;
   std::atomic<bool> has_program_ended_ = false;
+  std::optional<bool> has_reported_processes_ = false;  // Empty after a failed report.
+  size_t pending_report_count_ = 0;
+  std::set<uint64_t> partly_drained_nodes_;  // Their values of `node_hash_`.
 };
 
 }  // namespace alate
