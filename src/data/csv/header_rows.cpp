@@ -1,6 +1,8 @@
 #include "data/csv/header_rows.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 #include <span>
 
@@ -135,12 +137,23 @@ bool has_numeric_level(std::span<const Row> rows) {
          may_name_index(rows[0], rows[2]);
 }
 
-/// Whether `row`, which continues_header() accepts, may instead be data: its text is identifiers
-/// such as "B020QX2" or "BP" above integers, and is not a unit for each column of numbers.
+/// Whether `text` is one word with a digit or without lowercase letters, as "A-100" and "BP" are.
+bool is_identifier(std::string_view text) {
+  namespace algorithm = boost::algorithm;
+  return std::ranges::all_of(text, algorithm::is_alnum() || algorithm::is_any_of("-._")) &&
+         (std::ranges::any_of(text, is_ascii_digit) ||
+          std::ranges::none_of(text, algorithm::is_lower()));
+}
+
+/// Whether `row`, which continues_header() accepts, may instead be data with identifiers above
+/// integers. Short ones beside an empty first cell, such as "FY24", are labels.
 bool may_hold_identifiers(const Row& top, const Row& row, std::span<const Row> data) {
+  constexpr size_t kMaxLabelSize = 6;
+  constexpr std::string_view kIdentifierNouns[] = {"ticker", "symbol", "code"};
   if (needs_lower_row(top, row)) return false;
   bool has_only_units = true;
   bool has_unlabelled_numbers = false;
+  bool has_key = false;
   for (size_t index = 0; index < row.fields.size(); ++index) {
     const CsvField& field = row.fields[index];
     uint32_t traits = 0;
@@ -149,15 +162,15 @@ bool may_hold_identifiers(const Row& top, const Row& row, std::span<const Row> d
       has_unlabelled_numbers |= (traits & kCellNumber) != 0;
       continue;
     }
-    const auto is_identifier_byte = [](char byte) {
-      return is_ascii_digit(byte) || std::isupper(static_cast<uint8_t>(byte)) != 0;
-    };
-    if ((traits & ~(kCellText | kCellNumber | kCellZeroPadded)) != 0 ||
-        !std::ranges::all_of(field.text, is_identifier_byte))
+    if ((traits & ~(kCellText | kCellNumber | kCellZeroPadded)) != 0 || !is_identifier(field.text))
       return false;
     has_only_units &= is_unit_label(field.text);
+    has_key |= index == 0 || field.text.size() > kMaxLabelSize ||
+               std::ranges::any_of(kIdentifierNouns, [&](auto noun) {
+                 return boost::algorithm::iends_with(top.fields[index].text, noun);
+               });
   }
-  return !has_only_units || (is_text(row.fields[0]) && has_unlabelled_numbers);
+  return has_key && (!has_only_units || has_unlabelled_numbers);
 }
 
 [[noreturn]] void throw_unclear_row(const Row& row, size_t header_row_count,

@@ -266,10 +266,14 @@ ColumnMask find_labelled_columns(std::span<const SampleRow> rows, size_t index) 
 bool supersedes_upper_rows(std::span<const SampleRow> rows, size_t index, size_t data_width) {
   // The first data row can have a comment in a column without a name.
   const SampleRow& previous = rows[index - 1];
-  if (rows[index].width > data_width && !rows[index].follows_blank_row &&
-      previous.filled_count == data_width && previous.has_only_names() &&
-      !previous.is_marked_title() &&
-      previous.common_name_mask.count() + (data_width > 2) > rows[index].common_name_mask.count()) {
+  const size_t upper_name_count = previous.common_name_mask.count();
+  const size_t lower_name_count = rows[index].common_name_mask.count();
+  const bool may_be_header =
+      previous.filled_count == data_width
+          ? upper_name_count + (data_width > 2) > lower_name_count
+          : previous.filled_count + 1 == data_width && upper_name_count > lower_name_count + 1;
+  if (may_be_header && rows[index].width > previous.width && !rows[index].follows_blank_row &&
+      previous.has_only_names() && !previous.is_marked_title()) {
     throw_unclear_header(previous, rows[index]);
   }
   const ColumnMask labelled_columns = find_labelled_columns(rows, index);
