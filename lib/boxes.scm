@@ -53,15 +53,33 @@
          (dynamic-wind
           (lambda () #f)
           (lambda ()
-            ;; The caller's handlers may block, so they run after the update has been abandoned.
+            ;; The caller's handlers may block, so they run after the box has been unlocked.
             (with-exception-handler
-             (lambda (raised) (%end-update!) (raise raised))
-             (lambda () (%commit-update! box (procedure (%get-updated-content box))))))
+             %abandon-update
+             (lambda ()
+               (let ((content (%get-updated-content box)))
+                 (%set-handlers! (cons (lambda (raised) (%suspend-update box content raised))
+                                       (cdr (%get-handlers))))
+                 (%commit-update! box (procedure content))))))
           %end-update!))
         ((%shared-cell? box) (%update-proxy-box! box procedure update!))
         (else (let ((content (procedure (unbox box))))
                 (set-box! box content)
                 content))))
+
+(define (%abandon-update raised)
+  (%end-update!)
+  (raise raised))
+
+;;; Passes `raised` to the caller's handler. If that returns, the update continues, provided that
+;;; `box` still holds `content`.
+(define (%suspend-update box content raised)
+  (%end-update!)
+  (let ((results (%call-handler raised)))
+    (%set-handlers! (cons %abandon-update (%get-handlers)))
+    (unless (and (%begin-update! box) (eqv? content (%get-updated-content box)))
+      (error "box-update!: the box was written or moved during the exception handler for" raised))
+    results))
 
 ;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
 ;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
