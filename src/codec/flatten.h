@@ -14,11 +14,14 @@ constexpr CopyPolicy make_send_policy(SendOptions options) {
   using enum SegmentKind;
   if (options.is_migration) return {.copies_process_state = true};
   if (options.shares_datasets) {
-    return {.referenced_kinds = {kFrozen, kSnapshot, kDataset}, .uses_snapshots = true};
+    return {.referenced_kinds = {kFrozen, kSnapshot, kDataset},
+            .uses_snapshots = true,
+            .resolves_promises = true};
   }
   return {.referenced_kinds = options.keeps_read_only ? SegmentKindSet::all_except({kCopyOnWrite})
                                                       : SegmentKindSet{kFrozen, kSnapshot},
-          .uses_snapshots = true};
+          .uses_snapshots = true,
+          .resolves_promises = true};
 }
 
 /// Those of the literals of the code in `copy` that its data may reach too, with their parts.

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "codec/promise_copies.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
@@ -82,6 +83,7 @@ struct GraphCopy::Buffers {
     Value first_pointer;
     size_t cost = 0;
     bool is_referenced = false;
+    bool has_forced_promise = false;
   };
 
   ScratchRegion words;
@@ -284,7 +286,10 @@ Value GraphCopy::copy_environment(Value object) {
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
     if (is_migrated_overlay || !should_reference_part(*segment, pointer)) {
-      return copies[pointer] = append_object(pointer, *pointer.get_address());
+      const Value copy = append_object(pointer, *pointer.get_address());
+      if (policy_.resolves_promises && has_type(pointer, ObjectType::kPromise) && !copy.is_false())
+        initialize_slot(resolve_offset(copy, begin_), 0, resolve_promise_state(pointer));
+      return copies[pointer] = copy;
     }
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&
              buffers_.segment_visits.try_emplace(segment).second) {
@@ -316,7 +321,7 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
   }
   auto& visit =
       buffers_.segment_visits.try_emplace(&segment, Buffers::SegmentVisit{pointer}).first->second;
-  if (visit.is_referenced) return true;
+  if (visit.is_referenced || visit.has_forced_promise) return visit.is_referenced;
 
   const bool has_copied_objects = visit.cost != 0;
   const size_t budget =
@@ -329,6 +334,8 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
     segment.wasted_copy_cost += budget;
     segment.large_part_root.store(visit.first_pointer, std::memory_order_relaxed);
   }
+  visit.has_forced_promise = policy_.resolves_promises && has_forced_promise(segment);
+  if (visit.has_forced_promise) return false;
   visit.is_referenced = true;
   needs_restart_ |= has_copied_objects;
   add_finding().large_segments.push_back(&segment);

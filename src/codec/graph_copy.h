@@ -62,6 +62,8 @@ struct alignas(8) CopyPolicy {
   /// Whether each unshared cell and bound environment is replaced by a Marker with its index in
   /// Findings::kept_objects, for a copy that stays in the same heap.
   bool keeps_private_state = false;
+  /// Whether the copy of a read-only promise has the value that the running process computed.
+  bool resolves_promises = false;
 };
 
 /// The one traversal of value graphs: Cheney's algorithm into a FlatGraph, without recursion. It

@@ -58,6 +58,7 @@ class Machine final : public CallContext, private RootScanner {
     stack_.release_extension();
     fiber_ = nullptr;
   }
+  bool is_attached() const { return fiber_ != nullptr; }
   /// Frees the fiber's heap and frames, and detaches.
   void discard();
 

@@ -21,8 +21,8 @@
 namespace alate {
 namespace {
 
-constexpr CopyPolicy kSelfContainedPolicy = {.referenced_kinds = {},
-                                             .references_large_parts = false};
+constexpr CopyPolicy kSelfContainedPolicy = {
+    .referenced_kinds = {}, .references_large_parts = false, .resolves_promises = true};
 
 CopyPolicy make_freeze_policy(SegmentKind kind) {
   using enum SegmentKind;
@@ -253,8 +253,10 @@ bool is_frozen(Value value) {
 }
 
 Value thaw_value(Heap& heap, Value value) {
-  GraphCopy copy(
-      {.referenced_kinds = {}, .references_large_parts = false, .keeps_private_state = true});
+  GraphCopy copy({.referenced_kinds = {},
+                  .references_large_parts = false,
+                  .keeps_private_state = true,
+                  .resolves_promises = true});
   Value root = copy.add_root(value);
   copy.restore_source();
   if (const LiteralSet literals = find_kept_literals(copy, root); !literals.empty()) {

@@ -3,6 +3,7 @@
 #include "process/workers/worker.h"
 
 #include "base/resource_usage.h"
+#include "codec/promise_copies.h"
 
 namespace alate {
 namespace {
@@ -26,6 +27,10 @@ Worker::Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status)
 
 void Worker::run_until_stopped() {
   current_worker_ = this;
+  set_process_local_reader([this](Value key) {
+    return ProcessLocal{&get_heap(),
+                        machine_.is_attached() ? machine_.get_process_local(key) : kFalse};
+  });
   block_allocator_.attach_thread();
   get_priority().attach_thread();
   const CallLimits::Scope limits(this);

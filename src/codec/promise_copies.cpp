@@ -1,0 +1,39 @@
+#include "codec/promise_copies.h"
+
+#include "data/hash_table.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+thread_local std::function<ProcessLocal(Value)> process_local_reader;
+
+ProcessLocal find_promise_copies() {
+  static const Value key = intern_permanent_symbol("%promise-copies");
+  return process_local_reader ? process_local_reader(key) : ProcessLocal();
+}
+
+}  // namespace
+
+void set_process_local_reader(std::function<ProcessLocal(Value key)> reader) {
+  process_local_reader = std::move(reader);
+}
+
+Value resolve_promise_state(Value promise) {
+  const Value state = load_slot(promise, 0);
+  const auto [heap, copies] = find_promise_copies();
+  if (!is_shared_pointer(state) || !HashTableRef::matches(copies)) return state;
+  const Value copy = HashTableRef(copies).find_value(*heap, state);
+  return copy == kAbsent ? state : load_slot(copy, 0);
+}
+
+bool has_forced_promise(const SegmentInstance& segment) {
+  const Value copies = find_promise_copies().content;
+  if (!HashTableRef::matches(copies)) return false;
+  bool is_found = false;
+  HashTableRef(copies).visit_entries(
+      [&](Value state, Value) { is_found |= segment.get_offset(state) < segment.get_size(); });
+  return is_found;
+}
+
+}  // namespace alate
