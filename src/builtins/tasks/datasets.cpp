@@ -2,7 +2,7 @@
 #include <vector>
 
 #include "builtins/tasks/task_support.h"
-#include "codec/segments/freeze.h"
+#include "codec/stored/dataset_layout.h"
 #include "codec/stored/equality_digest.h"
 #include "codec/wire/wire.h"
 #include "data/equality.h"
@@ -103,8 +103,7 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
   if (!has_started_request()) {
     if (!acquire_exclusive_run(Exclusivity::kDatasetPut)) return call.suspend();
     if (node_names) request.holders = resolve_holders(*node_names);
-    const Value frozen =
-        freeze_value(heap, value, SegmentKind::kDataset, "the dataset " + request.name);
+    const Value frozen = freeze_in_stored_layout(heap, value, request.name);
     request.payload = encode_frozen(frozen);
     request.digest = compute_equality_digest(frozen);
   }

@@ -9,8 +9,14 @@
 namespace alate {
 
 /// The result includes the code and segments of `payload`. It names a node-bound value by its id,
-/// and does not keep it alive. `equal?` values may have different encodings.
+/// and does not keep it alive. `equal?` values may have different encodings. The dataset objects
+/// that a job's thunk refers to keep their identity in a decoding with SegmentKind::kTaskCapture.
 Bytes encode_stored_value(const Payload& payload);
+
+/// The SegmentInstance::get_subject of the dataset `name`, from which its identity is derived.
+inline std::string format_dataset_subject(std::string_view name) {
+  return "the dataset " + std::string(name);
+}
 
 /// With SegmentKind::kCopyOnWrite the result is as from encode_value. With a read-only `kind` it is
 /// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version. The

@@ -3,8 +3,10 @@
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/segments/source_identities.h"
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
+#include "codec/wire/node_blob.h"
 #include "codec/wire/object_validation.h"
 #include "codec/wire/wire.h"
 #include "codec/zigzag.h"
@@ -137,8 +139,13 @@ class StoredReader {
 
   Value read_node_object(StoredDefinition tag) {
     switch (tag) {
-      case StoredDefinition::kSymbol:
-        return intern_symbol(reader_.read_bytes());
+      case StoredDefinition::kSymbol: {
+        const ByteView key = reader_.read_bytes();
+        if (!key.starts_with(kDatasetAnnotation)) return intern_symbol(key);
+        if (default_kind_ == SegmentKind::kTaskCapture)
+          annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
+        return kFalse;
+      }
       case StoredDefinition::kRecordType:
         return RecordType::intern_key(reader_.read_bytes()).get_value();
       case StoredDefinition::kNamedProcedure:
@@ -194,7 +201,9 @@ class StoredReader {
 
   void read_graph() {
     const SegmentKind kinds[] = {default_kind_, SegmentKind::kFrozen, SegmentKind::kLiteral};
-    const SegmentKind kind = get_element(kinds, reader_.read_byte());
+    SegmentKind kind = get_element(kinds, reader_.read_byte());
+    const std::optional<uint64_t> dataset_id = std::exchange(annotated_id_, std::nullopt);
+    if (dataset_id) kind = SegmentKind::kDataset;
     const size_t object_count = reader_.read_count();
     const ByteReader shapes = reader_;
     const auto visit_shapes = [&](Value* words, const auto& visit) {
@@ -210,8 +219,12 @@ class StoredReader {
     segment.is_in_traversal_order = false;
     segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kTaskCapture;
     if (kind == SegmentKind::kFrozen) segment.id = definitions_.size();  // The same at each read.
-    if (kind == SegmentKind::kDataset && !dataset_name_.empty())
-      segment.assign_dataset_identity(dataset_name_);
+    if (kind == SegmentKind::kDataset && !dataset_name_.empty()) {
+      const std::string subject = format_dataset_subject(dataset_name_);
+      segment.set_subject(subject);
+      segment.assign_dataset_identity(subject);
+    }
+    if (dataset_id) assign_source_identity(segment, *dataset_id);
     Value* const base = segment.get_incomplete_words().data();
     const size_t first_index = definitions_.size();
     next_index_ = first_index + 1;
@@ -226,9 +239,24 @@ class StoredReader {
     }
     const std::span<const Value> objects = std::span(definitions_).subspan(first_index);
     for (const Value object : objects) check_contents(object.get_address(), base);
+    bool has_hash_table = false;
     for (const Value object : objects) {
-      if (has_type(object, ObjectType::kHashTable)) HashTableRef(object).index_placed_entries();
+      if (!has_type(object, ObjectType::kHashTable)) continue;
+      HashTableRef(object).index_placed_entries();
+      has_hash_table = true;
     }
+    if (kind != SegmentKind::kDataset || !segment.has_identity) return;
+    // The writer's order is that of a FlatGraph, except that a table's storage follows it directly.
+    segment.is_in_traversal_order = !has_hash_table && next_index_ == definitions_.size();
+    intern_dataset_segment(segment, std::span(definitions_).subspan(first_index));
+  }
+
+  /// Redirects `objects`, those of `segment`, to this node's earlier copy of it, if there is one.
+  static void intern_dataset_segment(const SegmentInstance& segment, std::span<Value> objects) {
+    const BlobPtr blob = NodeBlob::find_published(obtain_blob(segment).get_hash());
+    const SegmentInstance& interned = NodeBlob::from_pointer(blob).find_segment()->obtain_instance(
+        SegmentKind::kDataset, [](const SegmentInstance&) { return false; });
+    for (Value& object : objects) object = interned.get_object(segment.get_offset(object));
   }
 
   size_t read_word_count(size_t object_count) {
@@ -299,7 +327,8 @@ class StoredReader {
   const SegmentKind default_kind_;
   const std::string_view dataset_name_;
   std::vector<Value> definitions_;
-  size_t next_index_ = 0;  ///< What StoredReference::kNextObject names.
+  std::optional<uint64_t> annotated_id_;  ///< From a kDatasetAnnotation, for the next graph.
+  size_t next_index_ = 0;                 ///< What StoredReference::kNextObject names.
 };
 
 }  // namespace

@@ -29,6 +29,9 @@ inline constexpr std::string_view kStoredMagic = "ALATEVAL";
 inline constexpr uint64_t kStoredVersion = 1;
 /// Zero bytes precede a raw array, so that its offset in the file is a multiple of this.
 inline constexpr size_t kStoredAlignment = 8;
+/// A kSymbol whose key is this, which is not UTF-8, and a little-endian SegmentInstance::id is an
+/// annotation that nothing refers to: the kGraph after it is the whole of that dataset segment.
+inline constexpr std::string_view kDatasetAnnotation = "\xFF-dataset";
 
 enum class StoredDefinition : uint8_t {
   kRoot = 0,

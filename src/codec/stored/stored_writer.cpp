@@ -9,6 +9,7 @@
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/buffered_writer.h"
+#include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
 #include "codec/zigzag.h"
 #include "data/hash_table.h"
@@ -79,7 +80,8 @@ class DefinitionSet {
     }
   };
 
-  explicit DefinitionSet(Value root) {
+  /// Adds what `root` reaches, in breadth-first order.
+  void add_root(Value root) {
     add_value(root, top_);
     for (; !pending_objects_.empty(); pending_objects_.pop_front()) {
       Definition& referrer = obtain_definition(pending_objects_.front(), top_);
@@ -123,10 +125,34 @@ class DefinitionSet {
           std::calloc(definition->segment->get_words().size() / 2, sizeof(uint32_t))));
       if (!definition->positions) throw std::bad_alloc();
       total_segment_size_ += definition->segment->get_size();
+      if (definition->segment->get_kind() == SegmentKind::kDataset)
+        datasets_.push_back(definition.get());
     } else if (Code::matches(pointer)) {
       pending_objects_.push_back(pointer);
     }
     return *definition;
+  }
+
+  /// Lists the dataset segments to store whole. Their unreachable objects take at most
+  /// kMaxUnreachableSize more than the reachable ones.
+  std::vector<const SegmentInstance*> select_whole_datasets() const {
+    constexpr size_t kMaxUnreachableSize = size_t{16} << 20;
+    std::vector<const SegmentInstance*> segments;
+    size_t budget = kMaxUnreachableSize;
+    for (const Definition* definition : datasets_) {
+      size_t size = 0;
+      for (const Value object : definition->objects) {
+        size +=
+            sizeof(Value) * (HashTableRef::matches(object)
+                                 ? HashTableRef::count_placed_words(HashTableRef(object).get_size())
+                                 : get_object_word_count(*object.get_address()));
+      }
+      budget += size;
+      if (definition->segment->get_size() > size + budget) continue;
+      budget = size + budget - definition->segment->get_size();
+      segments.push_back(definition->segment);
+    }
+    return segments;
   }
 
   size_t get_total_segment_size() const { return total_segment_size_; }
@@ -147,13 +173,20 @@ class DefinitionSet {
 
   boost::unordered_flat_map<const NodeObject*, std::unique_ptr<Definition>> definitions_;
   Definition top_;
+  std::vector<const Definition*> datasets_;
   std::deque<Value> pending_objects_;
   size_t total_segment_size_ = 0;
 };
 
 class StoredWriter {
  public:
-  StoredWriter(Value root, Bytes& output) : root_(root), definitions_(root), output_(output) {}
+  /// Each of `whole_datasets` is written as in its own file, after a kDatasetAnnotation.
+  StoredWriter(Value root, std::span<const SegmentInstance* const> whole_datasets, Bytes& output)
+      : root_(root), whole_datasets_(whole_datasets), output_(output) {
+    for (const SegmentInstance* segment : whole_datasets)
+      definitions_.add_root(segment->get_first_object());
+    definitions_.add_root(root);
+  }
 
   void write_file() {
     output_.reserve(definitions_.get_total_segment_size() * 9 / 8);
@@ -163,6 +196,8 @@ class StoredWriter {
       current_ = definition;
       next_position_ = 1;
       if (definition->segment != nullptr) {
+        if (std::ranges::count(whole_datasets_, definition->segment) != 0)
+          write_dataset_annotation(*definition->segment);
         definition->first_index = std::exchange(count_, count_ + definition->objects.size());
         write_graph(*definition);
       } else {
@@ -224,6 +259,13 @@ class StoredWriter {
   void write_text_definition(StoredDefinition tag, ByteView text) {
     writer_.write_fixed(tag);
     writer_.write_bytes(text);
+  }
+
+  void write_dataset_annotation(const SegmentInstance& segment) {
+    Bytes key(kDatasetAnnotation);
+    ByteWriter(key).write_fixed(obtain_blob(segment.get_primary()).read_origin_id());
+    write_text_definition(StoredDefinition::kSymbol, key);
+    ++count_;
   }
 
   void write_node_object(const NodeObject& object) {
@@ -370,6 +412,7 @@ class StoredWriter {
   }
 
   const Value root_;
+  const std::span<const SegmentInstance* const> whole_datasets_;
   DefinitionSet definitions_;
   Bytes& output_;
   BufferedWriter writer_{output_};
@@ -379,12 +422,32 @@ class StoredWriter {
   boost::unordered_flat_map<Opcode, uint64_t> opcode_indexes_;
 };
 
+std::vector<const SegmentInstance*> select_whole_datasets(Value root) {
+  DefinitionSet definitions;
+  definitions.add_root(root);
+  return definitions.select_whole_datasets();
+}
+
+/// A task's procedure and context are the only value that is sent with a read-only capture.
+bool is_task_procedure(Value root) {
+  const SegmentInstance* segment =
+      root.is_pair() ? SegmentInstance::find_containing(get_car(root)) : nullptr;
+  return segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture;
+}
+
 }  // namespace
 
 Bytes encode_stored_value(const Payload& payload) {
   const MutatorScope scope;
+  Value root = decode_frozen(payload, SegmentKind::kDataset);
+  std::vector<const SegmentInstance*> whole_datasets;
+  if (is_task_procedure(root)) {
+    // With this kind, the mutable parts of `payload` are not taken for datasets.
+    root = decode_frozen(payload, SegmentKind::kTaskCapture);
+    whole_datasets = select_whole_datasets(root);
+  }
   Bytes output;
-  StoredWriter(decode_frozen(payload, SegmentKind::kDataset), output).write_file();
+  StoredWriter(root, whole_datasets, output).write_file();
   return output;
 }
 

@@ -1,0 +1,13 @@
+# The rerun of a job saw a copy of the dataset that its thunk captured
+
+- **Found by:** An independent model tester.
+- **Symptom:** A job that compared captured rows with those of `dataset-ref` by `eq?` had another result after a drain.
+- **Cause:** A capture refers to a large part of a dataset in place, but the stored thunk had only the reachable objects, without
+  the segment's identity.
+- **Fix:** The stored thunk has the whole segment, in the order of the dataset's own file, after an annotation with its id. Decoding
+  it gives the dataset's hash. The annotation is an unreferenced symbol, so the format version stays 1.
+- **Cost:** The thunk's file can grow by 16 MB plus the size of the captured parts.
+- **Limits:** A dataset whose uncaptured remainder exceeds that is still stored as a copy of the part, as in thunks of earlier releases.
+  Storing it whole would let a few thousand rows add gigabytes to each job.
+- **Tests:** `job_rerun_breaks_identity_with_dataset` and `job_rerun_keeps_identity_of_dataset_parts` in `tests/cases/datasets`;
+  `job_rerun_copies_part_of_large_dataset` is an expected failure.
