@@ -21,11 +21,24 @@ void remove_losses(Process& process, Value target) {
                 [&](const Loss& loss) { return loss.target == target; });
 }
 
+/// The target may have migrated since the loss.
+std::string find_failed_node_name(Process& process, Value target) {
+  {
+    const std::lock_guard guard(process.lock);
+    for (const Loss& loss : process.get_extension().losses) {
+      if (loss.target == target && !loss.is_refusal())
+        return std::string(get_symbol_name(loss.node_name.get_value()));
+    }
+  }
+  return find_process_node_name(target);
+}
+
 void check_send_status(Process& process, Value target, SendStatus status) {
   if (status < SendStatus::kNodeDown) return;
+  const std::string node_name = find_failed_node_name(process, target);
   remove_losses(process, target);
   if (status == SendStatus::kRefused) throw_refusal_error();
-  throw_node_down_error(find_process_node_name(target), ErrorOutcome::kNotApplied);
+  throw_node_down_error(node_name, ErrorOutcome::kNotApplied);
 }
 
 SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) {
