@@ -7,5 +7,6 @@
   just woken.
 - **Fix:** For 30 s after a wake, a client repeats such a query while it fails with node-down.
 - **Cost:** In those 30 s, a real loss of the quorum or of the holders is reported late, also beyond the timeout of `job-result`.
-- **Not fixed:** A new `call`, put or submission raises node-down until the network has returned.
+- **Not fixed:** A new `call` or submission raises node-down until the network has returned.
+  `client_wake_fails_job_submit` is an expected failure. No fix was attempted.
 - **Tests:** `tests/cases/tasks/client_wake_fails_job_result.py`

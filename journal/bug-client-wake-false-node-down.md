@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Tests:** tests/cases/messages/client_wake_false_node_down.py
 - **Not fixed:** a request that was already in transit when the client fell asleep still raises node-down with the outcome `unknown`.
+  `client_sleep_fails_cell_request_in_transit` is an expected failure. No fix was attempted.

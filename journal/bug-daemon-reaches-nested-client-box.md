@@ -8,3 +8,4 @@
 - **Cost:** One read per reachable cell, and one more encoding of the thunk for a daemon, or for a job that reaches a node-bound object.
 - **Tests:** tests/cases/messages/daemon_reaches_nested_client_box.scm, job_reaches_nested_client_box.scm
 - **Not checked:** the values of a server's weak table, a cell whose home is down, and what is stored in a cell after the call.
+  `daemon_reaches_client_box_in_weak_table` is an expected failure. No fix was attempted.

@@ -8,3 +8,4 @@
 - **Cost:** None.
 - **Tests:** tests/cases/messages/exited_client_monitor_hides_daemon_error.py
 - **Not fixed:** for about a minute after a client is killed with SIGKILL, a server that does not watch it may still count its monitors.
+  `killed_client_monitor_hides_daemon_error` is an expected failure. No fix was attempted.

@@ -7,4 +7,5 @@
   those left in place. A large segment that points to one is sent with its literals.
 - **Cost:** Such a literal arrives read-only. A send with both literals and closures traverses its code.
 - **Limits:** Code that is reached only through two nested frozen values is not searched.
+  `literal_sharing_lost_in_nested_frozen_value` is an expected failure. No fix was attempted.
 - **Test:** `tests/cases/values/literal_sharing_lost.scm`.

@@ -7,6 +7,5 @@
 - **Fix:** A younger copy is outdated only if no write can explain the difference: the current value is unsent or immutable, or is another cell or
   other code.
 - **Cost:** A read of a remote cell misses redefined mutable data once the new data has been sent. The `define` still warns.
-- **Still open:** `redefinition_misses_sent_mutable_data`. If a task or `box-update!` stored the procedure in the remote box, there is no warning, and
-  the read misses the redefinition even if the new data was not sent.
+- **Later:** [Another fix](bug-redefinition-misses-remote-box.md) covers `redefinition_misses_sent_mutable_data`, and lists what remains.
 - **Test:** `tests/cases/values/mutation_after_reload_is_taken_for_redefinition.py`.

@@ -2,20 +2,20 @@
 
 A model listed 53 places where the docs of 2491d04 promised less than the brief or contradicted each other. Another model compared each with
 the docs, tests and journal of version 0.3.0. It ran X6, X23, X26, X31 and X46 on real processes; the other verdicts come from reading.
-A *limit* is inherent or by design. An exception with several parts has the verdict of its worst part. 6 are fixed, 14 are bugs and 33 are limits.
+A *limit* is inherent or by design. An exception with several parts has the verdict of its worst part. 8 are fixed, 13 are bugs and 32 are limits.
 
 | Id | Exception | Verdict |
 | --- | --- | --- |
-| X1 | A report takes over 5 s when a migration overlaps a second fault | Bug. The crash cases are fixed; a one-way partition that overlaps another remains. |
+| X1 | A report takes over 5 s when a migration overlaps a second fault | Bug. The crash cases are fixed; a one-way partition that overlaps another remains, as does `HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns`. |
 | X2 | False node-down in a split on saturated machines; a link of two migrating processes breaks | Bug. The link and one cause in a split are fixed; 150 loaded nodes were not run again for this review. |
 | X3 | A dataset task or `job-result` fails in a split | Bug. Several causes are fixed, and [it did not reproduce](bug-splits-and-floods-not-reproduced.md) on idle machines. |
 | X4 | A job without effects fails for good in a split | [Fixed](bug-known-job-fails-in-split.md). |
 | X5 | Dataset work stays delayed after a split | Bug, without a test. |
-| X6 | Node-down after up to 10 s when every server stops | Bug. Puts, submissions, drops and listings now raise within 4.5 s, and a task within 5 s: `late_error_when_every_server_is_paused`. |
+| X6 | Node-down after up to 10 s when every server stops | Fixed. Puts, submissions, drops and listings now raise within 4.5 s, and a task within 5 s: `late_error_when_every_server_is_paused`. |
 | X7 | A lost plain `send` is reported late or not at all | Limit. A client that exits is now told. |
 | X8 | A mailbox dies with its process | Limit. |
 | X9 | A gap after a report; a plain `recv` names no sender | Limit. |
-| X10 | Sharing holds within one send | Limit. Equal frozen values and cell contents are no longer merged. |
+| X10 | Sharing holds within one send | Bug. Equal frozen values and cell contents are no longer merged, except in `huge_private_copies_are_aliased_in_cell`. |
 | X11 | Sending changes mutability | Limit. |
 | X12 | Continuations are copied; daemons may not reach a client's cell | Limit. |
 | X13 | Reads from a local copy | Fixed: every read goes to the home. |
@@ -26,17 +26,17 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X18 | Node-down for a live process after its former node crashes | Limit. |
 | X19 | What cannot migrate | Limit. |
 | X20 | A migrating or overloaded watcher sees a report late | Limit. |
-| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes. |
+| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes or behind a firewall that rejects connections. |
 | X22 | Some large structures are copied per send | Limit. |
 | X23 | Read-only closures keep a redefined built-in | Limit. A frozen closure still does. |
 | X24 | Many separate `alate node` processes fail at scale | Bug, without a test. |
 | X25 | A holder of the secret is trusted | Limit. |
-| X26 | Updates are lost through indirect reads | Bug. The listed paths are checked, but `lost_update_through_setter_after_second_read` and `lost_update_through_message_from_parameter` lose an update with no error. |
+| X26 | Updates are lost through indirect reads | Bug. The listed paths are checked, but those under the limits of shared-cells.md lose an update with no error. |
 | X27 | "A minority" of machines; one disk with two machines | Fixed: storage.md alone has the counts, and a put waits for both disks. |
 | X28 | A lone client and `--nodes N` store in memory | Limit. The README and guarantees.md now state the condition. |
 | X29 | A forced recovery loses what had not reached its machine | Limit. |
 | X30 | An unrecognized stale disk votes | Bug. Copies of `DIR/data` are recognized; `rolled_back_state_directory_votes` remains. |
-| X31 | An `equal?` cyclic value is refused | Bug. Fixed. |
+| X31 | An `equal?` cyclic value is refused | Bug. Fixed, except for `upgrade_refuses_equal_ring_after_drop` and long cyclic keys. |
 | X32 | A dropped dataset stays in caches | Limit: maps work without a quorum. A client's read is now bounded by 2 s. |
 | X33 | A task is tried at most 8 times | Limit. guarantees.md now links to it. |
 | X34 | An `idempotent` attempt writes late; output combines two runs | Limit. |
@@ -73,17 +73,20 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | A draining node refuses `migrate!`, and passes spawns on | Upgrade step | Cost of a fix |
 | A program exits with 1 if a message may be lost; `read-csv`, `parse-dates` and `cholesky` raise more | Upgrade step | Cost of a fix |
 | An exit reason may become `memory-limit`; a job that prints waits for its node; a cut terminal line raises | Listed, no step | Cost of a fix |
-| A large `reply` waits for the network; a task that waits for a segment is hedged after 200 ms | Not listed | Cost of a fix |
-| After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. Through other references, or for a send of a remote box, there is only a warning. |
-| A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_repl_procedures` |
+| A large `reply` waits for the network; a task that waits for a segment is hedged after 200 ms | Listed, no step | Cost of a fix |
+| For 30 s after a client wakes, a missing quorum is reported late | Listed, no step | Cost of a fix: the client cannot tell it from a network that has not returned |
+| `group-members` raises after the power loss of one of two machines | Upgrade step | Cost of a fix, and listed as a bug: `group_lookup_fails_after_power_loss_of_second_machine` |
+| Parts of a cell's content lose their identity, or stay in memory, beyond limits | Listed, no step | Describes bugs: `remote_reads_break_identity_in_very_long_list`, `cell_retains_contents_with_large_reused_part` |
+| After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. The README lists where it does not raise. |
+| A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_large_procedures` |
 | An inconsistent comparison can evade a sort's check | Not listed | Describes a bug: `sort_inconsistent_comparison_long_input` |
 | A title above a table of text needs `skip-rows` | Not listed | Describes a bug: `csv_title_above_unusual_text_columns` |
 | Short tasks that grow in several steps can get a limit error | Not listed | Describes the rest of [a bug](bug-short-tasks-exceed-memory-share.md), without a test |
 | A stored continuation resumes the original, until 256 others or 8 MB have been stored | Not listed | More than was promised, but the behavior changes at that bound with no error |
 
-## The open bugs that this review reproduced
+## The bugs that this review reproduced
 
-No fix was attempted. Each case is an expected failure, and passes with `--control`.
+All four have since been fixed.
 
 | Case | How it shows | Cause |
 | --- | --- | --- |

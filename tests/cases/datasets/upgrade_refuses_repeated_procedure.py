@@ -1,18 +1,10 @@
 # After an upgrade from 0.2.0, a put of a procedure with the source of the stored one succeeds.
 # The control puts the stored procedure itself.
 # case: severity=3
-import shutil
-import tarfile
-
 from harness import IS_CONTROL, Cluster, check_equal
 
 cluster = Cluster("a")
-cluster.stop_machines("a")
-directory = cluster._directories["a"]
-shutil.rmtree(directory / "data")
-with tarfile.open("tests/golden/stored_digests_1.tar.xz") as archive:
-    archive.extractall(directory)
-cluster.start_machines("a")
+cluster.restart_from_archive("a", "tests/golden/stored_digests_1.tar.xz")
 client = cluster.connect_client("ann")
 client.run_setup('(load "tests/golden/stored_digests.scm")')
 procedure = "(dataset-ref 'cell-program)" if IS_CONTROL else "run-cell-program"
