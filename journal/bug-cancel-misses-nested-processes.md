@@ -7,5 +7,5 @@
   and later processes. It is sent again to a node that returns.
 - **Cost:** cancelling a task that has had an effect sends a frame to every server, batched for 10 ms. An owner grows by 16 bytes per level
   of nesting. It lists at most 32 levels, so a process left by a finished task more than 16 levels below a cancelled task that is itself
-  more than 16 levels deep is not reached.
+  more than 16 levels deep is not reached. `cancel_misses_deeply_nested_process` is an expected failure; no fix was attempted.
 - **Test:** `tests/cases/tasks/cancel_misses_nested_processes.py`, `FenceServiceTest`.
