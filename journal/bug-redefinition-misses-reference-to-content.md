@@ -10,8 +10,8 @@
   whose data has been detached raises in the owner, so no read returns an object that has lost its identity. The warning is left only for a process
   that has migrated, which loses the record.
 - **Cost:** Such a `define` takes up to two major collections. Sends from the REPL copy redirected procedures instead of using a snapshot. If the
-  owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise, and after an equal constant the first `set!` raises.
-- **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Promises and continuations keep their definitions.
+  owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise.
+- **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Continuations keep their definitions.
 - **Tests:** The cases `redefinition_misses_reference_to_content`, `sent_cell_changes_repl_procedures` and `redefinition_warns_without_cause`,
   and `tests/scheme/cluster/bound_copies_test.scm`. `redefinition_misses_content_after_migration` and `sent_cell_changes_large_procedures` are
   expected failures.

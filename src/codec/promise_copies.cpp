@@ -13,6 +13,12 @@ ProcessLocal find_promise_copies() {
   return process_local_reader ? process_local_reader(key) : ProcessLocal();
 }
 
+Value find_promise_copy(Value state) {
+  const auto [heap, copies] = find_promise_copies();
+  if (!is_shared_pointer(state) || !HashTableRef::matches(copies)) return kAbsent;
+  return HashTableRef(copies).find_value(*heap, state);
+}
+
 }  // namespace
 
 void set_process_local_reader(std::function<ProcessLocal(Value key)> reader) {
@@ -21,11 +27,11 @@ void set_process_local_reader(std::function<ProcessLocal(Value key)> reader) {
 
 Value resolve_promise_state(Value promise) {
   const Value state = load_slot(promise, 0);
-  const auto [heap, copies] = find_promise_copies();
-  if (!is_shared_pointer(state) || !HashTableRef::matches(copies)) return state;
-  const Value copy = HashTableRef(copies).find_value(*heap, state);
+  const Value copy = find_promise_copy(state);
   return copy == kAbsent ? state : load_slot(copy, 0);
 }
+
+bool has_promise_copy(Value state) { return find_promise_copy(state) != kAbsent; }
 
 bool has_forced_promise(const SegmentInstance& segment) {
   const Value copies = find_promise_copies().content;

@@ -22,6 +22,9 @@ void set_process_local_reader(std::function<ProcessLocal(Value key)> reader);
 /// Returns the state of `promise`, which is in a segment, as the running process sees it.
 Value resolve_promise_state(Value promise);
 
+/// Whether the running process has begun to force a promise with the read-only `state`.
+bool has_promise_copy(Value state);
+
 /// Whether the running process has forced a promise whose state is in `segment`. Takes time linear
 /// in the number of read-only promises that it has forced.
 bool has_forced_promise(const SegmentInstance& segment);

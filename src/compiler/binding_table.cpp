@@ -9,21 +9,19 @@ namespace {
 
 constexpr int64_t kMinPruneInterval = 16;
 
-/// An environment loses its list of bindings in a segment. All were then marked as sent, so only
-/// one that gets new content has to be listed again.
-void restore_binding(Heap& heap, EnvironmentRef environment, Value binding) {
-  std::vector<Value> bindings = {binding};
+}  // namespace
+
+void BindingRef::restore_listing(Heap& heap, EnvironmentRef environment) const {
+  std::vector<Value> bindings = {get_value()};
   if (const Value listed = environment.load_slot(EnvironmentRef::kBindingsSlot);
       !listed.is_false()) {
     const std::span<const Value> slots = VectorRef(listed).get_slots();
-    if (std::ranges::find(slots, binding) != slots.end()) return;
+    if (std::ranges::find(slots, get_value()) != slots.end()) return;
     bindings.insert(bindings.end(), slots.begin(), slots.end());
   }
   heap.store_slot(environment, EnvironmentRef::kBindingsSlot,
                   heap.make_object(ObjectType::kVector, bindings));
 }
-
-}  // namespace
 
 Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
   return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
@@ -42,7 +40,7 @@ void BindingRef::set_content(Heap& heap, Value content) const {
     const Value environment = alate::load_slot(dependent, 0);
     if (environment == kAbsent) continue;
     invalidate_snapshots(EnvironmentRef(environment));
-    restore_binding(heap, EnvironmentRef(environment), *this);
+    restore_listing(heap, EnvironmentRef(environment));
     heap.store_slot(environment, alate::load_slot(dependent, 1).get_fixnum(), content);
   }
 }
@@ -85,8 +83,8 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
   }
   if (bindings.load_slot(index).is_false()) {
     const Value binding = heap.make_object(
-        ObjectType::kVector,
-        {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval), kFalse, kFalse});
+        ObjectType::kVector, {kFalse, kUnbound, kFalse, kNull,
+                              Value::from_fixnum(kMinPruneInterval), kFalse, kFalse, kFalse});
     heap.store_slot(bindings, index, binding);
   }
   return BindingRef(bindings.load_slot(index));

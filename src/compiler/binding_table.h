@@ -25,6 +25,13 @@ class BindingRef : public VectorRef {
   Value get_storing_cell() const { return load_slot(kIsSent); }
   void set_storing_cell(Heap& heap, Value cell) const { heap.store_slot(*this, kIsSent, cell); }
 
+  /// The storing cell of an earlier, equal content that the process's data still has in a bound
+  /// copy, or #f.
+  Value get_attached_cell() const { return load_slot(kAttachedCell); }
+  void set_attached_cell(Heap& heap, Value cell) const {
+    heap.store_slot(*this, kAttachedCell, cell);
+  }
+
   /// The symbol that names the variable in the main scope, or #f.
   Value get_name() const { return load_slot(kName); }
   void set_name(Heap& heap, Value name) const { heap.store_slot(*this, kName, name); }
@@ -42,6 +49,8 @@ class BindingRef : public VectorRef {
   void set_content(Heap& heap, Value content) const;
   /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
   void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
+  /// Adds this binding to the list of a dependent, which loses that list in a segment.
+  void restore_listing(Heap& heap, EnvironmentRef environment) const;
   /// The environments that follow the content.
   std::vector<Value> list_dependents() const;
 
@@ -56,6 +65,7 @@ class BindingRef : public VectorRef {
     kPruneCountdown,  ///< The additions until collected dependents are next removed.
     kIsAlwaysCell,
     kDefiningSerial,
+    kAttachedCell,
   };
 
   void prune_dependents(Heap& heap) const;

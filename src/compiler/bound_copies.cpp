@@ -1,6 +1,7 @@
 #include "compiler/bound_copies.h"
 
 #include "codec/flat_graph.h"
+#include "codec/promise_copies.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
@@ -15,11 +16,11 @@ bool is_copy_on_write(Value object) {
   return SegmentInstance::find_containing(object)->get_kind() == SegmentKind::kCopyOnWrite;
 }
 
-/// Frames keep their code, and a read-only promise is memoized by its address.
+/// Frames keep their code, and a read-only promise is memoized by the address of its state.
 bool may_reach_bound_copy(Value object) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
   if (segment == nullptr || is_node_object(object) || has_type(object, ObjectType::kFrames) ||
-      has_type(object, ObjectType::kPromise))
+      (object.is_pair() && has_promise_copy(object)))
     return false;
   return (is_copy_on_write(object) || find_own_origin(object) != nullptr) &&
          (EnvironmentRef::matches(object) || segment->get_reach().has_environment);

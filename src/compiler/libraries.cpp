@@ -251,21 +251,23 @@ void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& bu
 }
 
 /// Returns LibraryVersion::macro_variables.
-std::map<std::string, GlobalVariable*> find_macro_variables(TopLevelScope& scope,
-                                                            const ExportMap& exports) {
-  std::map<std::string, GlobalVariable*> variables;
+std::map<std::string, MacroVariable> find_macro_variables(TopLevelScope& scope,
+                                                          const ExportMap& exports) {
+  std::map<std::string, MacroVariable> variables;
   std::set<Denotation> visited;
   for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
+  const std::set<Denotation> exported = visited;
   for (std::vector<Denotation> pending(visited.begin(), visited.end()); !pending.empty();) {
     const auto* macro = get_denoted<const SyntaxRules>(pending.back());
     pending.pop_back();
     if (macro == nullptr) continue;
     for (const Denotation& denotation : macro->list_template_denotations()) {
-      if (!visited.insert(denotation).second) continue;
-      pending.push_back(denotation);
+      if (exported.contains(denotation)) continue;
+      if (visited.insert(denotation).second) pending.push_back(denotation);
       auto* variable = get_denoted<GlobalVariable>(denotation);
-      if (variable && variable == &scope.get_variable(make_identifier(variable->name)))
-        variables[variable->name] = variable;
+      if (!variable || variable != &scope.get_variable(make_identifier(variable->name))) continue;
+      variables[variable->name].variable = variable;
+      variables[variable->name].rules.insert(macro->format_rules());
     }
   }
   return variables;
@@ -365,9 +367,10 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
   version.macro_variables = find_macro_variables(scope, exports);
   for (const LibraryVersion& earlier : registry.versions[key]) {
     if (!earlier.has_same_origin(version.path)) continue;
-    for (const auto& [name, variable] : earlier.macro_variables) {
-      const Denotation source = scope.find_denotation(make_identifier(name));
-      if (is_bound(source) && !is_keyword_denotation(source)) new_sources[variable] = source;
+    for (const auto& [name, previous] : earlier.macro_variables) {
+      const auto current = version.macro_variables.find(name);
+      if (current != version.macro_variables.end() && current->second.can_replace(previous))
+        new_sources[previous.variable] = current->second.variable;
     }
   }
   add_alias_definitions(context, builder, new_sources);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <list>
 #include <set>
@@ -16,12 +17,22 @@ class TopLevelContext;
 /// An index into LibraryDefinitions::versions, by library name.
 using VersionIndexes = std::map<std::string, size_t>;
 
+struct MacroVariable {
+  GlobalVariable* variable = nullptr;
+  std::set<std::string> rules;  ///< The text of each macro that names it.
+
+  /// Whether the expansions that name `other` can use this variable instead.
+  bool can_replace(const MacroVariable& other) const {
+    return std::ranges::includes(rules, other.rules);
+  }
+};
+
 /// One evaluation of a `define-library` form.
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
   /// Its private variables that the expansions of its exported macros may refer to, by name.
-  std::map<std::string, GlobalVariable*> macro_variables;
+  std::map<std::string, MacroVariable> macro_variables;
   ExportMap exports;
   VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.

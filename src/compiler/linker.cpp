@@ -200,6 +200,10 @@ class Namespace::Linker {
     } else if (get_binding(*source).is_cell()) {
       binding.set_content(heap_, get_binding(*source).get_content());
     }
+    // Only a definition makes the bound copies use the cell.
+    if (binding.is_cell() && !binding.get_attached_cell().is_false())
+      initial_forms_.push_back(
+          make_alias_definition(ExpressionBuilder(arena_, {}), variable, &variable));
   }
 
   /// The variable that `variable` stands for, unless a definition may have replaced that.

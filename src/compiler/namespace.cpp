@@ -134,15 +134,17 @@ bool Namespace::may_update_environments(BindingTable bindings,
   });
 }
 
-bool Namespace::has_unlisted_binding(BindingTable bindings, Value object) const {
-  if (!EnvironmentRef::matches(object)) return false;
+void Namespace::restore_listings(Heap& heap, BindingTable bindings, Value object) const {
+  if (!EnvironmentRef::matches(object) || is_in_shared_space(object)) return;
   const EnvironmentRef environment(object);
   const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
   if (linkage == nullptr || linkage->namespace_id != id_ ||
       linkage->binding_indexes.size() <= environment.get_bindings().size())
-    return false;
+    return;
   const BindingRef binding(bindings.get_elements()[linkage->binding_indexes.front()]);
-  return std::ranges::count(binding.list_dependents(), object) != 0;
+  if (std::ranges::count(binding.list_dependents(), object) == 0) return;
+  for (const size_t index : linkage->binding_indexes)
+    bindings.get_binding(heap, index).restore_listing(heap, environment);
 }
 
 std::string_view Namespace::get_variable_name(size_t binding_index) const {
@@ -157,6 +159,10 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
                ? bindings.get_binding(heap, *variable.binding_index).get_content()
                : kUnbound;
   };
+  const auto restore_variable = [&](const GlobalVariable& variable, const GlobalVariable& source) {
+    if (const Value content = get_content(source); variable.binding_index && content != kUnbound)
+      define_variable(heap, bindings, *variable.binding_index, content, false);
+  };
   for (auto& [key, versions] : libraries_.versions) {
     if (versions.empty()) continue;
     LibraryVersion& latest = versions.back();
@@ -165,9 +171,12 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
       if (!earlier.has_same_origin(latest.path)) continue;
       for (const auto& [name, variable] : latest.exported_variables) {
         const auto entry = earlier.exported_variables.find(name);
-        if (entry == earlier.exported_variables.end() || !variable->binding_index) continue;
-        if (const Value content = get_content(*entry->second); content != kUnbound)
-          define_variable(heap, bindings, *variable->binding_index, content, false);
+        if (entry != earlier.exported_variables.end()) restore_variable(*variable, *entry->second);
+      }
+      for (const auto& [name, current] : latest.macro_variables) {
+        const auto entry = earlier.macro_variables.find(name);
+        if (entry != earlier.macro_variables.end() && entry->second.can_replace(current))
+          restore_variable(*current.variable, *entry->second.variable);
       }
     }
     latest.has_restored_exports = true;

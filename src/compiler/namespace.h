@@ -63,8 +63,8 @@ class Namespace {
   void mark_program_complete() { is_program_complete_ = true; }
   /// Whether a later definition may update one of `environments`.
   bool may_update_environments(BindingTable bindings, std::span<const Value> environments) const;
-  /// Whether `object` is an environment that follows a binding which it no longer lists.
-  bool has_unlisted_binding(BindingTable bindings, Value object) const;
+  /// If `object` is a private environment, makes it list all the bindings that it follows.
+  void restore_listings(Heap& heap, BindingTable bindings, Value object) const;
   std::string_view get_variable_name(size_t binding_index) const;
 
   /// Gives the exports of each library version whose body did not finish their previous values.

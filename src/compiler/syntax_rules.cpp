@@ -299,6 +299,12 @@ std::vector<Denotation> SyntaxRules::list_template_denotations() const {
   return denotations;
 }
 
+std::string SyntaxRules::format_rules() const {
+  std::string text;
+  for (const Syntax* rule : rules_) text += format_syntax(*rule, size_t{1} << 16);
+  return text;
+}
+
 bool SyntaxRules::is_literal(const Syntax& identifier) const {
   return std::ranges::any_of(
       literals_, [&](const Syntax* literal) { return is_same_identifier(*literal, identifier); });

@@ -18,6 +18,7 @@ class SyntaxRules {
   Arena& get_arena() const { return *arena_; }
   /// Returns what the identifiers in its templates mean where it was defined.
   std::vector<Denotation> list_template_denotations() const;
+  std::string format_rules() const;
 
  private:
   class Expansion;

@@ -17,6 +17,7 @@
 #include "compiler/source_files.h"
 #include "data/equality.h"
 #include "data/lists.h"
+#include "heap/unlimited_allocation.h"
 #include "node/proxy/operations.h"
 #include "objects/input_port.h"
 #include "process/symbols.h"
@@ -127,10 +128,9 @@ void schedule_detachment(CallContext& call, const DetachRequest& request, Value 
         const BindingTable bindings(get_car(argument));
         DetachPlan plan = plan_detachment(heap, bindings, roots, request);
         names.may_have_bound_copy = plan.has_bound_copy;
-        // The next definition must examine that data again.
-        if (plan.has_attached_data && request.binding_index)
+        if (request.binding_index)
           bindings.get_binding(heap, *request.binding_index)
-              .set_storing_cell(heap, get_cdr(argument));
+              .set_attached_cell(heap, plan.has_attached_data ? get_cdr(argument) : kFalse);
         return std::move(plan.replacements);
       });
 }
@@ -149,7 +149,8 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   Namespace& names = top_level.get_namespace();
   const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
   binding.ensure_dependents_writable();  // A later retry would repeat the warning.
-  const Value cell = binding.get_storing_cell();
+  const bool is_stored = is_symbol(binding.get_storing_cell());
+  const Value cell = is_stored ? binding.get_storing_cell() : binding.get_attached_cell();
   const Value previous = binding.get_content();
   // A migration loses the record of the bound copies.
   if (is_symbol(cell) && names.has_migrated() && previous != kUnbound &&
@@ -160,6 +161,7 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
         get_symbol_name(cell), names.get_variable_name(index));
     if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
       return kSignal;
+    binding.set_attached_cell(heap, kFalse);
   }
   const bool needs_detachment = is_symbol(cell) && names.may_have_bound_copy;
   const bool includes_data =
@@ -167,7 +169,7 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
       (is_assigned || binding.is_always_cell() || !are_interchangeable(heap, previous, value));
   record_redefinition(call, index, value);
   names.define_variable(heap, top_level.get_bindings(), index, value, is_assigned);
-  if (!needs_detachment) return kUnspecified;
+  if (!needs_detachment || (!is_stored && !includes_data)) return kUnspecified;
   schedule_detachment(call, {id, index, includes_data}, cell);
   return call.collect_and_return(kUnspecified);
 }
@@ -215,7 +217,7 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
 
-bool ProcessTopLevel::may_update_environments(std::span<const Value> environments) {
+bool ProcessTopLevel::may_update_environments(Heap& heap, std::span<const Value> environments) {
   Worker* worker = Worker::find_current();
   if (worker == nullptr) return true;
   const Value state = worker->get_machine().get_process_local(get_top_level_key());
@@ -224,11 +226,10 @@ bool ProcessTopLevel::may_update_environments(std::span<const Value> environment
   if (names == nullptr) return true;
   names->may_have_bound_copy = true;
   const BindingTable bindings(load_slot(state, kBindings));
-  const bool can_detach =
-      !worker->get_process().can_migrate() && std::ranges::none_of(environments, [&](Value object) {
-        return names->has_unlisted_binding(bindings, object);
-      });
-  return !can_detach && names->may_update_environments(bindings, environments);
+  const UnlimitedAllocation allocation(heap);
+  for (const Value object : environments) names->restore_listings(heap, bindings, object);
+  return worker->get_process().can_migrate() &&
+         names->may_update_environments(bindings, environments);
 }
 
 bool ProcessTopLevel::exists(CallContext& call) {

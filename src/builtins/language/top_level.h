@@ -22,7 +22,7 @@ class ProcessTopLevel {
   explicit ProcessTopLevel(CallContext& call);
 
   /// Implements RedefinitionTest for the running process.
-  static bool may_update_environments(std::span<const Value> environments);
+  static bool may_update_environments(Heap& heap, std::span<const Value> environments);
 
   /// Whether the running process has a top level.
   static bool exists(CallContext& call);

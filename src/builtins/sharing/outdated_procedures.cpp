@@ -229,12 +229,15 @@ void record_redefinition(CallContext& call, size_t binding_index, Value value) {
   const bool is_sent = is_stored || (binding.is_sent() && (heap.get_segment_use().has_shared_cell ||
                                                            BoundObject::has_had_shared_box));
   if (!is_sent && call.get_process_local(get_state_key()).is_false()) return;
-  record_replaced_definition(call, binding_index, value);
   const auto create_table = [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); };
   const Value state = call.ensure_process_local(get_state_key(), [&] {
     return heap.make_object(ObjectType::kVector, {create_table(), create_table(), create_table()});
   });
   const Value key = make_index_key(binding_index);
+  const bool was_sent =
+      binding.is_sent() ||
+      HashTableRef(load_slot(state, kSentDefinitions)).find_value(heap, key) != kAbsent;
+  record_replaced_definition(call, binding_index, value, was_sent);
   for (const auto& [slot, has_copy] :
        {std::pair(kSentDefinitions, is_sent), std::pair(kStoredDefinitions, is_stored)}) {
     const HashTableRef records(load_slot(state, slot));
@@ -273,6 +276,18 @@ void check_sent_cells(CallContext& call, Value value) {
 
 Value check_task_cells(CallContext& call, Value value) {
   return make_task_checks(call, check_cells(call, value, /*checks_remote_stores=*/false));
+}
+
+Value check_spawned_cells(CallContext& call, Value value) {
+  std::vector<BoundObject*> proxies = check_cells(call, value, /*checks_remote_stores=*/true);
+  const Value checks = make_task_checks(call, proxies);
+  if (checks.is_false()) return kNull;
+  ListBuilder entries(call.get_heap());
+  for (const Value check : ListElements(checks)) {
+    entries.append_element(call.get_heap().make_pair(proxies.back()->get_value(), check));
+    proxies.pop_back();
+  }
+  return entries.finish_list();
 }
 
 }  // namespace alate

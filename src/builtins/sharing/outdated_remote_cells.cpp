@@ -1,12 +1,13 @@
 #include "builtins/sharing/outdated_remote_cells.h"
 
 #include "builtins/language/top_level.h"
+#include "builtins/sharing/definition_fingerprints.h"
 #include "builtins/sharing/outdated_support.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/variable_names.h"
-#include "data/hashing.h"
 #include "data/lists.h"
+#include "node/proxy/operations.h"
 #include "objects/shared_cell.h"
 #include "vm/invoke_builtin.h"
 
@@ -54,41 +55,44 @@ std::vector<std::pair<Value, Value>> list_entries(Value table) {
   return entries;
 }
 
-uint64_t hash_code(const Code& code) {
-  const CodeDefinition& definition = code.get_definition();
-  const auto bytes = std::as_bytes(std::span(definition.instructions));
-  uint64_t hash = compute_bytes_hash({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-  for (const Value name : definition.global_names) hash = mix_bits(hash) + compute_equal_hash(name);
-  for (const Value constant : definition.constants) {
-    hash = mix_bits(hash) +
-           compute_equal_hash(constant.is_closure()
-                                  ? ClosureRef(constant).get_code().get_definition().name
-                                  : constant);
-  }
-  for (const Code* child : definition.children) hash = mix_bits(hash) + hash_code(*child);
-  return hash;
-}
-
-/// The same for a copy on any node. It does not cover the top-level variables that `value` uses.
-Value compute_fingerprint(Value name, Value value) {
-  uint64_t hash = compute_equal_hash(value);
-  if (value.is_closure()) hash += hash_code(ClosureRef(value).get_code());
-  if (is_shared_cell(value)) hash = make_cell_key(BoundObject::from_value(value)).get_bits();
-  return make_hash_key(compute_equal_hash(name), hash);
-}
-
 BindingRef get_binding(CallContext& call, size_t index) {
   return ProcessTopLevel(call).get_bindings().get_binding(call.get_heap(), index);
+}
+
+/// Whether `variable`, a (name . binding index), now has a value with `fingerprint`.
+bool is_current_fingerprint(CallContext& call, Value fingerprint, Value variable) {
+  const BindingRef binding = get_binding(call, get_cdr(variable).get_fixnum());
+  return fingerprint == compute_fingerprint(get_car(variable), binding.get_content());
 }
 
 /// Writes may have made the current value equal to a replaced one.
 bool is_replaced_fingerprint(CallContext& call, Value fingerprint) {
   const Value variable =
       obtain_table(call, kReplacedDefinitions).find_value(call.get_heap(), fingerprint);
-  return variable != kAbsent &&
-         fingerprint !=
-             compute_fingerprint(get_car(variable),
-                                 get_binding(call, get_cdr(variable).get_fixnum()).get_content());
+  return variable != kAbsent && !is_current_fingerprint(call, fingerprint, variable);
+}
+
+/// Another variable, such as a library's, may have the name and value of a replaced definition.
+/// Returns `fingerprints` together with an exemption for each procedure that uses such a variable.
+Value add_exemptions(CallContext& call, Value fingerprints,
+                     const std::multimap<std::string_view, Value>& fingerprints_by_name) {
+  const ProcessTopLevel top_level(call);
+  const std::span<const Value> bindings = top_level.get_bindings().get_elements();
+  for (size_t index = 0; index < bindings.size(); ++index) {
+    if (bindings[index].is_false()) continue;
+    const std::string_view name = top_level.get_namespace().get_variable_name(index);
+    const auto [first, last] = fingerprints_by_name.equal_range(name);
+    if (first == last) continue;
+    const BindingRef binding(bindings[index]);
+    const Value fingerprint = compute_fingerprint(intern_symbol(name), binding.get_content());
+    if (std::none_of(first, last, [&](const auto& entry) { return entry.second == fingerprint; }))
+      continue;
+    for (const Value environment : binding.list_dependents()) {
+      fingerprints = call.get_heap().make_pair(
+          make_exemption(fingerprint, EnvironmentRef(environment)), fingerprints);
+    }
+  }
+  return fingerprints;
 }
 
 bool follows_definitions(Value environment) {
@@ -147,16 +151,53 @@ void add_stored_definitions(CallContext& call, BoundObject& cell, EnvironmentRef
   }
 }
 
+/// Returns the name of a definition in `content` that the list `checked_keys` rejects, or #f.
+Value find_outdated_name(Value content, Value checked_keys) {
+  const std::vector<Value> keys = get_list_elements(checked_keys);
+  Value outdated_name = kFalse;
+  visit_with_variable_names(content, [&](Value object, Value) {
+    if (!outdated_name.is_false() || !may_reach_outdated_procedure(object)) return false;
+    if (!EnvironmentRef::matches(object)) return true;
+    const EnvironmentRef environment(object);
+    const std::vector<Value>& names = environment.get_code().get_definition().global_names;
+    for (size_t index = 0; index < names.size(); ++index) {
+      const Value fingerprint = compute_fingerprint(names[index], get_sent_slots(object)[index]);
+      if (std::ranges::count(keys, fingerprint) != 0 &&
+          std::ranges::count(keys, make_exemption(fingerprint, environment)) == 0)
+        outdated_name = names[index];
+    }
+    return true;
+  });
+  return outdated_name;
+}
+
+/// A process may outlive any number of definitions, so it keeps `check` only if `cell` fails it
+/// now.
+Value install_failing_check(CallContext& call, Value cell, PairRef check) {
+  if (!is_shared_cell(cell)) throw_type_error("a shared cell", cell);
+  const Value content = read_cell_at_home(call, BoundObject::from_value(cell)).content;
+  if (content == kSignal) return kSignal;
+  if (!find_outdated_name(content, check.get_cdr()).is_false())
+    install_task_checks(call, call.get_heap().make_pair(check, kNull));
+  return kUnspecified;
+}
+
+constexpr Builtin kCheckBuiltins[] = {
+    {"(%install-failing-check! cell check)", "", invoke_builtin<install_failing_check>},
+};
+const BuiltinTopic kTopic("Processes", kCheckBuiltins);
+
 }  // namespace
 
-void record_replaced_definition(CallContext& call, size_t binding_index, Value value) {
+void record_replaced_definition(CallContext& call, size_t binding_index, Value value,
+                                bool was_sent) {
   Heap& heap = call.get_heap();
   const HashTableRef replaced = obtain_table(call, kReplacedDefinitions);
   heap.store_slot(obtain_state(call), kTopLevelBoxes, kFalse);
   const Value name =
       intern_symbol(ProcessTopLevel(call).get_namespace().get_variable_name(binding_index));
   const Value variable = heap.make_pair(name, convert_result(heap, binding_index));
-  if (const BindingRef binding = get_binding(call, binding_index); binding.is_sent())
+  if (const BindingRef binding = get_binding(call, binding_index); was_sent)
     replaced.store_value(heap, compute_fingerprint(name, binding.get_content()), variable);
   // The data may have been written since it was stored.
   for (const auto& [cell_key, definitions] : list_entries(obtain_table(call, kRemoteStores))) {
@@ -217,7 +258,9 @@ void record_current_content(CallContext& call, BoundObject& cell) {
 void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies) {
   for (BoundObject* cell : proxies) {
     for (const auto& [fingerprint, variable] : list_entries(find_remote_store(call, *cell))) {
-      if (!is_replaced_fingerprint(call, fingerprint)) continue;
+      if (!is_replaced_fingerprint(call, fingerprint) ||
+          is_current_fingerprint(call, fingerprint, variable))
+        continue;
       throw SchemeError(fmt::format(
           "a procedure that this process stored in {} keeps the previous definition of {}; store a "
           "new one, or read the cell if another process has replaced its content",
@@ -230,12 +273,15 @@ Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies)
   if (proxies.empty()) return kFalse;
   Heap& heap = call.get_heap();
   Value fingerprints = kNull;
+  std::multimap<std::string_view, Value> fingerprints_by_name;
   for (const auto& [fingerprint, variable] :
        list_entries(obtain_table(call, kReplacedDefinitions))) {
-    if (is_replaced_fingerprint(call, fingerprint))
-      fingerprints = heap.make_pair(fingerprint, fingerprints);
+    if (!is_replaced_fingerprint(call, fingerprint)) continue;
+    fingerprints = heap.make_pair(fingerprint, fingerprints);
+    fingerprints_by_name.emplace(get_symbol_name(get_car(variable)), fingerprint);
   }
   if (fingerprints.is_null()) return kFalse;
+  fingerprints = add_exemptions(call, fingerprints, fingerprints_by_name);
   Value checks = kNull;
   for (BoundObject* cell : proxies)
     checks = heap.make_pair(heap.make_pair(make_cell_key(*cell), fingerprints), checks);
@@ -266,19 +312,8 @@ void apply_task_checks(CallContext& call, BoundObject& cell, Value content) {
   if (table.is_false() || !may_reach_outdated_procedure(content)) return;
   const Value entry = HashTableRef(table).find_value(call.get_heap(), make_cell_key(cell));
   if (entry == kAbsent) return;
-  const std::vector<Value> fingerprints = get_list_elements(entry);
-  visit_with_variable_names(content, [&](Value object, Value) {
-    if (!may_reach_outdated_procedure(object)) return false;
-    if (!EnvironmentRef::matches(object)) return true;
-    const std::vector<Value>& names =
-        EnvironmentRef(object).get_code().get_definition().global_names;
-    for (size_t index = 0; index < names.size(); ++index) {
-      if (std::ranges::count(fingerprints,
-                             compute_fingerprint(names[index], get_sent_slots(object)[index])) != 0)
-        throw_outdated_error(cell, names[index], content);
-    }
-    return true;
-  });
+  if (const Value name = find_outdated_name(content, entry); !name.is_false())
+    throw_outdated_error(cell, name, content);
   // A later content was stored while the task was running, perhaps after a further definition.
   HashTableRef(table).delete_key(call.get_heap(), make_cell_key(cell));
 }

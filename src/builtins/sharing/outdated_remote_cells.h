@@ -10,8 +10,10 @@
 
 namespace alate {
 
-/// Call it before the running process redefines a variable as `value`.
-void record_replaced_definition(CallContext& call, size_t binding_index, Value value);
+/// Call it before the running process redefines a variable as `value`. `was_sent` applies to any
+/// earlier value, because the current one may be equal to that.
+void record_replaced_definition(CallContext& call, size_t binding_index, Value value,
+                                bool was_sent);
 /// Whether `copy` has the fingerprint of a replaced value of the variable `name`.
 bool is_replaced_definition(CallContext& call, Value name, Value copy);
 
@@ -28,7 +30,8 @@ void record_current_content(CallContext& call, BoundObject& cell);
 /// Throws SchemeError if a recorded store in one of `proxies` has become outdated.
 void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies);
 
-/// Returns #f, or a list of (key of a cell . fingerprints that its content must not have).
+/// Returns #f, or a list of (key of a cell . fingerprints that its content must not have, and the
+/// exemptions from them), in the reverse order of `proxies`.
 Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies);
 /// Returns `checks` together with those that the running process has installed.
 Value add_inherited_checks(CallContext& call, Value checks);

@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kMaxNamedCellCount = 4;
 constexpr size_t kMaxNameSearchSlotCount = 4096;
 
-RedefinitionTest may_be_redefined = [](std::span<const Value>) { return true; };
+RedefinitionTest may_be_redefined = [](Heap&, std::span<const Value>) { return true; };
 
 /// What becomes read-only when `cell` is shared.
 std::vector<Value> list_contents(Value cell) {
@@ -105,7 +105,7 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
 
 /// Returns the private environments and closures without free variables that `contents` reach,
 /// unless the RedefinitionTest holds or they reach too much.
-std::vector<Value> list_final_definitions(std::span<const Value> contents,
+std::vector<Value> list_final_definitions(Heap& heap, std::span<const Value> contents,
                                           const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
@@ -122,7 +122,8 @@ std::vector<Value> list_final_definitions(std::span<const Value> contents,
   copy.set_size_limit(kMinReferencedSize - 1);
   for (const Value object : objects) copy.add_root(object);
   copy.restore_source();
-  return may_be_redefined(objects) || copy.has_exceeded_limit() ? std::vector<Value>() : objects;
+  return may_be_redefined(heap, objects) || copy.has_exceeded_limit() ? std::vector<Value>()
+                                                                      : objects;
 }
 
 /// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level
@@ -197,7 +198,7 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
 
-  const std::vector<Value> final_definitions = list_final_definitions(contents, shared_cells);
+  const std::vector<Value> final_definitions = list_final_definitions(heap, contents, shared_cells);
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   for (const Value object : final_definitions) copy.add_root(object);

@@ -19,8 +19,9 @@ ContentOrigin* find_own_origin(Value object);
 bool is_bound_copy(Value object);
 
 /// Called whenever share_cells copies an environment. Returns whether the running process must keep
-/// its closures of `environments`, because a later `define` could not update their copies.
-using RedefinitionTest = bool (*)(std::span<const Value> environments);
+/// its closures of `environments`, because a later `define` could not update their copies. It also
+/// completes their lists of bindings.
+using RedefinitionTest = bool (*)(Heap& heap, std::span<const Value> environments);
 /// Call it before any cell is shared.
 void set_redefinition_test(RedefinitionTest test);
 

@@ -1,18 +1,15 @@
-# A promise that has been forced keeps its value, also if it is in a shared cell and its expression
-# uses a name that is defined again. The control does not share the cell.
-# The error for an outdated procedure is accepted instead.
+# A promise in a shared cell's content runs once in a process, also if a variable that it uses is
+# defined again after it was forced. The control shares no cell.
 # case: severity=1
-from harness import IS_CONTROL, check_condition, run_alate
+from harness import IS_CONTROL, check_equal, run_alate
 
-output = run_alate("repl", "--nodes=2", input_text=f"""
-(define (get-rate) 1)
-(define snapshots (box '()))
-(define count ({"map" if IS_CONTROL else "parallel-map"} (lambda (_) (unbox snapshots)) '(0)))
-(set-box! snapshots (list (delay (get-rate))))
-(define before (force (car (unbox snapshots))))
-(define (get-rate) 2)
-(list before (force (car (unbox snapshots))))
-""").stdout.strip()
-check_condition(output.endswith("(1 1)")
-                or "is shared, so a procedure in it keeps" in output,
-                "(1 1), or the error for an outdated procedure", output)
+result = run_alate("repl", "--nodes=1", input_text=f"""
+(define (share-cell! cell) (await (async (lambda () (box? cell)))) (if #f #f))
+(define rate 1)
+(define fee (delay (list rate)))
+{"" if IS_CONTROL else "(share-cell! (box fee))"}
+(define first-result (force fee))
+(define rate 2)
+(eq? first-result (force fee))
+""")
+check_equal("the output", "#t", result.stdout.strip())

@@ -80,3 +80,13 @@
 (collect-garbage)
 (define (get-spread) 2)
 (check-equal (await (async report-spread)) '(4))
+
+;; Data that an equal definition left in the cell follows an assignment.
+(define haircut 1)
+(define haircuts (list (lambda () haircut)))
+(share-cell! (box haircuts))
+(define haircut 1)
+(eval '(set! haircut 5))
+(check-equal ((car haircuts)) 5)
+(eval '(set! haircut 6))
+(check-equal (list haircut ((car haircuts))) '(6 6))

@@ -1,0 +1,8 @@
+# A new import mixed the versions of a macro and its helper
+
+- **Found by:** A model tester.
+- **Symptom:** An old expansion called a new helper with its arguments in the wrong order. After a body raised, a macro used the failed version's helper.
+- **Cause:** A helper followed its new version by name alone, and a failed import restored only exported variables.
+- **Fix:** A helper follows, or is restored, if the rules of the macros that name it are unchanged.
+- **Cost:** An old expansion of a changed macro keeps the old private variables.
+- **Tests:** The cases `reimport_mixes_old_expansion_with_new_helper` and `failed_reimport_keeps_new_macro`.
