@@ -1,6 +1,7 @@
 #include <optional>
 
 #include "compiler/builtin_library.h"
+#include "compiler/message_reads.h"
 #include "compiler/optimizer.h"
 
 namespace alate {
@@ -183,7 +184,141 @@ void mark_used_results(Arena& arena, Expression& form) {
   }
 }
 
+/// Finds the updates with the shape of an atomic form whose other operands depend on their cell.
+class DependentOperandSearch {
+ public:
+  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads)
+      : arena_(arena), named_reads_(named_reads) {}
+
+  /// The operands of a call that starts processes get a search of their own.
+  void rewrite_updates(Expression& root) {
+    scan_expression(root);
+    for (Expression* store : stores_) rewrite_update(*store);
+  }
+
+ private:
+  void scan_expression(Expression& form) {
+    check_stack_depth(form.position);
+    if (is_non_atomic_store(form)) stores_.push_back(&form);
+    if (form.kind == kLocalAssignment) values_[form.variable].push_back(form.operands[0]);
+    for (size_t index = 0; form.kind == kLet && index < form.variables.size(); ++index)
+      values_[form.variables[index]].push_back(form.operands[index]);
+    for (Expression* operand : form.operands) {
+      if (starts_processes(form)) {
+        DependentOperandSearch(arena_, named_reads_).rewrite_updates(*operand);
+      } else {
+        scan_expression(*operand);
+      }
+    }
+  }
+
+  void rewrite_update(Expression& store) {
+    Expression*& value = store.operands.back();
+    const std::optional<CellName> cell = find_stored_cell(store);
+    auto index = find_cell_argument(*value, [&](const Expression* argument) {
+      return cell && find_read_cell(*argument) == cell;
+    });
+    const bool may_be_other_box = !index && store.kind == kCall;
+    if (may_be_other_box) index = find_cell_argument(*value, is_unbox_call);
+    if (!index || subtracts_earlier_content(*value, *index)) return;
+    const Expression* read = value->get_arguments()[*index];
+    const std::vector<Expression*> operands = get_other_arguments(*value, *index);
+    const std::string_view name = get_called_builtin_name(*value);
+    if (name == "min" || name == "max" ? !computes_with_content(operands, *read)
+                                       : !depends_on_cell(operands, *read))
+      return;
+    const ExpressionBuilder builder(arena_, value->position);
+    if (may_be_other_box) {
+      value = builder.make_expression(kSequence, {value});
+      return;
+    }
+    // As in an atomic form, the cell is read last.
+    std::vector<Variable*> variables;
+    for (Expression*& argument : std::span(value->operands).subspan(1)) {
+      if (argument != read)
+        argument = builder.make_reference(variables.emplace_back(builder.make_variable("operand")));
+    }
+    value = builder.make_let(variables, operands, value);
+  }
+
+  /// (let ((count x)) ... (set! x (- x count))) keeps exactly what other processes have added.
+  bool subtracts_earlier_content(const Expression& value, size_t cell_index) {
+    if (get_called_builtin_name(value) != "-" || cell_index != 0 || value.operands.size() != 3)
+      return false;
+    const std::vector<Expression*>& values = values_[value.operands[2]->variable];
+    const std::optional<CellName> cell = find_read_cell(*value.operands[1]);
+    return cell && values.size() == 1 && find_read_cell(*values[0]) == cell;
+  }
+
+  /// Whether one of `pending` applies only built-ins to `read` or to a getter without arguments.
+  /// Other code may use a minimum or a maximum as the bound of a search, which may be stale.
+  bool computes_with_content(std::vector<Expression*> pending, const Expression& read) {
+    const std::optional<CellName> cell = find_read_cell(read);
+    for (size_t index = 0; cell && index < std::min(pending.size(), kMaxValueCount); ++index) {
+      const Expression& value = *pending[index];
+      const bool is_getter_call = value.kind == kCall && value.get_arguments().empty();
+      if (is_getter_call ? list_read_cells(value).contains(*cell) : find_read_cell(value) == cell)
+        return true;
+      if (!get_called_builtin_name(value).empty()) {
+        std::ranges::copy(value.get_arguments(), std::back_inserter(pending));
+      } else if (value.kind == kLet || value.kind == kSequence) {
+        pending.push_back(value.operands.back());
+      } else if (value.kind == kLocalReference && !value.variable->is_assigned) {
+        std::ranges::copy(values_[value.variable], std::back_inserter(pending));
+      }
+    }
+    return false;
+  }
+
+  /// Whether the value of one of `pending` may depend on the cell that `read` reads.
+  bool depends_on_cell(std::vector<Expression*> pending, const Expression& read) {
+    const std::optional<CellName> cell = find_read_cell(read);
+    const auto is_same_read = [&](const Expression& part) {
+      return is_unbox_call(&part) && format_expression(part) == format_expression(read);
+    };
+    VariableSet visited{nullptr};
+    for (size_t index = 0; index < std::min(pending.size(), kMaxValueCount); ++index) {
+      const std::set<CellName>& cells = list_read_cells(*pending[index]);
+      if (cell ? cells.contains(*cell) : contains_expression(*pending[index], is_same_read))
+        return true;
+      for (const CellName& input : cells) {
+        if (visited.insert(input.variable).second)
+          std::ranges::copy(values_[input.variable], std::back_inserter(pending));
+      }
+    }
+    return false;
+  }
+
+  /// Omits the cells that callees both read and update, as a recursion does with a cache or a
+  /// count.
+  const std::set<CellName>& list_read_cells(const Expression& value) {
+    const auto [entry, is_new] = read_cells_.try_emplace(&value);
+    if (!is_new) return entry->second;
+    ReadSummary summary = named_reads_.summarize_evaluation(value, ReadFilter::kResultOnly);
+    for (const CellName& cell : summary.stored_cells) {
+      if (!contains_expression(
+              value, [&](const Expression& part) { return find_read_cell(part) == cell; }))
+        summary.cells.erase(cell);
+    }
+    return entry->second = std::move(summary.cells);
+  }
+
+  /// One update follows this many values, which keeps the time linear in the number of updates.
+  static constexpr size_t kMaxValueCount = 1024;
+
+  Arena& arena_;
+  const NamedReadAnalysis& named_reads_;
+  std::vector<Expression*> stores_;
+  std::unordered_map<const Variable*, std::vector<Expression*>> values_;
+  std::unordered_map<const Expression*, std::set<CellName>> read_cells_;
+};
+
 }  // namespace
+
+void exclude_dependent_updates(Arena& arena, Expression& expression) {
+  if (!contains_expression(expression, is_non_atomic_store)) return;
+  DependentOperandSearch(arena, NamedReadAnalysis(expression)).rewrite_updates(expression);
+}
 
 void find_atomic_updates(Arena& arena, Expression& expression) {
   visit_expressions(expression, [&](Expression& form) {

@@ -283,8 +283,11 @@ class StoreChecker {
   /// Rewrites `lambda` so that it takes the reads behind the arguments that it stores.
   Expression* rewrite_callee(Expression& lambda, const ReadSet& tests) {
     callees_.push_back({.lambda = &lambda});
-    rewrite_lambda_body(lambda, tests);
     const ExpressionBuilder builder = get_builder(lambda);
+    if (is_program_ && !lambda.name.empty() &&
+        !parameter_uses_.summarize_lambda(lambda).overwritten_cells.empty())
+      callees_.back().argument_reads[kGuardParameterIndex] = builder.make_variable("reads");
+    rewrite_lambda_body(lambda, tests);
     for (const auto& [index, reads] : callees_.back().argument_reads) {
       const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForStore};
       lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
@@ -392,14 +395,50 @@ class StoreChecker {
     return result;
   }
 
-  /// The same for the value of `store`, if the caller may have read its cell.
+  /// The same for the value of `store`.
   std::vector<Variable*> list_stored_argument_reads(const Expression& store) {
-    if (!is_overwriting_store(store)) return {};
-    const CellName cell = find_stored_cell(store).value_or(kUnnamedBox);
-    if (callees_.size() == 1 && parameter_uses_.is_created_by_binding(cell) &&
-        !graph_.is_outer_variable(cell.variable, callees_[0].lambda))
-      return {};
+    if (!overwrites_outer_cell(store)) return {};
     return list_argument_reads(*store.operands.back());
+  }
+
+  /// Whether `store` overwrites a cell that the caller may have read.
+  bool overwrites_outer_cell(const Expression& store) const {
+    if (!is_overwriting_store(store)) return false;
+    const CellName cell = find_stored_cell(store).value_or(kUnnamedBox);
+    return callees_.size() != 1 || !parameter_uses_.is_created_by_binding(cell) ||
+           graph_.is_outer_variable(cell.variable, callees_[0].lambda);
+  }
+
+  /// Returns the variables with the reads of the tests around the call of the current procedure.
+  std::vector<Variable*> list_guard_reads() const {
+    std::vector<Variable*> result;
+    for (const Callee& callee : callees_) {
+      if (callee.argument_reads.contains(kGuardParameterIndex))
+        result.push_back(callee.argument_reads.at(kGuardParameterIndex));
+    }
+    return result;
+  }
+
+  /// Prepares `reads` for a callee, which checks them against each of its `cells`.
+  static void select_named_reads(ReadSet& reads, const std::set<CellName>& cells) {
+    for (const auto& [start, cell] : std::exchange(reads.named_reads, {})) {
+      if (cells.contains(cell)) reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
+    }
+  }
+
+  /// Returns code that passes the guard reads to the callee of `summary`, or nullptr.
+  Expression* make_guard_put(const ExpressionBuilder& builder, const ParameterSummary& summary,
+                             ReadSet tests) const {
+    if (summary.overwritten_cells.empty() || summary.procedure_name.empty()) return nullptr;
+    select_named_reads(tests, summary.overwritten_cells);
+    if (tests.named_reads.empty()) tests = {};
+    const std::vector<Variable*> forwarded = list_guard_reads();
+    if (tests.is_empty() && forwarded.empty()) return nullptr;
+    const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), kGuardParameterIndex,
+                              ArgumentReadKind::kForStore};
+    return make_conditional_put(
+        builder, key.make_put(builder, {}), tests, forwarded,
+        make_sharing_test(builder, {.stored_cells = summary.overwritten_cells}, {}));
   }
 
   Expression* rewrite_setter_call(Expression& call, const ReadSet& tests) {
@@ -432,11 +471,7 @@ class StoreChecker {
       }
       argument = builder.make_reference(variable);
       if (reads.is_empty() && forwarded.empty()) continue;
-      // The callee checks the reads against each of its `cells`.
-      std::erase_if(reads.named_reads,
-                    [&](const auto& read) { return !cells.contains(read.second); });
-      for (auto& [start, cell] : std::exchange(reads.named_reads, {}))
-        reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
+      select_named_reads(reads, cells);
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index - callee_index,
                                 ArgumentReadKind::kForStore};
       const bool is_spread = callee_index > 0 && index + 1 == variables.size();
@@ -446,6 +481,7 @@ class StoreChecker {
           make_conditional_put(builder, put, reads, forwarded,
                                make_sharing_test(builder, summary.uses[index], variables)));
     }
+    if (Expression* put = make_guard_put(builder, summary, tests)) statements.push_back(put);
     statements.push_back(&call);
     return finish_let(binding, builder.make_sequence(std::move(statements)));
   }
@@ -486,7 +522,7 @@ class StoreChecker {
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
     if (graph_.is_store(expression) &&
         (graph_.find_node(&expression) || stores_literal(expression) ||
-         !list_stored_argument_reads(expression).empty()))
+         uses_guard_reads(expression) || !list_stored_argument_reads(expression).empty()))
       return rewrite_store(expression, tests);
     for (Expression*& operand : expression.operands) operand = rewrite_expression(operand, tests);
     return &expression;
@@ -494,6 +530,10 @@ class StoreChecker {
 
   bool stores_literal(const Expression& store) const {
     return is_program_ && store.operands.back()->kind == kLiteral;
+  }
+
+  bool uses_guard_reads(const Expression& store) const {
+    return !list_guard_reads().empty() && overwrites_outer_cell(store);
   }
 
   Expression* rewrite_store(Expression& store, const ReadSet& tests) {
@@ -513,10 +553,23 @@ class StoreChecker {
       operand = builder.make_reference(
           append_binding(add_binding(), builder.make_variable("operand"), value));
     };
+    const bool has_guard_reads = uses_guard_reads(store);
+    const auto make_test_reads = [&](const ReadSet& value_reads,
+                                     const std::vector<Variable*>& argument_reads) {
+      Expression* own_reads = tests.make_store_argument(builder, name);
+      if (!has_guard_reads) return own_reads;
+      Expression* call = builder.make_builtin_call(
+          "%select-test-reads",
+          {make_target(store), own_reads, builder.make_reference(list_guard_reads().back()),
+           value_reads.make_store_argument(builder, name)});
+      for (Variable* reads : argument_reads)
+        call->operands.push_back(builder.make_reference(reads));
+      return call;
+    };
     if (store.kind == kCall) bind_operand(store.operands[1]);
     if (stores_literal(store)) {
       return finish_bindings(
-          make_checked_store(store, kLiteralStoreName, {tests.make_store_argument(builder, name)}));
+          make_checked_store(store, kLiteralStoreName, {make_test_reads({}, {})}));
     }
 
     Expression*& value = store.operands.back();
@@ -564,7 +617,8 @@ class StoreChecker {
                                                   tests.make_store_argument(builder, name)}));
     }
     std::vector<Expression*> arguments = {
-        value_reads.make_store_argument(builder, name), tests.make_store_argument(builder, name),
+        value_reads.make_store_argument(builder, name),
+        make_test_reads(value_reads, argument_reads),
         recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
         operand_reads.make_store_argument(builder, name)};
     arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
@@ -650,7 +704,7 @@ class StoreChecker {
 
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
                       SetterValues setter_values) {
-  rebind_mutated_variables(arena, *root, cells);
+  rebind_mutated_variables(arena, *root, cells, origin);
   const auto parameter_uses = origin == CodeOrigin::kProgram
                                   ? ParameterUseAnalysis(*root, setter_values)
                                   : ParameterUseAnalysis();

@@ -13,7 +13,8 @@ inline constexpr std::string_view kLiteralStoreName = "%store-literal!";
 
 /// Rebinds a variable after each statement that mutates its data, as by `vector-set!`, if a store
 /// follows, so that the store depends on the reads of that statement.
-void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet& cells);
+void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet& cells,
+                              CodeOrigin origin);
 
 /// Rewrites each store that may depend on a read of its cell, so that it passes the reads that it
 /// depends on if the cell is shared; see node/cell_access_log.h. `cells` are the local variables

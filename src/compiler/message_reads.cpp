@@ -1,5 +1,6 @@
 #include "compiler/message_reads.h"
 
+#include "bytecode/instruction.h"
 #include "compiler/builtin_library.h"
 #include "compiler/read_set.h"
 
@@ -23,9 +24,15 @@ constexpr size_t kMaxSentOperandCount = 1024;
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
   const std::string_view name = get_called_builtin_name(expression);
+  if (name == "process-exit") return expression.operands.size() == 2 ? 1 : 0;
   const bool is_send = name == "send" || name == "try-send" || name == "send/ack" ||
                        name == "call" || name == "reply";
   return is_send && expression.operands.size() > 2 ? 2 : 0;
+}
+
+bool is_map_name(std::string_view name) {
+  return name == "parallel-map" || name == "parallel-sum" || name == "dataset-map" ||
+         name == "dataset-sum";
 }
 
 /// Returns the index of the operand that the call `expression` runs in other processes, or 0.
@@ -34,9 +41,9 @@ size_t find_procedure_index(const Expression& expression) {
   if (name == "spawn" || name == "spawn-link" || name == "spawn-monitor" ||
       name == "spawn-daemon" || name == "async" || name == "with-dataset")
     return expression.operands.size() - 1;
-  const bool is_map = name == "parallel-map" || name == "parallel-sum" || name == "dataset-map" ||
-                      name == "dataset-sum";
-  return is_map && expression.operands.size() > 1 ? 1 : 0;
+  if (name == "apply" && expression.operands.size() > 3 && expression.operands[1]->kind == kBuiltin)
+    return is_map_name(expression.operands[1]->builtin->name) ? 2 : 0;
+  return is_map_name(name) && expression.operands.size() > 1 ? 1 : 0;
 }
 
 /// Returns that operand and those after it, which are the lists of a map.
@@ -47,6 +54,14 @@ std::span<Expression*> get_task_operands(Expression& expression) {
 
 bool sends_argument(const ParameterSummary& summary) {
   return std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
+}
+
+/// Whether `expression` is the statement of a `parameterize` that installs the new bindings.
+bool binds_parameters(const Expression& expression) {
+  if (get_called_builtin_name(expression) != "%set-dynamic!") return false;
+  const Expression& index = *expression.operands.back();
+  return index.is_immediate() && !expression.operands[1]->operands.empty() &&
+         index.datum->value == Value::from_fixnum(static_cast<int>(DynamicRegister::kParameters));
 }
 
 /// Returns code for the value of `load` if that is a shared cell, and otherwise for #f.
@@ -250,8 +265,69 @@ class MessageRewriter {
     std::ranges::copy(shadow_values, std::back_inserter(inner_jump.operands));
   }
 
+  bool may_depend_on_read(const Variable* root, const Scope& scope) const {
+    VariableSet visited;
+    for (std::vector pending{root}; !pending.empty();) {
+      const Variable* variable = pending.back();
+      pending.pop_back();
+      if (!scope.contains(variable) || !visited.insert(variable).second) continue;
+      Expression* value = scope.at(variable).value;
+      if (inheriting_variables_.contains(variable) || (!value && scope.at(variable).depth > 0))
+        return true;
+      if (!value) continue;
+      const ReadSummary summary =
+          named_reads_.summarize_evaluation(*value, ReadFilter::kResultOnly);
+      if (summary.has_unknown_callee ||
+          std::ranges::any_of(summary.cells,
+                              [&](const CellName& cell) { return may_be_cell(cell); }))
+        return true;
+      std::ranges::copy(list_free_variables(*value), std::back_inserter(pending));
+    }
+    return false;
+  }
+
+  void add_inheriting_variables(Expression& lambda, const Scope& scope) {
+    for (const Variable* variable : list_free_variables(lambda)) {
+      if (may_depend_on_read(variable, scope)) inheriting_variables_.insert(variable);
+    }
+  }
+
+  /// Whether a process or task that `branch` starts overwrites a cell that its test reads.
+  bool guards_store_in_task(const Expression& branch) const {
+    std::set<CellName> cells = named_reads_.summarize_evaluation(*branch.operands[0]).cells;
+    std::erase_if(cells, [&](const CellName& cell) { return !may_be_cell(cell); });
+    return !cells.empty() && contains_expression(branch, [&](const Expression& part) {
+      const size_t index = find_procedure_index(part);
+      return index != 0 &&
+             std::ranges::any_of(
+                 parameter_uses_.summarize_procedure(*part.operands[index]).overwritten_cells,
+                 [&](const CellName& cell) { return cells.contains(cell); });
+    });
+  }
+
+  /// If new processes in `expression` depend on its parameter bindings or on its test, binds that
+  /// to one of `implicit_captures_`.
+  void bind_implicit_capture(Expression& expression) {
+    Expression** value = nullptr;
+    if (expression.kind == kIf &&
+        std::ranges::count(implicit_captures_, expression.operands[0]->variable) == 0 &&
+        guards_store_in_task(expression)) {
+      value = expression.operands.data();
+    } else if (expression.kind == kSequence && binds_parameters(*expression.operands[0]) &&
+               contains_expression(expression, starts_processes)) {
+      value = &expression.operands[0]->operands[1];
+    }
+    if (!value) return;
+    const ExpressionBuilder builder(arena_, expression.position);
+    Variable* variable = builder.make_variable("capture");
+    implicit_captures_.push_back(variable);
+    Expression* initializer = std::exchange(*value, builder.make_reference(variable));
+    expression = *builder.make_let({variable}, {initializer}, arena_.create(expression));
+  }
+
   void rewrite_expression(Expression& expression, Scope& scope) {
     check_stack_depth(expression.position);
+    bind_implicit_capture(expression);
     if (expression.kind == kLabels) declare_labels(expression, scope);
     for (Expression*& operand : expression.operands) {
       const bool is_body = &operand == &expression.operands.back();
@@ -270,7 +346,13 @@ class MessageRewriter {
       } else if (!operand->is_lambda() || has_inner_lambdas(expression)) {
         rewrite_expression(*operand, scope);
       } else if (contains_send(*operand)) {
+        const bool was_in_task = is_in_task_;
+        is_in_task_ |= starts_processes(expression);
+        if (starts_processes(expression))  // The parameters are elements of the lists of a map.
+          inheriting_variables_.insert(operand->variables.begin(), operand->variables.end());
+        if (is_in_task_) add_inheriting_variables(*operand, scope);
         rewrite_procedure(*operand);
+        is_in_task_ = was_in_task;
       }
     }
     for (size_t index = expression.variables.size(); index-- > 0;) {
@@ -365,9 +447,11 @@ class MessageRewriter {
     const size_t index = find_procedure_index(call);
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> sources;
+    std::vector<const Variable*> inputs = implicit_captures_;
     for (Initializer& argument : std::span(arguments).subspan(index - 1))
-      std::ranges::copy(list_sources(argument, scope, {.is_captured = true}),
-                        std::back_inserter(sources));
+      std::ranges::copy(
+          list_sources(argument, scope, {.is_captured = true}, std::exchange(inputs, {})),
+          std::back_inserter(sources));
     if (sources.empty()) return;
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
     Expression* attachment =
@@ -515,12 +599,15 @@ class MessageRewriter {
     std::ranges::copy(inputs, std::back_inserter(pending));
     // For each of Sources::cells, the Initializer::end of the variable that names it, or nullptr.
     std::vector<Variable*> ends(sources.cells.size());
+    bool uses_outer_value = false;
     const size_t max_count = std::max(variable_budget_, kMinVariableCount);
     for (size_t index = 0; index < pending.size() && visited.size() < max_count; ++index) {
       const auto entry = scope.find(pending[index]);
       if (entry == scope.end() || !visited.insert(entry->first).second) continue;
       auto& [variable, initializer] = *entry;
       if (sources.loop_depth && initializer.depth <= *sources.loop_depth) continue;
+      uses_outer_value |= (initializer.depth == 0 || is_parameter(variable)) &&
+                          inheriting_variables_.contains(variable);
       if (initializer.shadow) {
         sources.arguments.push_back(builder.make_reference(initializer.shadow));
       } else if (initializer.value) {
@@ -536,6 +623,9 @@ class MessageRewriter {
       sources.arguments.push_back(
           builder.make_builtin_call("%encode-reads-since", {builder.make_reference(entry_clock_)}));
     if (!sources.loop_depth) add_definitions(sources);
+    uses_outer_value |= sources.cells.size() > ends.size();
+    if (uses_outer_value && is_in_task_ && sources.is_captured)
+      sources.arguments.push_back(builder.make_constant(kTrue));  // The inherited reads.
     ends.resize(sources.cells.size());
     std::set<CellName> loaded_cells;
     for (size_t index = 0; index < sources.cells.size(); ++index) {
@@ -601,6 +691,9 @@ class MessageRewriter {
   size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
   size_t unshared_read_budget_ = 0;        ///< What remains of its kUnsharedReadBudget.
   Variable* entry_clock_ = nullptr;        ///< Null unless it exceeds kMaxSentOperandCount.
+  bool is_in_task_ = false;  ///< Whether it is part of the procedure of a new process or task.
+  std::vector<const Variable*> implicit_captures_;  ///< Each counts for the tasks in its scope.
+  VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
   std::unordered_map<const Variable*, Label> labels_;
   std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.
   NamedReadAnalysis named_reads_;

@@ -110,6 +110,7 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     pending.pop_back();
     if (!visited.insert(&summary).second) continue;
     result.has_unknown_callee |= summary.has_unknown_callee;
+    result.stored_cells.insert(summary.stored_cells.begin(), summary.stored_cells.end());
     const auto add_cell = [&](const CellName& cell) {
       if (result.cells.insert(cell).second && follows_definitions && cell.global)
         pending.push_back(&cell.global->value_reads);
@@ -154,6 +155,8 @@ class NamedReadAnalysis::Search {
     } else if (const auto cell = find_read_cell(expression)) {
       summary_.cells.insert(*cell);
     }
+    if (is_non_atomic_store(expression))
+      summary_.stored_cells.insert(find_stored_cell(expression).value_or(kUnnamedBox));
     bound_variables_.insert(expression.variables.begin(), expression.variables.end());
     if (expression.kind == kBuiltin) {
       summary_.has_effect |= !is_pure_builtin(*expression.builtin);
@@ -198,6 +201,7 @@ class NamedReadAnalysis::Search {
         procedure.is_lambda() ? add_evaluation(*part) : add_call(*part);
     }
     remove_inner_variables(summary_.cells);
+    remove_inner_variables(summary_.stored_cells);
     remove_inner_variables(summary_.omitted_cells);
     return std::move(summary_);
   }

@@ -10,6 +10,10 @@ namespace alate {
 /// Recomputes Variable::reference_count for the variables that `expression` binds.
 void count_references(Expression& expression);
 
+/// Hides from find_atomic_updates each update whose other operands may depend on its cell, as in
+/// (set! x (+ x (* x rate))), so that it becomes a checked store.
+void exclude_dependent_updates(Arena& arena, Expression& expression);
+
 /// Marks each (set! x (op ... x ...)) as atomic, and replaces the same form on a box with a call
 /// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.
 void find_atomic_updates(Arena& arena, Expression& expression);
@@ -45,6 +49,7 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
 inline Expression* optimize_expression(Arena& arena, Expression* expression,
                                        CodeOrigin origin = CodeOrigin::kProgram,
                                        SetterValues setter_values = SetterValues::kNone) {
+  if (origin == CodeOrigin::kProgram) exclude_dependent_updates(arena, *expression);
   prepare_expression(arena, *expression);
   nest_stores_after_exits(arena, *expression);
   expression = simplify_expression(arena, expression);

@@ -63,7 +63,9 @@ Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
       builder.make_constant(kFalse));
   return builder.make_if(
       has_reads,
-      builder.make_builtin_call("%take-argument-reads", make_key_arguments(builder, *this)),
+      builder.make_builtin_call(
+          parameter_index == kGuardParameterIndex ? "%take-guard-reads" : "%take-argument-reads",
+          make_key_arguments(builder, *this)),
       builder.make_constant(kFalse));
 }
 
@@ -105,9 +107,7 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
 }
 
 void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
-  for (size_t index = 0; lambda && index < lambda->variables.size(); ++index) {
-    if (!lambda->variables[index]->is_assigned) parameters_.insert(lambda->variables[index]);
-  }
+  if (lambda) parameters_.insert(lambda->variables.begin(), lambda->variables.end());
 }
 
 void ParameterUseAnalysis::add_flows(Expression& expression) {
@@ -152,9 +152,33 @@ bool ParameterUseAnalysis::is_created_by_binding(const CellName& cell) const {
   return cell.variable && (!cell.is_box || new_boxes_.contains(cell.variable));
 }
 
+const std::set<CellName>& ParameterUseAnalysis::list_overwritten_cells(Expression& lambda) const {
+  // A recursive call finds the empty entry.
+  if (!overwritten_cells_.try_emplace(&lambda).second) return overwritten_cells_.at(&lambda);
+  std::set<CellName> cells;
+  VariableSet inner_variables;
+  const auto add_cell = [&](const CellName& cell) {
+    if (!inner_variables.contains(cell.variable)) {
+      cells.insert(cell);
+    } else if (!is_created_by_binding(cell)) {
+      cells.insert(kUnnamedBox);
+    }
+  };
+  visit_expressions(lambda, [&](Expression& part) {
+    inner_variables.insert(part.variables.begin(), part.variables.end());
+    if (is_overwriting_store(part)) {
+      add_cell(find_stored_cell(part).value_or(kUnnamedBox));
+    } else if (part.kind == kCall && part.operands[0]->operands.empty()) {
+      std::ranges::for_each(summarize_procedure(*part.operands[0]).overwritten_cells, add_cell);
+    }
+  });
+  return overwritten_cells_[&lambda] = std::move(cells);
+}
+
 ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
   ParameterSummary summary{CalleeKind::kKnown, std::string(lambda.name)};
   if (lambda.has_rest) summary.rest_index = lambda.variables.size() - 1;
+  summary.overwritten_cells = list_overwritten_cells(lambda);
   std::optional<std::vector<const Variable*>> free_variables;
   const auto is_visible = [&](const Variable* variable) {
     if (!free_variables) free_variables = list_free_variables(lambda);
@@ -172,7 +196,7 @@ ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) cons
         summary.uses[index].stored_cells.insert(kUnnamedBox);
         const auto box = std::ranges::find(lambda.variables, cell.variable);
         // A callee that is not built in may call `lambda` again with another box.
-        if (box != lambda.variables.end() && accepts_reads(*box) &&
+        if (box != lambda.variables.end() && !(*box)->is_assigned &&
             use->second.stored_cells.size() == 1 && calls_only_builtins(lambda))
           summary.uses[index].box_index = box - lambda.variables.begin();
       }
@@ -217,7 +241,8 @@ ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) co
       }
     }
   }
-  if (!summary.uses.empty()) add_argument_cells(call, summary);
+  if (!summary.uses.empty() || !summary.overwritten_cells.empty())
+    add_argument_cells(call, summary);
   return summary;
 }
 
@@ -231,6 +256,8 @@ void ParameterUseAnalysis::add_argument_cells(const Expression& call,
     for (auto& [index, use] : summarize_procedure(*argument).uses)
       setter_cells.merge(use.stored_cells);
   }
+  if (summary.overwritten_cells.contains(kUnnamedBox))
+    summary.overwritten_cells.insert(boxes.begin(), boxes.end());
   for (auto& [index, use] : summary.uses) {
     std::set<CellName>& cells = use.stored_cells;
     if (cells.contains(kAnyCell)) cells.insert(setter_cells.begin(), setter_cells.end());
@@ -300,10 +327,12 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
     if (!lambda) continue;
     ParameterSummary summary = ParameterUseAnalysis(*form, setter_values).summarize_lambda(*lambda);
     // The summary outlives the local variables of `form`.
-    for (auto& [index, use] : summary.uses) {
-      if (std::erase_if(use.stored_cells, [](const CellName& cell) { return cell.variable; }) > 0)
-        use.stored_cells.insert(kUnnamedBox);
-    }
+    const auto remove_local_names = [](std::set<CellName>& cells) {
+      if (std::erase_if(cells, [](const CellName& cell) { return cell.variable; }) > 0)
+        cells.insert(kUnnamedBox);
+    };
+    for (auto& [index, use] : summary.uses) remove_local_names(use.stored_cells);
+    remove_local_names(summary.overwritten_cells);
     form->global->parameter_uses = std::move(summary);
   }
   const auto has_setter_value = [&](Expression* form) {

@@ -9,11 +9,17 @@
 // that the argument depends on, through builtins/sharing/argument_reads.cpp. A *setter* is a
 // procedure that stores an argument. A callee that is not defined yet counts as a setter of all its
 // arguments, and so does every unknown callee once the program uses a setter as a value.
+//
+// If the callee overwrites a cell, the reads of the tests around the call, its *guard reads*, are
+// passed like those of a further argument.
 
 namespace alate {
 
 /// The process-local key of the reads that are being passed.
 inline constexpr std::string_view kArgumentReadsName = "%argument-reads";
+
+/// The ArgumentReadKey::parameter_index of the guard reads.
+inline constexpr size_t kGuardParameterIndex = size_t{1} << 20;
 
 enum class ArgumentReadKind : uint8_t {
   kForStore,    ///< Read sets of node/cell_access_log.h.
@@ -36,8 +42,8 @@ struct ArgumentReadKey {
   ArgumentReadKind kind;
 };
 
-/// A flow-insensitive analysis of one top-level form. It does not follow a parameter that is
-/// assigned, or one of a `case-lambda`.
+/// A flow-insensitive analysis of one top-level form. It does not follow a parameter of a
+/// `case-lambda`.
 class ParameterUseAnalysis {
  public:
   /// Finds no use.
@@ -54,6 +60,8 @@ class ParameterUseAnalysis {
   bool is_created_by_binding(const CellName& cell) const;
   /// Returns the uses of the arguments of `call`, which may be any expression.
   ParameterSummary summarize_call(const Expression& call) const;
+  /// For any expression whose value is called.
+  ParameterSummary summarize_procedure(Expression& procedure) const;
   /// For a lambda. The result has no local variables, except free ones of `lambda`.
   ParameterSummary summarize_lambda(Expression& lambda) const;
   /// Whether `expression` uses a setter other than by calling or binding it. `is_escaping` says
@@ -63,9 +71,9 @@ class ParameterUseAnalysis {
   std::unordered_set<const Variable*> find_parameters(Expression& expression) const;
 
  private:
-  ParameterSummary summarize_procedure(Expression& procedure) const;
   /// Adds the cells that the arguments of `call` name, for a callee that does not name its cell.
   void add_argument_cells(const Expression& call, ParameterSummary& summary) const;
+  const std::set<CellName>& list_overwritten_cells(Expression& lambda) const;
   void add_bindings(Expression& expression);
   void add_procedure(const Expression* lambda);
   void add_flows(Expression& expression);
@@ -79,6 +87,7 @@ class ParameterUseAnalysis {
   std::unordered_set<const Variable*> new_boxes_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
   std::unordered_map<const Variable*, ParameterUse> uses_;
+  mutable std::unordered_map<const Expression*, std::set<CellName>> overwritten_cells_;
 };
 
 /// Whether `expression` is a store, other than an atomic form, whose value does not name its cell.

@@ -120,7 +120,9 @@ bool ReadDependence::is_store(const Expression& expression) const {
 }
 
 bool ReadDependence::calls_setter(const Expression& expression) const {
-  return std::ranges::any_of(parameter_uses_.summarize_call(expression).uses,
+  const ParameterSummary summary = parameter_uses_.summarize_call(expression);
+  return !summary.overwritten_cells.empty() ||
+         std::ranges::any_of(summary.uses,
                              [](const auto& entry) { return !entry.second.stored_cells.empty(); });
 }
 
@@ -133,7 +135,13 @@ void ReadDependence::add_stored_cell(const CellName& cell) {
 }
 
 void ReadDependence::add_stored_arguments(const Use& call) {
-  for (const auto& [index, use] : parameter_uses_.summarize_call(*call.expression).uses) {
+  const ParameterSummary summary = parameter_uses_.summarize_call(*call.expression);
+  if (!summary.overwritten_cells.empty()) {
+    stores_.push_back(&(nodes_[call.expression->operands.data()] = {.lambda = call.lambda}));
+    if (call.test) stores_.back()->inputs.push_back(call.test);
+    for (const CellName& cell : summary.overwritten_cells) add_stored_cell(cell);
+  }
+  for (const auto& [index, use] : summary.uses) {
     if (use.stored_cells.empty()) continue;
     Expression* const& argument = call.expression->get_arguments()[index];
     stores_.push_back(&(nodes_[&argument] = {.values = {argument}, .lambda = call.lambda}));

@@ -61,7 +61,7 @@ class ReadDependence {
   const std::vector<CellName>& get_stored_cells() const { return stored_cells_; }
   /// Whether `expression` is a store to a cell, other than an atomic form.
   bool is_store(const Expression& expression) const;
-  /// Whether `expression` calls a procedure that stores an argument.
+  /// Whether `expression` calls a procedure that stores an argument, or overwrites a cell.
   bool calls_setter(const Expression& expression) const;
   /// Whether evaluating `expression` may read a shared cell that the form stores to.
   bool may_read_cell(const Expression& expression) const;
@@ -80,7 +80,8 @@ class ReadDependence {
   const Expression* find_local_callee(const Expression& call) const;
 
   /// `key` is a Variable, a store, a call, a kIf, a lambda, or the address of an operand that a
-  /// setter stores. Returns nullptr unless the node is tracked.
+  /// setter stores or, for the guard reads, of the callee. Returns nullptr unless the node is
+  /// tracked.
   const Node* find_node(const void* key) const;
 
  private:

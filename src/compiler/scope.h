@@ -32,6 +32,7 @@ struct CellName {
 /// What calling a procedure may read by name; see named_reads.h.
 struct ReadSummary {
   std::set<CellName> cells;
+  std::set<CellName> stored_cells;
   std::set<const GlobalVariable*> callees;
   bool has_unknown_callee = false;  ///< A procedure that is passed as a value may read any cell.
   /// Whether it may do more than compute a result and print, apart from its `callees`.
@@ -73,6 +74,8 @@ struct ParameterSummary {
   std::string procedure_name;
   std::optional<size_t> rest_index;
   std::map<size_t, ParameterUse> uses;  ///< By the index of the parameter.
+  /// The cells that a call may overwrite, also in the procedures that it calls by name.
+  std::set<CellName> overwritten_cells;
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.

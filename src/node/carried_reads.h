@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/task_reads.h"
+#include "process/carrier.h"
 #include "vm/call_context.h"
 
 // A message, a reply or a job's result carries the reads of shared cells that it may depend on, so
@@ -15,12 +16,8 @@ Value encode_reads(Heap& heap, const TaskReads& reads);
 /// Returns `value` itself if `reads` is empty.
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads);
 
-/// Whether `value` is a result of attach_reads that has reads.
-bool is_carrier(Value value);
-
 /// Returns `value` with the reads of `carrier`, which satisfies is_carrier.
 Value replace_carried_value(Heap& heap, Value carrier, Value value);
-Value get_carried_value(Value carrier);
 void merge_carried_reads(Value carrier, TaskReads& reads);
 
 /// Imports the reads of a result of attach_reads, and returns its value. It throws no request to

@@ -284,10 +284,8 @@ void CellAccessLog::find_initial_read(const BoundObject& cell) {
     entry_->is_last_read_imported = false;
     return;
   }
-  const Value trailer = call_.get_process_local(get_inherited_reads_key());
-  if (trailer.is_false() || entry_->first_read_time != 0) return;
-  TaskReads reads;
-  parse_read_trailer(get_raw_bytes(trailer), reads);
+  if (entry_->first_read_time != 0) return;
+  const TaskReads reads = list_inherited_reads(call_);
   if (const auto read = reads.find(entry_->cell_hash); read != reads.end()) {
     entry_->first_read_time = -1;
     entry_->last_read_foreign_write_count = read->second;
@@ -388,6 +386,13 @@ void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {
 
 void CellAccessLog::inherit_reads(CallContext& call, Value trailer) {
   call.set_process_local(get_inherited_reads_key(), trailer);
+}
+
+TaskReads CellAccessLog::list_inherited_reads(const CallContext& call) {
+  TaskReads reads;
+  const Value trailer = call.get_process_local(get_inherited_reads_key());
+  if (!trailer.is_false()) parse_read_trailer(get_raw_bytes(trailer), reads);
+  return reads;
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {

@@ -75,6 +75,7 @@ class CellAccessLog {
   static void add_own_writes(const CallContext& call, TaskReads& reads);
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
   static void inherit_reads(CallContext& call, Value trailer);
+  static TaskReads list_inherited_reads(const CallContext& call);
   /// Returns the reads of the running process, which is a task. Those of the cells that `result`
   /// reaches include reads from before the cells were shared.
   static TaskReads export_reads(const CallContext& call, Value result = kFalse);

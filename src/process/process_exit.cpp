@@ -4,6 +4,7 @@
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
 #include "process/accounting/memory_quota.h"
+#include "process/carrier.h"
 #include "process/file_flush.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
@@ -19,7 +20,13 @@ class ExitNotifier {
       : worker_(worker),
         runtime_(worker.get_runtime()),
         process_(worker.get_process()),
-        kind_(kind) {}
+        kind_(kind) {
+    // A result keeps its carrier, for the exit callback.
+    if (kind != ExitKind::kExited || !is_carrier(worker.rooted_value)) return;
+    const auto reads = get_raw_bytes(get_carried_reads(worker.rooted_value));
+    encoded_reads_.assign(reads.begin(), reads.end());
+    worker.rooted_value = get_carried_value(worker.rooted_value);
+  }
 
   void notify_all() {
     const UnlimitedAllocation unlimited(worker_.get_heap());
@@ -84,7 +91,7 @@ class ExitNotifier {
         kind_ == ExitKind::kReturned)
       return;
     use_exit_value([&] {
-      Payload payload = encode_value(worker_.get_heap(), worker_.rooted_value);
+      Payload payload = encode_value(worker_.get_heap(), attach_reason_reads());
       if (payload.bytes.size() <= kMaxSmallReasonBytes) return;
       move_encoding_to_blob(payload.bytes, 0, payload.dependencies);
       shared_reason_ = std::move(payload);
@@ -120,7 +127,14 @@ class ExitNotifier {
           worker_.get_machine().get_process_local(get_process_symbols().cell_access_log)};
       return worker_.get_heap().make_list(fields);
     }
-    return kind_ == ExitKind::kReturned ? get_process_symbols().normal : worker_.rooted_value;
+    return kind_ == ExitKind::kReturned ? get_process_symbols().normal : attach_reason_reads();
+  }
+
+  Value attach_reason_reads() const {
+    if (encoded_reads_.empty() || worker_.rooted_value == get_process_symbols().normal)
+      return worker_.rooted_value;
+    Heap& heap = worker_.get_heap();
+    return make_carrier(heap, heap.make_bytevector(encoded_reads_), worker_.rooted_value);
   }
 
   /// If the value cannot be sent, the error that says so replaces it.
@@ -140,6 +154,7 @@ class ExitNotifier {
   Runtime& runtime_;
   Process& process_;
   ExitKind kind_;
+  Bytes encoded_reads_;  ///< Those that the reason depends on.
   std::optional<Payload> shared_reason_;
 };
 
@@ -209,7 +224,7 @@ bool is_unobserved(const Process& process) {
 }  // namespace
 
 void exit_process(Worker& worker, ExitKind kind, Value value) {
-  if (kind != ExitKind::kReturned && try_recover_process(worker, value))
+  if (kind != ExitKind::kReturned && try_recover_process(worker, remove_carrier(value)))
     return worker.detach_process(worker.get_process(), true);
   Runtime& runtime = worker.get_runtime();
   Process& process = worker.get_process();

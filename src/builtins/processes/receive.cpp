@@ -6,6 +6,7 @@
 #include "data/hash_table.h"
 #include "heap/unlimited_allocation.h"
 #include "node/carried_reads.h"
+#include "process/symbols.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -119,7 +120,21 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
   return call.suspend();
 }
 
-bool has_reads(Value message) { return VectorRef::matches(message) && is_carrier(message); }
+/// Returns the pair whose car is the reason of a `down` or `exit` message, if that is a carrier.
+/// Otherwise returns #f.
+Value find_carrier_pair(Value message) {
+  if (!message.is_pair()) return kFalse;
+  const ProcessSymbols& symbols = get_process_symbols();
+  const bool is_down = get_car(message) == symbols.down;
+  if (!is_down && get_car(message) != symbols.exit) return kFalse;
+  for (int index = is_down ? 3 : 2; index > 0 && message.is_pair(); --index)
+    message = get_cdr(message);
+  return message.is_pair() && is_carrier(get_car(message)) ? message : kFalse;
+}
+
+bool has_reads(Value message) {
+  return VectorRef::matches(message) ? is_carrier(message) : find_carrier_pair(message).is_pair();
+}
 
 /// A process-local hash table maps each mailbox entry whose message has reads to its carrier.
 Value get_carriers_key() {
@@ -134,8 +149,9 @@ Value unwrap_entry(CallContext& call, Value entry) {
     const UnlimitedAllocation allocation(heap);
     const HashTableRef carriers(call.ensure_process_local(
         get_carriers_key(), [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); }));
-    carriers.store_value(heap, entry, get_car(entry));
-    heap.store_car(entry, get_carried_value(get_car(entry)));
+    const Value pair = is_carrier(get_car(entry)) ? entry : find_carrier_pair(get_car(entry));
+    carriers.store_value(heap, entry, get_car(pair));
+    heap.store_car(pair, get_carried_value(get_car(pair)));
   }
   return entry;
 }

@@ -185,6 +185,8 @@ constexpr Builtin kArgumentReadBuiltins[] = {
      invoke_builtin<merge_sources>},
     {kTakeSignature, "Returns a vector of the reads that the caller has passed, or #f.",
      invoke_builtin<take_argument_reads>},
+    {"(%take-guard-reads procedure-name index)", "The same for the tests around the call.",
+     invoke_builtin<take_argument_reads>},
 };
 
 const BuiltinTopic kTopic("Boxes", kArgumentReadBuiltins, BuiltinEffect::kComputes);

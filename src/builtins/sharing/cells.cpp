@@ -198,6 +198,29 @@ void check_argument_reads(CallContext& call, Value cell, Value argument_reads, V
   }
 }
 
+/// Returns the reads of the innermost tests that read `cell`. Those of callers do not count if the
+/// value has a read of its own, or if the process has stored a literal since.
+Value select_test_reads(CallContext& call, Value cell, Value test_reads, Value guard_reads,
+                        Value value_reads, RestArguments argument_reads) {
+  if (guard_reads.is_false()) return test_reads;
+  const CellAccessLog log(call, get_shared_cell(cell));
+  const auto find_reads = [&](Value chains) -> std::optional<Value> {
+    if (chains.is_false()) return std::nullopt;
+    for (const Value reads : convert_argument<VectorRef>(chains).get_slots()) {
+      if (!reads.is_false() &&
+          log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell))))
+        return reads;
+    }
+    return std::nullopt;
+  };
+  if (!log.find_last_read_version() || log.find_expected_version(test_reads) ||
+      log.find_expected_version(value_reads) ||
+      std::ranges::any_of(argument_reads,
+                          [&](Value chains) { return find_reads(chains).has_value(); }))
+    return test_reads;
+  return find_reads(guard_reads).value_or(test_reads);
+}
+
 bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
@@ -351,6 +374,9 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%check-argument-reads cell argument-reads value-reads test-reads)",
      "Raises if a result of `%take-argument-reads` has a read of `cell` that is known to be stale.",
      invoke_builtin<check_argument_reads>},
+    {"(%select-test-reads cell test-reads guard-reads value-reads argument-reads ...)",
+     "Returns `test-reads`, or the read set of a caller's tests that guard a store to `cell`.",
+     invoke_builtin<select_test_reads>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",

@@ -1,6 +1,6 @@
 // The built-ins that make a message, a procedure or a result carry reads of shared cells; see
 // compiler/message_reads.h. A *source* is #f, a result of %encode-reads, a cell, which stands for
-// its last read, or a vector of those.
+// its last read, #t for the reads that the process has inherited, or a vector of those.
 
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
@@ -83,6 +83,11 @@ TaskReads export_source_reads(CallContext& call, Value value, RestArguments argu
   for (const Value source : sources) {
     if (is_shared_cell(source))
       CellAccessLog(call, BoundObject::from_value(source)).export_last_read(reads);
+  }
+  if (std::ranges::count(sources, kTrue) > 0) {
+    TaskReads inherited_reads = CellAccessLog::list_inherited_reads(call);
+    CellAccessLog::add_own_writes(call, inherited_reads);
+    for (const auto& [cell_hash, version] : inherited_reads) reads.try_emplace(cell_hash, version);
   }
   return reads;
 }
