@@ -9,4 +9,4 @@ Found by the simulator, in about 96,000 seeds. They replay at commit 5a17fc4e.
 | 72080 | A client listed live servers as down for good | Only the client had those records, and its one request for a refutation was lost in the partition. | It asks again when the server is reachable. | `DiscardsDownRecordsThatNoOtherServerHasSeen` |
 | 81271, 84551 | Late report | An error of the check: a node resumed, answered for 81 or 41 ms, and crashed between two samples. | A resumption ends the outage. | |
 | 93769 | A submission failed | An error of the check: one of three machines had crashed, and the other two did not reach each other, so no two could store the job. | That counts as an outage of the storage. | |
-| 63788 (open) | A report after 5.8 s | The target left a node that the watcher had just lost, and returned. The watcher's signals waited 3.5 s for that node, and then for the node in between, which was cut off 2 s later. | None. That node had been silent for under 3.5 s, so failing sooner would report short pauses. Asking it for the route during the first wait was not tried. | `HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns`, an expected failure |
+| 63788 | A report after 5.8 s | The target left a node that the watcher had just lost, and returned. The watcher's signals waited 3.5 s for that node, and then for the node in between, which was cut off 2 s later. | While the old node is silent, the new one is asked for newer routes. The cost: one request per pair of nodes every 500 ms, which lists every such hold. | `HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns` |

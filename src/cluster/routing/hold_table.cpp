@@ -1,17 +1,22 @@
 #include "cluster/routing/hold_table.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
 #include "cluster/routing/signal_sender.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
 
 /// What a lookup may add to kFailureTimeout, so that a failure is still reported within 5 s.
 constexpr Duration kMinLookupTimeout = std::chrono::milliseconds(750);
+constexpr Duration kRouteRefreshInterval = std::chrono::milliseconds(500);
+/// Just above the heartbeat interval, so that a healthy old node rarely causes a refresh.
+constexpr Duration kMinSilence = std::chrono::milliseconds(750);
 
 }  // namespace
 
@@ -116,12 +121,44 @@ void HoldTable::settle_route(GlobalId pid, NodeId old_node) {
   Hold& hold = get_hold(pid);
   if (!is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
   if (std::exchange(hold.is_settling, true)) return;
+  hold.old_node = old_node;
+  schedule_route_refresh();
   context_.endpoint.call_when_acknowledged(old_node,
                                            [this, pid, old_node, &hold](bool /*is_acknowledged*/) {
                                              hold.is_settling = false;
                                              schedule_hold(pid);
                                              record_timeout(pid, hold, old_node);
                                            });
+}
+
+void HoldTable::schedule_route_refresh() {
+  if (!std::exchange(is_route_refresh_scheduled_, true))
+    context_.endpoint.start_timer(kRouteRefreshInterval, [this] { refresh_routes(); });
+}
+
+/// A hold that settles on a silent node sends nothing, so no bounce reports the target's next move.
+/// After that node's timeout, it could wait another one for a node that the target has long left.
+void HoldTable::refresh_routes() {
+  is_route_refresh_scheduled_ = false;
+  std::map<NodeId, std::vector<Location>> locations_by_node;
+  for (const auto& [pid, hold] : holds_) {
+    if (!hold->is_settling) continue;
+    schedule_route_refresh();
+    if (context_.endpoint.get_unconfirmed_duration(hold->old_node) < kMinSilence) continue;
+    const Route route = context_.routes.get_route(pid);
+    if (route.node != hold->old_node && route.node != context_.self)
+      locations_by_node[route.node].push_back({pid, route});
+  }
+  for (const auto& [node, locations] : locations_by_node) {
+    if (context_.membership.is_down(node) || !nodes_with_pending_refresh_.insert(node).second)
+      continue;
+    Bytes request;
+    ByteWriter writer(request);
+    write_fixed_list(writer, locations);
+    context_.requests.send_request(
+        node, kRefreshRoutesMethod, request,
+        [this, peer = node](std::optional<ByteView>) { nodes_with_pending_refresh_.erase(peer); });
+  }
 }
 
 /// If `node`, for which `hold` has waited, has timed out, the next node does not get a full

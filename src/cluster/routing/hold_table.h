@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/peer_index.h"
@@ -18,6 +19,7 @@ struct Hold {
   boost::container::deque<HeldSignal> queued;
   size_t queued_byte_count = 0;  ///< Since the hold was created.
   bool is_settling = false;      ///< Signals on the old route may still bounce.
+  NodeId old_node = kNoNode;     ///< The node of that route.
   /// The target was frozen at this version. Its node reports the decision.
   std::optional<uint64_t> frozen_version;
   Instant creation_time;
@@ -32,6 +34,9 @@ struct Hold {
 /// Keeps, in order, the signals that wait for a route, a lookup or their dependencies.
 class HoldTable {
  public:
+  /// The request is a list of Locations. The reply follows a kRoute for each that is outdated.
+  static constexpr std::string_view kRefreshRoutesMethod = "signals.refresh-routes";
+
   explicit HoldTable(RoutingContext& context) : context_(context) {}
 
   Hold* find_hold(GlobalId pid) const {
@@ -67,6 +72,8 @@ class HoldTable {
   bool has_lookup_expired(const Hold& hold, Route route) const;
   void record_timeout(GlobalId pid, const Hold& hold, NodeId node);
   void inherit_timeout(GlobalId pid, NodeId node);
+  void schedule_route_refresh();
+  void refresh_routes();
   void advance_hold(GlobalId pid);
   /// Returns the node that the remaining signals wait for, if any.
   NodeId transmit_held_signals(GlobalId pid, Hold& hold);
@@ -78,6 +85,8 @@ class HoldTable {
   std::vector<GlobalId> holds_awaiting_lookup_;
   /// The creation times of the holds whose old node has just timed out. They outlive those holds.
   boost::unordered_flat_map<GlobalId, Instant> timed_out_hold_times_;
+  bool is_route_refresh_scheduled_ = false;
+  std::set<NodeId> nodes_with_pending_refresh_;
 };
 
 }  // namespace alate

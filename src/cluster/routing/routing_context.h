@@ -28,6 +28,7 @@ enum class RoutingFrameType : uint8_t { kBounce, kRoute, kFence, kRefusal, kRefu
 struct RoutingContext {
   Endpoint& endpoint;
   Membership& membership;
+  RequestService& requests;
   SignalHost& host;
   const NodeId self;
 

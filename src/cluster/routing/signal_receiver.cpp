@@ -140,16 +140,30 @@ bool SignalReceiver::apply_exit(const RoutedSignal& signal, ByteView bytes,
   return is_delivered;
 }
 
-void SignalReceiver::apply_moved_notice(const RoutedSignal& notice, Route route) {
+/// `source` has resent the notice of a move to `route`. If `watch` is still confirmed only at
+/// `source`, the original is lost, and another timeout would only delay the report.
+void SignalReceiver::fail_unconfirmed_watch(const RoutedSignal& watch, NodeId source, Route route) {
+  const std::optional<Route> confirmed = context_.watches.find_confirmed_route(watch);
+  if (confirmed && confirmed->node == source && confirmed->version < route.version)
+    context_.reporter.fail_watch(watch, source, SignalFailure::kNodeDownUnknown);
+}
+
+void SignalReceiver::apply_moved_notice(const RoutedSignal& notice, NodeId source, Route route) {
   const SignalKind kind = notice.ref.node == kNoNode ? SignalKind::kLink : SignalKind::kMonitor;
+  const RoutedSignal watch{kind, notice.target, notice.sender, notice.ref};
   // A resent notice has the latest route, to which the watch may not have moved.
   if (notice.failure == SignalFailure::kNone) {
-    context_.watches.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+    context_.watches.confirm_watch(watch, route);
     // The notice may have waited for a frozen watcher while the new node timed out.
     if (context_.endpoint.is_unreachable(route.node))
       context_.endpoint.inherit_unconfirmed_duration(route.node, kFailureTimeout);
   }
   context_.resolver.update_route(notice.sender, route);
+  // A newer link may be in transit to `source`. It has bounced before the release.
+  if (notice.failure != SignalFailure::kNone) {
+    context_.holds.call_when_released(watch.target,
+                                      [=, this] { fail_unconfirmed_watch(watch, source, route); });
+  }
   // The new node would otherwise send the answer to the node on which the watcher was spawned.
   if (notice.target.node != context_.self && route.node != context_.self &&
       !context_.membership.is_down(route.node))
@@ -168,7 +182,7 @@ bool SignalReceiver::apply_signal(const RoutedSignal& signal, NodeId source, Byt
       apply_spawn(signal, source, bytes, dependencies);
       return true;
     case SignalKind::kMoved:
-      apply_moved_notice(signal, ByteReader(bytes).read_fixed<Route>());
+      apply_moved_notice(signal, source, ByteReader(bytes).read_fixed<Route>());
       return true;
     case SignalKind::kLocate:
       if (!context_.host.has_process(signal.target)) return false;

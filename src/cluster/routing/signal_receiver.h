@@ -25,7 +25,8 @@ class SignalReceiver final : public Service {
                    const Dependencies& dependencies);
   void accept_link(const RoutedSignal& link);
   bool apply_exit(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies);
-  void apply_moved_notice(const RoutedSignal& notice, Route route);
+  void apply_moved_notice(const RoutedSignal& notice, NodeId source, Route route);
+  void fail_unconfirmed_watch(const RoutedSignal& watch, NodeId source, Route route);
   /// Returns false if the target does not exist.
   bool apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                     const Dependencies& dependencies);

@@ -22,9 +22,9 @@ NodeId select_oldest_server(const Membership& membership) {
 
 SignalService::SignalService(Endpoint& endpoint, Membership& membership, RequestService& requests,
                              SignalHost& host)
-    : requests_(requests),
-      context_{.endpoint = endpoint,
+    : context_{.endpoint = endpoint,
                .membership = membership,
+               .requests = requests,
                .host = host,
                .self = endpoint.get_node_id(),
                .resolver = resolver_,
@@ -57,9 +57,19 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                                  read_fixed_list<GlobalId>(reader),
                                  [&requests, address] { requests.send_reply(address, {}); });
                            });
+  requests.register_method(
+      Bytes(HoldTable::kRefreshRoutesMethod), [this](ReplyAddress address, ByteView request) {
+        ByteReader reader(request);
+        for (const auto& [pid, known_route] : read_fixed_list<Location>(reader)) {
+          if (const Route route = get_route(pid); route.version > known_route.version)
+            resolver_.send_route(address.node, {pid, route});
+        }
+        context_.requests.send_reply(address, {});
+      });
   requests.register_method(Bytes(kHasExitedMethod), [this](ReplyAddress address, ByteView request) {
     const auto node = ByteReader(request).read_fixed<NodeId>();
-    requests_.send_reply(address, encode_fields(context_.membership.has_client_exited(node)));
+    context_.requests.send_reply(address,
+                                 encode_fields(context_.membership.has_client_exited(node)));
   });
   resolver_.sweep_routes();
 }
@@ -69,11 +79,11 @@ void SignalService::query_client_exit(NodeId client, const std::function<void()>
   // A server knows of every exit since its start, but of a bounded number of earlier ones.
   const NodeId server = select_oldest_server(context_.membership);
   if (server == kNoNode) return on_no_exit();
-  requests_.send_request(server, kHasExitedMethod, encode_fields(client),
-                         [this, client, on_no_exit](std::optional<ByteView> reply) {
-                           reply == encode_fields(true) ? context_.endpoint.report_peer_exit(client)
-                                                        : on_no_exit();
-                         });
+  context_.requests.send_request(
+      server, kHasExitedMethod, encode_fields(client),
+      [this, client, on_no_exit](std::optional<ByteView> reply) {
+        reply == encode_fields(true) ? context_.endpoint.report_peer_exit(client) : on_no_exit();
+      });
 }
 
 bool SignalService::check_unreachable_clients() {

@@ -68,7 +68,6 @@ class SignalService final : public Service {
   bool check_unreachable_clients();
   void report_missed_message(const MissedMessages::Notice& notice);
 
-  RequestService& requests_;
   std::map<NodeId, bool> exit_queries_;  // By client: whether the query has found no exit.
   RoutingContext context_;
   RouteResolver resolver_{context_};

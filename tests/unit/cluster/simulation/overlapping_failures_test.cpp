@@ -1,7 +1,5 @@
 // A failure report does not wait for two failure timeouts in sequence.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -73,7 +71,6 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfOnlyASkippedRegis
   EXPECT_TRUE(wait_for_report(watcher, deadline - network_.get_now()));
 }
 
-// An expected failure: the watcher's node does not learn of the return, and waits for server 1.
 TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns) {
   const GlobalId watcher = create_process(first_client_);
   const GlobalId target = create_process(get_server(0));
@@ -87,8 +84,7 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns)
   ASSERT_EQ(world_.last_nodes.at(target), get_server(0));
   network_.run_for(3s);
   network_.partition_pair(first_client_, get_server(1));
-  const bool is_reported = wait_for_report(watcher, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  EXPECT_TRUE(wait_for_report(watcher, 2s));
   network_.heal_partitions();
 }
 
@@ -202,6 +198,22 @@ TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartWithADelayedMovedNotice)
   migrate_process(target, third_client_);
   crash_node(third_client_);
   EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
+TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartWithAResentMovedNotice) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(get_server(0));
+  start_monitor(watcher, target);
+  network_.run_for(1s);
+  // Server 0 misses the watcher's move, and sends its notice to the first client.
+  network_.partition_pair(first_client_, get_server(0));
+  network_.partition_pair(second_client_, third_client_);
+  network_.stall_link(second_client_, get_server(0), 500ms);
+  migrate_process(watcher, second_client_);
+  migrate_process(target, third_client_);
+  ASSERT_EQ(world_.last_nodes.at(target), third_client_);
+  EXPECT_TRUE(wait_for_report(watcher, 4900ms));
+  network_.heal_partitions();
 }
 
 TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartOnANodeThatHasJustStarted) {
