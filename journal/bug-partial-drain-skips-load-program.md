@@ -6,6 +6,5 @@
 - **Fix:** A draining node tells the other servers whether it still has processes of its program. If the last report says so, the next start
   replaces the run.
 - **Cost:** The moved processes of such a run lose their state. Each drain of a node with such processes sends two requests to every server.
-- **Not changed:** Processes that the program spawned on other nodes survive a replacement, as they survive a crash. They were not drained,
-  and killing them would lose state that 0.2.0 keeps.
+- **Later:** A replacement [also kills the processes on other nodes](bug-load-replacement-keeps-remote-workers.md).
 - **Test:** `tests/cases/catalog/partial_drain_skips_load_program.py`

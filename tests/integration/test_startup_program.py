@@ -74,3 +74,19 @@ def test_rolling_restart_leaves_one_named_service_per_node(alate):
     assert cluster.evaluate("(length (group-members 'counters))") == "2"
     assert cluster.evaluate(
         "(map (lambda (node) (node-of (whereis 'counter node))) (nodes))") == "(n0 n1)"
+
+
+def test_remote_worker_survives_a_crash_but_not_an_edit(alate):
+    source = DEFINE_SERVE + """
+        (when (null? (group-members 'counters))
+          (call (spawn 'peer (lambda () (group-join! 'counters) (serve {}))) 'next))"""
+    node = LoadingNode(alate, source.format(0))
+    assert node.server.evaluate(CALL_COUNTERS) == "(1)"
+    node.server.process.kill()
+    node.server.process.wait()
+    wait_until(lambda: node.peer.evaluate("(nodes)") == "(peer)")
+    node.start_node()
+    assert node.server.evaluate(CALL_COUNTERS) == "(2)"
+    node.path.write_text(source.format(100))
+    node.restart_node()
+    assert node.server.evaluate(CALL_COUNTERS) == "(101)"

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::string_view kDescribeMethod = "startup.describe";
 constexpr std::string_view kStopMethod = "startup.stop";
+/// Like kStopMethod, after the new run has started.
+constexpr std::string_view kLateStopMethod = "startup.late_stop";
 /// The request is the node field of a scope, and whether that node still has such processes.
 constexpr std::string_view kDrainReportMethod = "startup.report_drain";
 constexpr std::chrono::milliseconds kExitPollInterval{10};
@@ -43,6 +45,15 @@ bool is_unmoved_from(uint64_t node_hash, const OwnerId& owner) {
   return is_startup_owner(owner) && (owner.scope & (kNodeMask | kMovedFlag)) == node_hash;
 }
 
+bool is_from_same_node(uint64_t scope, const OwnerId& owner) {
+  return is_startup_owner(owner) && (owner.scope & kNodeMask) == (scope & kNodeMask);
+}
+
+/// Whether `owner` belongs to a program of the node of `scope` that had another text.
+bool is_outdated(uint64_t scope, const OwnerId& owner) {
+  return is_from_same_node(scope, owner) && (owner.scope & kTextMask) != (scope & kTextMask);
+}
+
 }  // namespace
 
 StartupComponent::StartupComponent(Node& node)
@@ -51,7 +62,12 @@ StartupComponent::StartupComponent(Node& node)
       Bytes(kDescribeMethod), std::bind_front(&StartupComponent::describe_moved_processes, this));
   node.get_requests().register_method(
       Bytes(kStopMethod), [this](ReplyAddress address, ByteView request) {
-        stop_moved_processes(address, ByteReader(request).read_fixed<uint64_t>());
+        stop_earlier_runs(address, ByteReader(request).read_fixed<uint64_t>(),
+                          node_.get_endpoint().get_epoch(address.node));
+      });
+  node.get_requests().register_method(
+      Bytes(kLateStopMethod), [this](ReplyAddress address, ByteView request) {
+        stop_earlier_runs(address, ByteReader(request).read_fixed<uint64_t>(), std::nullopt);
       });
   node.get_requests().register_method(Bytes(kDrainReportMethod),
                                       [this](ReplyAddress address, ByteView request) {
@@ -164,7 +180,7 @@ void StartupComponent::request_late_stop(NodeId server, uint64_t scope) {
                                      [=, this] { request_late_stop(server, scope); });
   };
   if (membership.is_down(server)) return retry_unless_answered(std::nullopt);
-  node_.get_requests().send_request(server, kStopMethod, encode_fields(scope),
+  node_.get_requests().send_request(server, kLateStopMethod, encode_fields(scope),
                                     retry_unless_answered);
 }
 
@@ -174,8 +190,10 @@ void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView r
   Runtime& runtime = get_runtime();
   RunState state = RunState::kAbsent;
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
-    if (!is_moved_from(scope, owner->get_id()) || owner->get_process_count() == 0) continue;
-    const bool is_adoptable = owner->get_id().scope == (scope | kMovedFlag);
+    const OwnerId& id = owner->get_id();
+    if (owner->get_process_count() == 0 || !(is_moved_from(scope, id) || is_outdated(scope, id)))
+      continue;
+    const bool is_adoptable = id.scope == (scope | kMovedFlag);
     state = std::max(state, is_adoptable ? RunState::kAdoptable : RunState::kObsolete);
   }
   if (state == RunState::kAbsent) partly_drained_nodes_.erase(scope & kNodeMask);
@@ -191,10 +209,18 @@ void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView r
   node_.get_requests().send_reply(address, reply);
 }
 
-void StartupComponent::stop_moved_processes(ReplyAddress address, uint64_t scope) {
+void StartupComponent::stop_earlier_runs(ReplyAddress address, uint64_t scope,
+                                         std::optional<uint64_t> request_epoch) {
   Endpoint& endpoint = node_.get_endpoint();
-  if (node_.get_scheduler().kill_owners(std::bind_front(is_moved_from, scope)) > 0) {
-    endpoint.start_timer(kExitPollInterval, [=, this] { stop_moved_processes(address, scope); });
+  // The processes that the new run spawns here have `scope` too.
+  const bool is_requester_waiting = request_epoch == endpoint.get_epoch(address.node);
+  const auto is_earlier_run = [=](const OwnerId& owner) {
+    return is_requester_waiting ? is_from_same_node(scope, owner)
+                                : is_moved_from(scope, owner) || is_outdated(scope, owner);
+  };
+  if (node_.get_scheduler().kill_owners(is_earlier_run) > 0) {
+    endpoint.start_timer(kExitPollInterval,
+                         [=, this] { stop_earlier_runs(address, scope, request_epoch); });
     return;
   }
   // The program may look its groups up at once, so their registrars must have applied the exits.

@@ -18,6 +18,8 @@ namespace alate {
 ///    is the same, it had ended, each of them kept its registered names, and none was left behind.
 /// 3. Otherwise they have exited before the program runs. A server that is unreachable then is
 ///    told to stop them when it returns.
+/// 4. Step 3 includes the processes that were spawned on other nodes. A changed text starts it even
+///    if no process has moved.
 class StartupComponent {
  public:
   explicit StartupComponent(Node& node);
@@ -44,7 +46,9 @@ class StartupComponent {
   /// Repeats the stop request until `server` has answered or exited. Needs the NodeLock.
   void request_late_stop(NodeId server, uint64_t scope);
   void describe_moved_processes(ReplyAddress address, ByteView request);
-  void stop_moved_processes(ReplyAddress address, uint64_t scope);
+  /// The new run does not start while the epoch with the requester is `request_epoch`.
+  void stop_earlier_runs(ReplyAddress address, uint64_t scope,
+                         std::optional<uint64_t> request_epoch);
 
   Node& node_;
   const uint64_t node_hash_;
