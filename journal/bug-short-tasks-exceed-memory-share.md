@@ -6,5 +6,5 @@
 - **Fix:** `MapThrottle` suspends the started tasks of a map that are still small while the large ones keep every worker busy or hold half
   of the free memory.
 - **Cost:** a small task may wait for its large siblings, until none has ended for 10 s. Tasks that exceed 256 KiB early and grow much more
-  later are not held back.
+  later needed [another fix](bug-stepwise-growth-exceeds-memory-share.md).
 - **Test:** `tests/cases/tasks/short_tasks_exceed_memory_share.py`.

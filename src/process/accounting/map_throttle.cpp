@@ -1,5 +1,7 @@
 #include "process/accounting/map_throttle.h"
 
+#include <bit>
+
 #include "process/workers/worker.h"
 
 namespace alate {
@@ -17,21 +19,25 @@ constexpr size_t kWakeCount = 2;
 bool MapThrottle::Member::wait_for_memory(Worker& worker) {
   is_waiting_ = false;
   const MemoryShare& share = worker.get_process().get_account().get_share();
-  if (large_bytes_ != 0 || share.get_pressure() < kMinPressure || is_in_critical_section())
-    return false;
+  if (share.get_pressure() < kMinPressure || is_in_critical_section()) return false;
   MapThrottle& throttle = *throttle_;
   const size_t free_bytes = share.get_limit() - std::min(share.get_limit(), share.get_used_bytes());
   const size_t worker_count = worker.get_runtime().pool.get_slots().size();
   const Instant now = Clock::now();
 
   const std::lock_guard guard(throttle.mutex_);
+  const size_t size_class = std::bit_width(large_bytes_);
+  const Totals larger = throttle.sum_totals(size_class + 1);
   const bool has_other_work =
-      throttle.runnable_large_count_ >= worker_count && throttle.large_bytes_ > free_bytes / 4;
+      larger.runnable_count >= worker_count && larger.byte_count > free_bytes / 4;
+  // This wait may leave workers idle, so it ignores the next class, whose sizes may be similar.
+  const Totals much_larger = throttle.sum_totals(size_class + 2);
   const bool is_memory_short =
-      throttle.large_count_ >= 2 * worker_count && throttle.large_bytes_ > free_bytes;
+      much_larger.task_count >= 2 * worker_count && much_larger.byte_count > free_bytes;
   if ((!has_other_work && !is_memory_short) || now >= throttle.deadline_) return false;
   throttle.deadline_ = std::min(throttle.deadline_, now + kMaxWait);
-  throttle.waiting_pids_.push_back(get_current_pid());
+  update_totals(large_bytes_, /*is_runnable=*/false);
+  throttle.waiting_pids_.emplace(size_class, get_current_pid());
   throttle.has_waiters_ = is_waiting_ = true;
   worker.wake_at(throttle.deadline_);
   return true;
@@ -42,14 +48,9 @@ void MapThrottle::Member::record_state(size_t byte_count, bool is_runnable) {
   MapThrottle& throttle = *throttle_;
   const size_t large_bytes = byte_count >= kMinLargeTaskBytes ? byte_count : 0;
   if (large_bytes != 0 || large_bytes_ != 0) {
-    const bool is_large_and_runnable = large_bytes != 0 && is_runnable;
     const std::lock_guard guard(throttle.mutex_);
     if (large_bytes == 0) throttle.deadline_ = Instant::max();
-    throttle.large_count_ += size_t{large_bytes != 0} - size_t{large_bytes_ != 0};
-    throttle.large_bytes_ += large_bytes - std::exchange(large_bytes_, large_bytes);
-    throttle.runnable_large_count_ +=
-        size_t{is_large_and_runnable} -
-        size_t{std::exchange(is_large_and_runnable_, is_large_and_runnable)};
+    update_totals(large_bytes, is_runnable);
   }
   if (!is_large_and_runnable_ && throttle.has_waiters_) throttle.wake_waiters();
 }
@@ -59,13 +60,39 @@ void MapThrottle::Member::record_exit() {
   record_state(0, false);
 }
 
+void MapThrottle::Member::update_totals(size_t large_bytes, bool is_runnable) {
+  if (large_bytes_ != 0) {
+    Totals& totals = throttle_->totals_by_size_class_[std::bit_width(large_bytes_)];
+    --totals.task_count;
+    totals.runnable_count -= size_t{is_large_and_runnable_};
+    totals.byte_count -= large_bytes_;
+  }
+  large_bytes_ = large_bytes;
+  is_large_and_runnable_ = large_bytes != 0 && is_runnable;
+  if (large_bytes == 0) return;
+  Totals& totals = throttle_->totals_by_size_class_[std::bit_width(large_bytes)];
+  ++totals.task_count;
+  totals.runnable_count += size_t{is_runnable};
+  totals.byte_count += large_bytes;
+}
+
+MapThrottle::Totals MapThrottle::sum_totals(size_t min_size_class) const {
+  Totals sum;
+  for (const auto& [size_class, totals] : totals_by_size_class_) {
+    if (size_class < min_size_class) continue;
+    sum.task_count += totals.task_count;
+    sum.runnable_count += totals.runnable_count;
+    sum.byte_count += totals.byte_count;
+  }
+  return sum;
+}
+
 void MapThrottle::wake_waiters() {
   for (size_t count = 0; count < kWakeCount;) {
     std::unique_lock guard(mutex_);
     has_waiters_ = !waiting_pids_.empty();
     if (waiting_pids_.empty()) return;
-    const Value pid = waiting_pids_.front();
-    waiting_pids_.pop_front();
+    const Value pid = waiting_pids_.extract(waiting_pids_.begin()).mapped();
     guard.unlock();
     if (get_scheduler().has_process(pid)) ++count;
     get_scheduler().wake_process(pid);

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -14,11 +15,12 @@ class Process;
 class Worker;
 
 /// Admission cannot predict what a task will allocate. So the started tasks of an account's maps at
-/// one depth share a throttle, and those that are still small wait while the large ones, which will
-/// free their memory, can keep every worker busy or hold half of what was free. Thread-safe.
+/// one depth share a throttle, and each waits while those of higher size classes, which will
+/// free their memory, can keep every worker busy or hold half of what was free. A small task has
+/// class 0, and the class of a large one is the bit width of its size. Thread-safe.
 ///
 /// Invariants:
-/// 1. A large task never waits.
+/// 1. A task of the highest class never waits.
 /// 2. No task waits once no large one has ended for 10 s, so tasks may wait for each other.
 class MapThrottle {
  public:
@@ -34,6 +36,9 @@ class MapThrottle {
     void record_exit();
 
    private:
+    /// Needs the throttle's mutex.
+    void update_totals(size_t large_bytes, bool is_runnable);
+
     std::shared_ptr<MapThrottle> throttle_;
     size_t large_bytes_ = 0;  // Zero while the task is small.
     bool is_large_and_runnable_ = false;
@@ -41,14 +46,20 @@ class MapThrottle {
   };
 
  private:
+  struct Totals {
+    size_t task_count = 0;
+    size_t runnable_count = 0;
+    size_t byte_count = 0;
+  };
+
+  /// Needs `mutex_`.
+  Totals sum_totals(size_t min_size_class) const;
   void wake_waiters();
 
   std::mutex mutex_;
-  size_t large_count_ = 0;
-  size_t runnable_large_count_ = 0;
-  size_t large_bytes_ = 0;
+  std::map<size_t, Totals> totals_by_size_class_;  // Of the large tasks.
   Instant deadline_ = Instant::max();  // Set by the first wait since a large task ended.
-  std::deque<Value> waiting_pids_;
+  std::multimap<size_t, Value, std::greater<>> waiting_pids_;  // By size class.
   std::atomic<bool> has_waiters_ = false;
 };
 
