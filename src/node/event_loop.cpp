@@ -17,6 +17,8 @@ constexpr Duration kMaxBacklogTimePerPoll = std::chrono::milliseconds(100);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
 /// Also without batching, the outbox of a stalled worker is drained this often.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds(1);
+/// Above this, workers wait for the mutex instead of posting more, because one hold runs them all.
+constexpr size_t kMaxPostedCallbackCount = 4096;
 
 /// For how long the machine has been suspended since it started. Clock omits that time.
 Duration read_suspended_duration() {
@@ -186,8 +188,16 @@ void EventLoop::flush_output() {
   transport_->flush_frames();
 }
 
+bool EventLoop::has_callback_backlog() {
+  if (!has_callbacks_) return false;
+  const std::lock_guard guard(callback_lock_);
+  return posted_callbacks_.size() > kMaxPostedCallbackCount;
+}
+
 void EventLoop::offer_output() {
-  if (has_output() && mutex_.try_lock()) {
+  if (has_callback_backlog()) {
+    flush_batch(lock_for_poll());
+  } else if (has_output() && mutex_.try_lock()) {
     const PollLock lock = adopt_mutex();
     flush_endpoint();
   }

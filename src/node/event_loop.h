@@ -77,6 +77,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   /// For the thread that has just locked `mutex_`.
   PollLock adopt_mutex();
   void run_callbacks();
+  bool has_callback_backlog();
   bool has_own_signals() const;
   bool has_output() const;
   void drain_own_outbox();
