@@ -7,8 +7,7 @@
   definitions, and closures could not be redirected.
 - **Fix:** The segment records which environments followed the owner's definitions. A `define` replaces the objects that reach an affected one
   with private copies, in the heap and on the stack. Other data keeps its identity. An equal constant or procedure detaches only closures. A cell
-  whose data has been detached raises in the owner, so no read returns an object that has lost its identity. The warning is left only for a process
-  that has migrated, which loses the record.
+  whose data has been detached raises in the owner, so no read returns an object that has lost its identity.
 - **Cost:** Such a `define` takes up to two major collections. Sends from the REPL copy redirected procedures instead of using a snapshot. If the
   owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise.
 - **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Continuations keep their definitions.

@@ -45,13 +45,38 @@ void BindingRef::set_content(Heap& heap, Value content) const {
   }
 }
 
-void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const {
+void BindingRef::add_environment(Heap& heap, Slot list_slot, Value environment,
+                                 Value slot_index) const {
   const int64_t countdown = load_slot(kPruneCountdown).get_fixnum() - 1;
   heap.store_slot(*this, kPruneCountdown, Value::from_fixnum(countdown));
   if (countdown <= 0) prune_dependents(heap);
-  const Value dependent = heap.make_object(
-      ObjectType::kEphemeron, {environment, Value::from_fixnum(static_cast<int64_t>(slot_index))});
-  heap.store_slot(*this, kDependents, heap.make_pair(dependent, load_slot(kDependents)));
+  const Value entry = heap.make_object(ObjectType::kEphemeron, {environment, slot_index});
+  heap.store_slot(*this, list_slot, heap.make_pair(entry, load_slot(list_slot)));
+}
+
+void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const {
+  add_environment(heap, kDependents, environment,
+                  Value::from_fixnum(static_cast<int64_t>(slot_index)));
+}
+
+void BindingRef::add_bound_copy(Heap& heap, EnvironmentRef original, EnvironmentRef copy) const {
+  for (const Value dependent : ListElements(load_slot(kDependents))) {
+    if (alate::load_slot(dependent, 0) == original.get_value())
+      return add_environment(heap, kBoundCopies, copy, alate::load_slot(dependent, 1));
+  }
+}
+
+std::vector<std::pair<Value, size_t>> BindingRef::list_bound_copies() const {
+  std::vector<std::pair<Value, size_t>> copies;
+  for (const Value entry : ListElements(load_slot(kBoundCopies))) {
+    if (const Value copy = alate::load_slot(entry, 0); copy != kAbsent)
+      copies.emplace_back(copy, alate::load_slot(entry, 1).get_fixnum());
+  }
+  return copies;
+}
+
+void BindingRef::preserve_bound_copies(Heap& heap) const {
+  for (const Value entry : ListElements(load_slot(kBoundCopies))) heap.preserve_key(entry);
 }
 
 std::vector<Value> BindingRef::list_dependents() const {
@@ -64,12 +89,14 @@ std::vector<Value> BindingRef::list_dependents() const {
 }
 
 void BindingRef::prune_dependents(Heap& heap) const {
-  std::vector<Value> dependents = get_list_elements(load_slot(kDependents));
-  std::erase_if(dependents,
-                [](Value dependent) { return alate::load_slot(dependent, 0) == kAbsent; });
-  heap.store_slot(*this, kDependents, heap.make_list(dependents));
-  heap.store_slot(*this, kPruneCountdown,
-                  Value::from_fixnum(std::ssize(dependents) + kMinPruneInterval));
+  int64_t countdown = kMinPruneInterval;
+  for (const Slot list_slot : {kDependents, kBoundCopies}) {
+    std::vector<Value> entries = get_list_elements(load_slot(list_slot));
+    std::erase_if(entries, [](Value entry) { return alate::load_slot(entry, 0) == kAbsent; });
+    heap.store_slot(*this, list_slot, heap.make_list(entries));
+    countdown += std::ssize(entries);
+  }
+  heap.store_slot(*this, kPruneCountdown, Value::from_fixnum(countdown));
 }
 
 BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
@@ -82,9 +109,10 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
     heap.store_car(value_, bindings = grown);
   }
   if (bindings.load_slot(index).is_false()) {
-    const Value binding = heap.make_object(
-        ObjectType::kVector, {kFalse, kUnbound, kFalse, kNull,
-                              Value::from_fixnum(kMinPruneInterval), kFalse, kFalse, kFalse});
+    const Value binding =
+        heap.make_object(ObjectType::kVector,
+                         {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval),
+                          kFalse, kFalse, kFalse, kNull});
     heap.store_slot(bindings, index, binding);
   }
   return BindingRef(bindings.load_slot(index));

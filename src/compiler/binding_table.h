@@ -51,6 +51,13 @@ class BindingRef : public VectorRef {
   void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
   /// Adds this binding to the list of a dependent, which loses that list in a segment.
   void restore_listing(Heap& heap, EnvironmentRef environment) const;
+  /// Records, so that a migration keeps it, that `copy` is a bound copy of the dependent
+  /// `original`. Does not keep it alive.
+  void add_bound_copy(Heap& heap, EnvironmentRef original, EnvironmentRef copy) const;
+  /// Returns each such copy, and the index of the slot that mirrors this binding.
+  std::vector<std::pair<Value, size_t>> list_bound_copies() const;
+  /// Applies Heap::preserve_key to each such copy.
+  void preserve_bound_copies(Heap& heap) const;
   /// The environments that follow the content.
   std::vector<Value> list_dependents() const;
 
@@ -66,8 +73,10 @@ class BindingRef : public VectorRef {
     kIsAlwaysCell,
     kDefiningSerial,
     kAttachedCell,
+    kBoundCopies,  ///< As kDependents.
   };
 
+  void add_environment(Heap& heap, Slot list_slot, Value environment, Value slot_index) const;
   void prune_dependents(Heap& heap) const;
 };
 

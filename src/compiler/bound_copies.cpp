@@ -1,5 +1,7 @@
 #include "compiler/bound_copies.h"
 
+#include <boost/unordered/unordered_map.hpp>
+
 #include "codec/flat_graph.h"
 #include "codec/promise_copies.h"
 #include "codec/segments/cell_sharing.h"
@@ -17,12 +19,13 @@ bool is_copy_on_write(Value object) {
 }
 
 /// Frames keep their code, and a read-only promise is memoized by the address of its state.
-bool may_reach_bound_copy(Value object) {
+bool may_reach_bound_copy(Value object, bool has_migrated) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
   if (segment == nullptr || is_node_object(object) || has_type(object, ObjectType::kFrames) ||
       (object.is_pair() && has_promise_copy(object)))
     return false;
-  return (is_copy_on_write(object) || find_own_origin(object) != nullptr) &&
+  return (is_copy_on_write(object) || find_own_origin(object) != nullptr ||
+          (has_migrated && segment->get_kind() == SegmentKind::kCellContent)) &&
          (EnvironmentRef::matches(object) || segment->get_reach().has_environment);
 }
 
@@ -32,6 +35,7 @@ class DetachPlanner {
       : heap_(heap), bindings_(bindings), request_(request) {}
 
   DetachPlan make_plan(std::span<const Value> roots) {
+    if (request_.has_migrated) load_migrated_linkages();
     find_referrers(roots);
     NameMap objects = list_reaching_objects(/*includes_data=*/true, stale_environments_);
     if (!request_.includes_data) {
@@ -48,9 +52,15 @@ class DetachPlanner {
     if (!heap_.get_segment_use().segments_to_copy.empty()) return plan_;
     for (const auto& [object, name] : objects) {
       copy_object(object);
-      if (is_data(object)) find_own_origin(object)->detaching_names.emplace(object, name);
+      if (ContentOrigin* origin = find_own_origin(object); origin != nullptr && is_data(object))
+        origin->detaching_names.emplace(object, name);
     }
     for (const auto& [object, copy] : plan_.replacements) link_copy(object, copy);
+    // The data that stays attached needs the record at a later definition.
+    for (const Value binding : bindings_.get_elements()) {
+      if (!request_.includes_data && !binding.is_false())
+        BindingRef(binding).preserve_bound_copies(heap_);
+    }
     // A snapshot from before the first send may include an environment that is now replaced.
     if (!objects.empty()) ++snapshot_epoch;
     return plan_;
@@ -60,8 +70,27 @@ class DetachPlanner {
   /// From an object to the name of a redefined variable that it reaches.
   using NameMap = boost::unordered_flat_map<Value, Value>;
 
+  void load_migrated_linkages() {
+    const std::span<const Value> bindings = bindings_.get_elements();
+    for (size_t index = 0; index < bindings.size(); ++index) {
+      if (bindings[index].is_false()) continue;
+      for (const auto& [copy, slot_index] : BindingRef(bindings[index]).list_bound_copies()) {
+        std::vector<size_t>& indexes = migrated_linkages_[copy].binding_indexes;
+        indexes.resize(EnvironmentRef(copy).get_code().get_definition().global_names.size(),
+                       SIZE_MAX);
+        indexes.at(slot_index - EnvironmentRef::kFirstGlobalSlot) = index;
+      }
+    }
+    // An original that a large send moved may have listed only some of its bindings.
+    boost::unordered::erase_if(migrated_linkages_, [](const auto& entry) {
+      return std::ranges::count(entry.second.binding_indexes, SIZE_MAX) != 0;
+    });
+  }
+
   /// Returns null unless `object` is a bound copy.
   const CodeLinkage* find_linkage(Value object) const {
+    if (const auto entry = migrated_linkages_.find(object); entry != migrated_linkages_.end())
+      return &entry->second;
     if (!is_bound_copy(object)) return nullptr;
     const CodeLinkage* linkage = CodeLinkage::find_attached(EnvironmentRef(object).get_code());
     return linkage != nullptr && linkage->namespace_id == request_.namespace_id ? linkage : nullptr;
@@ -70,7 +99,7 @@ class DetachPlanner {
   void find_referrers(std::span<const Value> roots) {
     std::vector<Value> pending;
     const auto add_object = [&](Value object) {
-      if (!may_reach_bound_copy(object)) return false;
+      if (!may_reach_bound_copy(object, request_.has_migrated)) return false;
       if (referrers_.try_emplace(object).second) pending.push_back(object);
       return true;
     };
@@ -138,6 +167,7 @@ class DetachPlanner {
   DetachRequest request_;
   DetachPlan plan_;
   boost::unordered_flat_map<Value, std::vector<Value>> referrers_;
+  boost::unordered_map<Value, CodeLinkage> migrated_linkages_;
   NameMap affected_environments_;
   /// Those of them in which the variable is bound. In the others its use raises.
   NameMap stale_environments_;

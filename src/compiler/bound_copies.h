@@ -16,6 +16,8 @@ struct DetachRequest {
   std::optional<size_t> binding_index;  ///< Of the redefined variable. Empty stands for all.
   /// If false, only closures and environments are detached, so other data keeps its identity.
   bool includes_data = false;
+  /// A migration loses ContentOrigin and CodeLinkage, but not BindingRef::list_bound_copies.
+  bool has_migrated = false;
 };
 
 struct DetachPlan {

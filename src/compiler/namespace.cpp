@@ -8,6 +8,25 @@
 #include "value/symbol.h"
 
 namespace alate {
+namespace {
+
+/// Binds each name that `scope` has for a macro of `failed` to the same export of `previous`.
+void restore_macros(TopLevelScope& scope, const LibraryVersion& failed,
+                    const LibraryVersion& previous) {
+  for (const auto& [export_name, entry] : failed.exports) {
+    const auto previous_entry = previous.exports.find(export_name);
+    if (!is_keyword_denotation(entry.denotation) || previous_entry == previous.exports.end() ||
+        !is_keyword_denotation(previous_entry->second.denotation))
+      continue;
+    for (const std::string& name : scope.list_bound_names()) {
+      const Syntax identifier = make_identifier(name);
+      if (scope.find_denotation(identifier) == entry.denotation)
+        scope.bind_identifier(identifier, previous_entry->second.denotation);
+    }
+  }
+}
+
+}  // namespace
 
 Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
   for (const Value binding : bindings.get_elements()) {
@@ -21,6 +40,7 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
     variables_.push_back(variable);
   }
   has_migrated_ = !variables_.empty();
+  may_have_bound_copy = has_migrated_;
 }
 
 void Namespace::bind_variable_names(BindingTable bindings, int64_t serial) {
@@ -137,14 +157,20 @@ bool Namespace::may_update_environments(BindingTable bindings,
 void Namespace::restore_listings(Heap& heap, BindingTable bindings, Value object) const {
   if (!EnvironmentRef::matches(object) || is_in_shared_space(object)) return;
   const EnvironmentRef environment(object);
-  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
-  if (linkage == nullptr || linkage->namespace_id != id_ ||
-      linkage->binding_indexes.size() <= environment.get_bindings().size())
-    return;
-  const BindingRef binding(bindings.get_elements()[linkage->binding_indexes.front()]);
-  if (std::ranges::count(binding.list_dependents(), object) == 0) return;
-  for (const size_t index : linkage->binding_indexes)
-    bindings.get_binding(heap, index).restore_listing(heap, environment);
+  const Code& code = environment.get_code();
+  if (code.get_definition().global_names.size() <= environment.get_bindings().size()) return;
+  const auto restore_listing = [&](Value binding) {
+    if (!binding.is_false() &&
+        std::ranges::count(BindingRef(binding).list_dependents(), object) != 0)
+      BindingRef(binding).restore_listing(heap, environment);
+  };
+  const CodeLinkage* linkage = CodeLinkage::find_attached(code);
+  if (linkage != nullptr && linkage->namespace_id == id_) {
+    for (const size_t index : linkage->binding_indexes)
+      restore_listing(bindings.get_elements()[index]);
+  } else if (has_migrated_) {
+    std::ranges::for_each(bindings.get_elements(), restore_listing);
+  }
 }
 
 std::string_view Namespace::get_variable_name(size_t binding_index) const {
@@ -167,6 +193,7 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
     if (versions.empty()) continue;
     LibraryVersion& latest = versions.back();
     if (latest.has_restored_exports || get_content(*latest.completion_flag) != kUnbound) continue;
+    const LibraryVersion* complete_version = nullptr;
     for (const LibraryVersion& earlier : std::span(versions).first(versions.size() - 1)) {
       if (!earlier.has_same_origin(latest.path)) continue;
       for (const auto& [name, variable] : latest.exported_variables) {
@@ -178,7 +205,9 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
         if (entry != earlier.macro_variables.end() && entry->second.can_replace(current))
           restore_variable(*current.variable, *entry->second.variable);
       }
+      if (get_content(*earlier.completion_flag) != kUnbound) complete_version = &earlier;
     }
+    if (complete_version != nullptr) restore_macros(main_scope_, latest, *complete_version);
     latest.has_restored_exports = true;
   }
   for (const auto& [previous, imported] : std::exchange(libraries_.replaced_variables, {})) {

@@ -181,6 +181,7 @@ void Heap::replace_segment_objects(RootScanner& roots) {
     });
     replacements = planner(all_roots.argument, std::vector(pointers.begin(), pointers.end()));
   } while (!get_segment_use().segments_to_copy.empty());
+  const auto preserved_keys = std::exchange(preserved_keys_, {});
   if (replacements.empty()) return;
   const auto get_replacement = [&](Value value) {
     const auto entry = is_shared_pointer(value) ? replacements.find(value) : replacements.end();
@@ -193,6 +194,7 @@ void Heap::replace_segment_objects(RootScanner& roots) {
                  [&](Value& slot) { slot = get_replacement(slot); });
     }
   }
+  for (const auto& [ephemeron, key] : preserved_keys) initialize_slot(ephemeron, 0, key);
   collector_.replace_roots(roots, get_replacement);
   has_forwarded_old_object_ = true;  // Excludes a compaction, which starts with a minor collection.
   collect(CollectionKind::kMajor, roots);

@@ -300,6 +300,11 @@ class Heap {
     planner_argument_ = argument;
     replacement_planner_ = std::move(planner);
   }
+  /// For the last call of a ReplacementPlanner: its result does not apply to the key of
+  /// `ephemeron`.
+  void preserve_key(Value ephemeron) {
+    preserved_keys_.emplace_back(ephemeron, load_slot(ephemeron, 0));
+  }
 
   Registers registers;
 
@@ -373,6 +378,7 @@ class Heap {
   Collector collector_{*this};
   ReplacementPlanner replacement_planner_;
   Value planner_argument_ = kFalse;
+  std::vector<std::pair<Value, Value>> preserved_keys_;
 };
 
 }  // namespace alate

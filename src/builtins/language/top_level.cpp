@@ -1,7 +1,5 @@
 #include "builtins/language/top_level.h"
 
-#include <fmt/format.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <unordered_map>
@@ -18,7 +16,6 @@
 #include "data/equality.h"
 #include "data/lists.h"
 #include "heap/unlimited_allocation.h"
-#include "node/proxy/operations.h"
 #include "objects/input_port.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
@@ -148,21 +145,10 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   Heap& heap = call.get_heap();
   Namespace& names = top_level.get_namespace();
   const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
-  binding.ensure_dependents_writable();  // A later retry would repeat the warning.
+  binding.ensure_dependents_writable();
   const bool is_stored = is_symbol(binding.get_storing_cell());
   const Value cell = is_stored ? binding.get_storing_cell() : binding.get_attached_cell();
   const Value previous = binding.get_content();
-  // A migration loses the record of the bound copies.
-  if (is_symbol(cell) && names.has_migrated() && previous != kUnbound &&
-      !are_interchangeable(heap, previous, value)) {
-    const std::string warning = fmt::format(
-        "warning: a procedure that was in {} before this process migrated does not use the new "
-        "definition of {}\n",
-        get_symbol_name(cell), names.get_variable_name(index));
-    if (write_to_port(call, get_console_port(StandardStream::kError), warning) == kSignal)
-      return kSignal;
-    binding.set_attached_cell(heap, kFalse);
-  }
   const bool needs_detachment = is_symbol(cell) && names.may_have_bound_copy;
   const bool includes_data =
       needs_detachment && previous != kUnbound &&
@@ -170,7 +156,7 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   record_redefinition(call, index, value);
   names.define_variable(heap, top_level.get_bindings(), index, value, is_assigned);
   if (!needs_detachment || (!is_stored && !includes_data)) return kUnspecified;
-  schedule_detachment(call, {id, index, includes_data}, cell);
+  schedule_detachment(call, {id, index, includes_data, names.has_migrated()}, cell);
   return call.collect_and_return(kUnspecified);
 }
 
@@ -178,7 +164,8 @@ Value replace_top_level_closures(CallContext& call, Value replacements) {
   const ProcessTopLevel top_level(call);
   Namespace& names = top_level.get_namespace();
   if (!std::exchange(names.has_detached_closures, false) && names.may_have_bound_copy) {
-    schedule_detachment(call, {top_level.get_id()}, kFalse);
+    schedule_detachment(
+        call, {.namespace_id = top_level.get_id(), .has_migrated = names.has_migrated()}, kFalse);
     names.has_detached_closures = true;
     return call.collect_and_retry();
   }
@@ -200,10 +187,22 @@ constexpr Builtin kTopLevelBuiltins[] = {
 
 const BuiltinTopic kTopic("Evaluation", kTopLevelBuiltins);
 
+/// Only a process that may migrate before a later definition needs this record.
+void record_bound_copies(Heap& heap, std::span<const std::pair<Value, Value>> copies) {
+  std::vector<Value> originals;
+  for (const auto& [original, copy] : copies) originals.push_back(original);
+  if (!ProcessTopLevel::may_update_environments(heap, originals)) return;
+  const UnlimitedAllocation allocation(heap);
+  for (const auto& [original, copy] : copies) {
+    for (const Value binding : EnvironmentRef(original).get_bindings())
+      BindingRef(binding).add_bound_copy(heap, EnvironmentRef(original), EnvironmentRef(copy));
+  }
+}
+
 [[gnu::constructor]] void install_compiler_hooks() {
   install_library_resolver();
   set_datum_parser(parse_port_datum);
-  set_redefinition_test(ProcessTopLevel::may_update_environments);
+  set_redefinition_hooks(ProcessTopLevel::may_update_environments, record_bound_copies);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ constexpr size_t kMaxNamedCellCount = 4;
 constexpr size_t kMaxNameSearchSlotCount = 4096;
 
 RedefinitionTest may_be_redefined = [](Heap&, std::span<const Value>) { return true; };
+BoundCopyRecorder record_bound_copies = [](Heap&, std::span<const std::pair<Value, Value>>) {};
 
 /// What becomes read-only when `cell` is shared.
 std::vector<Value> list_contents(Value cell) {
@@ -181,7 +182,10 @@ bool is_bound_copy(Value object) {
   return origin != nullptr && origin->bound_copies.contains(object);
 }
 
-void set_redefinition_test(RedefinitionTest test) { may_be_redefined = test; }
+void set_redefinition_hooks(RedefinitionTest test, BoundCopyRecorder recorder) {
+  may_be_redefined = test;
+  record_bound_copies = recorder;
+}
 
 void mark_stored_bindings(Heap& heap, Value content, std::string_view subject) {
   GraphCopy copy({});
@@ -222,13 +226,17 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   for (const Value cell : cells) initialize_shared_object(cell, replacements);
   // A redirection overwrites its object, so none is made until all objects have been examined.
   std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
+  std::vector<std::pair<Value, Value>> bound_copies;
   for (size_t index = 0; index < objects.size(); ++index) {
     const Value object = objects[index];
     const Value replacement = segments.resolve_value(offsets[index]);
     if (is_redirected(object, !final_definitions.empty())) moves.emplace_back(object, replacement);
     if (EnvironmentRef::matches(object) && !EnvironmentRef(object).get_bindings().empty())
-      find_own_origin(replacement)->bound_copies.insert(replacement);
+      bound_copies.emplace_back(object, replacement);
   }
+  for (const auto& [object, replacement] : bound_copies)
+    find_own_origin(replacement)->bound_copies.insert(replacement);
+  if (!bound_copies.empty()) record_bound_copies(heap, bound_copies);
   for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);
   throw CollectionRequest{.has_shared_cells = true};
 }

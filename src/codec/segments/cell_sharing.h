@@ -22,8 +22,10 @@ bool is_bound_copy(Value object);
 /// its closures of `environments`, because a later `define` could not update their copies. It also
 /// completes their lists of bindings.
 using RedefinitionTest = bool (*)(Heap& heap, std::span<const Value> environments);
+/// Called with each (environment, bound copy) that share_cells has made.
+using BoundCopyRecorder = void (*)(Heap& heap, std::span<const std::pair<Value, Value>> copies);
 /// Call it before any cell is shared.
-void set_redefinition_test(RedefinitionTest test);
+void set_redefinition_hooks(RedefinitionTest test, BoundCopyRecorder recorder);
 
 /// Records in each top-level binding that `content` reaches that the shared cell `subject` has a
 /// copy of it. Constructs a GraphCopy.
