@@ -6,6 +6,7 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "base/mix_bits.h"
+#include "cluster/routing/undelivered_messages.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -326,7 +327,14 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
       records = nullptr;
     writer.write_fixed(node);
     writer.write_fixed(records != nullptr ? ReplyEntry::kRecords : ReplyEntry::kSource);
-    if (records != nullptr) write_group_records(writer, *records);
+    if (records == nullptr) continue;
+    // The caller may not know that a client has exited, and would need its answer.
+    GroupRecords live_records = *records;
+    std::erase_if(live_records, [this](const auto& record) {
+      const NodeId destination = record.second.node;
+      return endpoint_.has_exited(destination) && is_client_node(membership_, destination);
+    });
+    write_group_records(writer, live_records);
   }
   requests_.send_reply(address, reply);
 }
@@ -382,10 +390,7 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   lookup->has_unreachable_server = !presence_.list_unreachable_servers().empty();
 
   auto arrivals = lookup->take_missed_arrivals();
-  for (const auto& [node, locations] : arrivals) {
-    const Member* destination = membership_.find_member(node);
-    if (destination != nullptr && !destination->is_client) lookup->hosts.insert(node);
-  }
+  for (const auto& [node, locations] : arrivals) lookup->hosts.insert(node);
   lookup->sources.insert(lookup->hosts.begin(), lookup->hosts.end());
   for (const NodeId node : lookup->sources) {
     if (!lookup->answered_nodes.contains(node)) arrivals.try_emplace(node);

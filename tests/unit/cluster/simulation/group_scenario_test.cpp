@@ -59,6 +59,14 @@ class GroupScenario : public ScriptedScenario {
     network_.run_for(5s);
   }
 
+  /// Until then, a server cannot tell whether a member on an unreachable client has left.
+  void expect_no_members_after_heal() {
+    EXPECT_EQ(list_members(get_server(0)), std::nullopt);
+    network_.heal_partitions();
+    network_.run_for(5s);
+    EXPECT_EQ(list_members(get_server(0)), Members());
+  }
+
   void stall_links_to_servers(NodeId source) {
     for (size_t index = 0; index < simulation_.get_server_count(); ++index) {
       network_.stall_link(source, get_server(index), 200ms);
@@ -230,6 +238,26 @@ TEST_F(GroupScenario, MemberIsListedBeforeTheCommitArrives) {
   EXPECT_EQ(list_members(first_client_), Members{pid});
 }
 
+TEST_F(GroupScenario, MemberThatHasMigratedToAnUnreachableClientFailsLookups) {
+  const GlobalId pid = create_member(get_server(0));
+  prepare_migration(pid, second_client_);
+  network_.pause_node(get_node(second_client_).get_node());
+  network_.run_for(10ms);
+  EXPECT_EQ(list_members(get_server(1)), std::nullopt);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.resume_node(get_node(second_client_).get_node());
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(first_client_), Members{pid});
+}
+
+TEST_F(GroupScenario, MemberThatHasMigratedToAnExitedClientFailsNoLookup) {
+  migrate_process(create_member(get_server(0)), second_client_);
+  network_.stop_node(get_node(second_client_).get_node());
+  network_.run_for(1s);
+  EXPECT_EQ(list_members(get_server(1)), Members());
+  EXPECT_EQ(list_members(simulation_.get_late_client().get_member().id), Members());
+}
+
 TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   const GlobalId pid = create_member(second_client_);
   create_member(first_client_);
@@ -375,8 +403,7 @@ TEST_F(GroupScenario, LeaveOnAnUnreachableNodeWaitsForTheDeparture) {
   const Instant start = network_.get_now();
   set_membership(pid, false);
   EXPECT_LT(network_.get_now() - start, 1s);
-  EXPECT_EQ(list_members(get_server(0)), Members());
-  network_.heal_partitions();
+  expect_no_members_after_heal();
 }
 
 TEST_F(GroupScenario, LeaveWaitsForTheDeparturesFromAllFormerNodes) {
@@ -390,8 +417,7 @@ TEST_F(GroupScenario, LeaveWaitsForTheDeparturesFromAllFormerNodes) {
   migrate_process(pid, destination);
   ASSERT_EQ(world_.last_nodes.at(pid), destination);
   set_membership(pid, false);
-  EXPECT_EQ(list_members(get_server(0)), Members());
-  network_.heal_partitions();
+  expect_no_members_after_heal();
 }
 
 TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashes) {
