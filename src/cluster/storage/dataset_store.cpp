@@ -204,7 +204,13 @@ bool DatasetStore::replace_holders(Put& put, NodeId coordinator, NodeId failed_n
   }
   std::vector<NodeId> holders = select_holders(put.failed_nodes);
   const auto has_failed = [&](NodeId node) { return put.failed_nodes.contains(node); };
-  if (holders.empty() || std::ranges::any_of(holders, has_failed)) return false;
+  // A coordinator without a majority of the servers reports the failure of a holder as its own, but
+  // it can still have a quorum.
+  const auto is_down = [this](NodeId node) { return context_.membership.is_down(node); };
+  const bool replaces_down_holder = std::ranges::any_of(put.request.holders, is_down) &&
+                                    holders.size() == put.request.holders.size();
+  if (holders.empty() || (std::ranges::any_of(holders, has_failed) && !replaces_down_holder))
+    return false;
   put.request.holders = std::move(holders);
   return true;
 }

@@ -84,6 +84,19 @@ TEST(Partition, ASubstituteThatSeesAnExitLateLoadsTheDatasetsCommittedMeanwhile)
   for (const std::string& name : names) EXPECT_EQ(cluster.list_holders(name).size(), 2) << name;
 }
 
+TEST(Partition, PutsSucceedAfterThePowerLossOfAMachineWithHalfOfTheServers) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(4, 3, seed);
+    cluster.network.run_for(2s);
+    for (const size_t index : {0, 3}) cluster.network.crash_node(cluster.servers[index]->node);
+    cluster.network.run_for(seed / 2 * 100ms);
+    TaskNode& caller = seed % 2 == 0 ? *cluster.servers[1] : *cluster.client;
+    if (const auto failure = cluster.put_dataset(caller, "prices", "value"))
+      ADD_FAILURE() << failure->message;
+  }
+}
+
 TEST(Partition, MapsSucceedWhileNoSideHasAQuorum) {
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
