@@ -210,8 +210,6 @@ def build_exit_report(report):
            make_operation("nodes", 1, 2, [], expected=["b"]), make_operation("map", 1, 2, UNKNOWN))
 @add_cases(tasks.check_answers, make_operation("job", 1, 2, [4, 15], inputs=[2, 32]),
            make_operation("job", 1, 2, [15, 4], inputs=[2, 32]))
-@add_cases(failures.check_groups, make_operation("group-change", 1, 2),
-           make_operation("group-change", 1, 2, False, observer="b"))
 @add_cases(processes.check_refused_migrations, make_operation("refused-migrate", 1, 2, "refused"),
            make_operation("refused-migrate", 1, 2, "moved"))
 @add_cases(tasks.check_cancelled_jobs, make_operation("job-state", 1, 2, "cancelled"),
@@ -379,17 +377,73 @@ def build_report_to_paused_watcher(end):
     return make_failed_monitor(end, Fault("kill", 21, 22, ["b"]), Fault("pause", 23, 24, ["a"]))
 
 
-@add_cases(failures.check_groups, "b", "c")
-def build_stale_group(paused_node):
-    return History(make_actor("", make_operation("group-change", 2, 3, False, observer="b")),
-                   [make_fault("pause", 1, 9, [paused_node])])
+@add_cases(failures.check_groups, (True, ["b"]), (False, []), (False, ["c"]), (False, ["b"]))
+def build_stale_group(arguments):
+    result, paused_nodes = arguments
+    return History(make_actor("", make_operation("group-lookup", 2, 3, result, observer="b")),
+                   [make_fault("pause", 1, 9, [node]) for node in paused_nodes])
 
 
-@add_cases(failures.check_false_failures, "laptop", "a")
-def build_group_with_sleeping_client(member_node):
-    return History(make_actor("", make_operation("group-change", 2, 5, UNKNOWN, observer="a"))
-                   + make_actor("member0", node=member_node),
-                   [make_fault("pause", 1, 9, ["laptop"])])
+@add_cases(failures.check_false_failures, (["laptop"], "laptop", 0), (["laptop"], "a", 0))
+@add_cases(failures.check_false_failures, (["c"], "c", 0), (["c"], "d", 0), (["c"], "c", 10))
+@add_cases(failures.check_false_failures, (["c", "d"], "a", 0), (["c"], "a", 0))
+def build_failed_group_lookup(arguments):
+    paused_nodes, member_node, join_time = arguments
+    join = make_operation("group-join", join_time, join_time + 0.1)
+    return History(make_actor("", make_operation("group-lookup", 2, 5, UNKNOWN, observer="b"))
+                   + make_actor("member0", join, node=member_node),
+                   [make_fault("pause", 1, 9, paused_nodes)])
+
+
+@add_cases(failures.check_false_failures, ("group-join", ["c", "d"]), ("group-join", ["c"]),
+           ("group-leave", ["c", "d"]))
+def build_failed_group_change(arguments):
+    name, paused_nodes = arguments
+    return History(make_actor("", make_operation(name, 2, 5, UNKNOWN)),
+                   [make_fault("pause", 1, 9, paused_nodes)])
+
+
+# The root actor, which makes the node a the client of the other actors.
+CLIENT_EVENTS = [{**event, "actor": "c"} for event in make_actor("")]
+
+
+@add_cases(deadlines.check_report_delays, (306, 400), (308, 400))
+@add_cases(deadlines.check_durations, (44, 30), (46, 30))
+def build_wait_for_cell_of_own_client(arguments):
+    end_time, heal_time = arguments
+    read = make_operation("counter-read", 2, end_time, 0, object="x", peer="a")
+    return History(CLIENT_EVENTS + make_actor("", read, node="b", end_time=500),
+                   [Fault("partition", 1, heal_time, ["a"], ["b"])])
+
+
+@add_cases(deadlines.check_report_delays, ("call", 6.9), ("call", 7.1))
+@add_cases(deadlines.check_durations, ("monitor", 15), ("monitor", 17))
+def build_pair_partition_of_client(arguments):
+    name, end_time = arguments
+    operation = make_operation(name, 2, end_time, "normal", target="c/w/0/t", peer="b")
+    return History(
+        CLIENT_EVENTS + make_actor("", operation) + make_actor("t", node="b", end_time=3),
+        [Fault("partial-partition", 1, 30, ["a"], ["b"])])
+
+
+@add_cases(messages.check_silent_losses, (UNKNOWN, 9, 1), (True, 9, 1), (True, 9, 0))
+@add_cases(messages.check_silent_losses, (True, 3, 1), (True, 7, 1))
+def build_loss_to_closing_or_unstarted_receiver(arguments):
+    completion, heal_time, receiver_count = arguments
+    receiver = make_actor("receiver", make_event("close", 2, empty_time=2), node="b", end_time=2)
+    sender = make_actor("sender", make_send(0), make_operation("await-loss", 2, 8, completion))
+    return History(sender + receiver * receiver_count,
+                   [Fault("partition", 0.5, heal_time, ["a"], ["b"])])
+
+
+@add_cases(messages.check_silent_losses, ("b", 13), ("b", 15), ("d", 13))
+def build_loss_to_own_client(arguments):
+    partitioned_node, close_time = arguments
+    send = make_operation("send", 1, 1.1, sequence=0, target="c/w/0/receiver", peer="a")
+    return History(
+        CLIENT_EVENTS + make_actor("sender", send, make_operation("await-loss", 2, 8), node="b")
+        + make_actor("receiver", make_event("close", close_time, empty_time=close_time)),
+        [Fault("partition", 0.5, 9, ["a"], [partitioned_node])])
 
 
 @add_cases(processes.check_drains, -1, 1)

@@ -11,6 +11,8 @@ from history import WATCH_OPERATIONS
 OPERATION_TIMEOUT = 10
 # How long a client that has woken waits for its network.
 WAKE_TIMEOUT = 30
+# How long a client's work waits for it, once it has been reported as down.
+ABANDONMENT_TIMEOUT = 300
 
 
 def find_wait_end(history, operation):
@@ -30,6 +32,12 @@ def find_deadline(history, operation, start):
                 operation.actor, start, deadline):
             deadline = max(deadline, pause.end + REPORT_TIMEOUT + history.clock_error)
     return deadline
+
+
+def is_relayed(history, fault):
+    """Whether `fault` cuts a client off from one machine, so that another relays its traffic."""
+    return fault.kind == "partial-partition" and any(
+        node in history.client_nodes.values() for node in (*fault.nodes, *fault.peers))
 
 
 def find_report_deadline(history, operation, fault):
@@ -57,10 +65,11 @@ def find_report_deadline(history, operation, fault):
     if not all(peer and node != peer and fault.separates_nodes(node, peer)
                for node in nodes for peer in peers):
         return None
-    if fault.kind == "partial-partition" and (nodes | peers) & {*history.client_nodes.values()}:
-        return None  # Another machine relays a client's traffic, so check_durations() applies.
+    if operation.name in WATCH_OPERATIONS and is_relayed(history, fault):
+        return None  # It may remain in effect. Any other operation gets an answer or an error.
     if "object" in operation.arguments and own_client in peers:
-        return None  # It waits for its client, and check_durations() applies once that returns.
+        deadline += ABANDONMENT_TIMEOUT  # check_durations() applies once the client returns.
+        return deadline if deadline <= fault.active_end else None
     return deadline
 
 
@@ -127,7 +136,8 @@ def check_durations(history):
         intervals = [(fault.start, fault.active_start + REPORT_TIMEOUT)
                      for fault in history.find_faults(start - REPORT_TIMEOUT, end, OUTAGE_KINDS)]
         intervals += [(fault.start, fault.end + RECOVERY_TIMEOUT)
-                      for fault in find_blocking_faults(history, operation)]
+                      for fault in find_blocking_faults(history, operation)
+                      if not is_relayed(history, fault)]
         if (gap := measure_longest_gap(start, end, intervals)) > OPERATION_TIMEOUT:
             yield f"no fault explains a delay of {gap:.2f} s: {operation}"
 

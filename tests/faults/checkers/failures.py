@@ -71,9 +71,9 @@ def check_false_failures(history):
 
 
 def check_groups(history):
-    for operation in history.select_operations("group-change"):
-        if operation.result is False and not was_peer_unreachable(
-                history, operation, operation.arguments["observer"]):
+    """No fault excuses a lookup that returns without a change that had been confirmed."""
+    for operation in history.select_operations("group-lookup"):
+        if operation.result is False:
             yield f"another node did not see {operation}"
 
 

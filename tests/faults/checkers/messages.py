@@ -3,7 +3,8 @@
 import math
 from dataclasses import dataclass
 
-from checkers.reachability import REPORT_TIMEOUT, find_fatal_faults
+from checkers.deadlines import find_report_deadline, is_relayed
+from checkers.reachability import RECOVERY_TIMEOUT, REPORT_TIMEOUT, find_fatal_faults
 from history import SEND_OPERATIONS, Actor, group_by
 
 
@@ -78,6 +79,30 @@ def was_receiver_killed_before(history, stream, time):
     return kills and killed_nodes >= history.find_possible_nodes(receiver, math.inf, time)
 
 
+def was_receiver_unreachable(history, stream, send, wait):
+    """Whether a fault from before `send` lasted until `wait` had to report it."""
+    receiver = stream.receiver
+    if (send.arguments["peer"] == history.get_own_client(send.actor)  # Its messages wait for it.
+            or receiver and receiver.has_ended and receiver.last_time < send.end):
+        return False
+    return any((find_report_deadline(history, send, fault) or math.inf) < wait.end
+               for fault in history.find_faults(send.start, send.start)
+               if fault.active_start + history.clock_error < send.start
+               and not is_relayed(history, fault))
+
+
+def find_delivery_deadline(history, send):
+    """A message to the sender's own client waits, with no error, while that is unreachable."""
+    deadline = send.end + REPORT_TIMEOUT
+    client = history.get_own_client(send.actor)
+    if send.arguments["peer"] == client:
+        for fault in sorted(history.find_faults(send.start - RECOVERY_TIMEOUT, math.inf),
+                            key=lambda fault: fault.start):
+            if fault.start < deadline and fault.separates_nodes(send.node, client):
+                deadline = max(deadline, fault.end + RECOVERY_TIMEOUT)
+    return deadline
+
+
 def check_silent_losses(history):
     """The loss of a sender's last `send` raises in the `recv` that follows it."""
     for stream in find_streams(history):
@@ -85,8 +110,9 @@ def check_silent_losses(history):
         send = stream.find_lost_sends().get(max(stream.sends))
         if wait.name != "await-loss" or wait.error or not send or send.name != "send":
             continue
-        if (send.end + REPORT_TIMEOUT < stream.get_close_time()
-                or was_receiver_killed_before(history, stream, send.start)):
+        if (find_delivery_deadline(history, send) < stream.get_close_time()
+                or was_receiver_killed_before(history, stream, send.start)
+                or was_receiver_unreachable(history, stream, send, wait)):
             yield f"lost with no report: {send}"
 
 

@@ -69,6 +69,40 @@ def find_quorum_faults(history, faults, node):
                   if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)], node)]
 
 
+def count_unreachable_machines(history, faults, node):
+    return sum(are_all_unreachable(faults, node, nodes) for nodes in history.machines.values())
+
+
+def find_member_nodes(history, lookup):
+    """Returns the nodes of the processes that had joined the group of `lookup` by its end."""
+    group_round = history.get_round(lookup.actor)
+    members = {join.actor for join in history.select_operations("group-join")
+               if join.start <= lookup.end + history.clock_error
+               and history.get_round(join.actor) is group_round}
+    return {node for member in members
+            for node in history.find_possible_nodes(member, -math.inf, lookup.end)}
+
+
+def find_group_faults(history, operation, faults):
+    """A join needs half of the machines. A lookup needs more, and every node with members."""
+    machine_count = len(history.machines)
+    pairs = []
+    if operation.name == "group-join":
+        pairs = [(node, server) for node in find_needed_nodes(history, operation)
+                 if 2 * count_unreachable_machines(history, faults, node) > machine_count
+                 for server in history.servers]
+    elif operation.name == "group-lookup":
+        observer = operation.arguments["observer"]
+        peers = find_member_nodes(history, operation)
+        unreachable_count = sum(are_all_unreachable(faults, observer, [server])
+                                for server in history.servers)
+        if (2 * count_unreachable_machines(history, faults, observer) >= machine_count
+                or 2 * unreachable_count > len(history.servers)):
+            peers |= history.servers
+        pairs = [(observer, peer) for peer in peers]
+    return [fault for fault in faults if any(itertools.starmap(fault.separates_nodes, pairs))]
+
+
 def find_blocking_faults(history, operation, ignored_faults=()):
     """Returns the recent faults that made a node or the quorum unreachable for `operation`."""
     faults = [fault for fault in find_recent_faults(history, operation, OUTAGE_KINDS)
@@ -81,10 +115,7 @@ def find_blocking_faults(history, operation, ignored_faults=()):
         candidates = holders or history.servers
         return faults if are_all_unreachable(faults, operation.node, candidates) else []
     nodes = find_needed_nodes(history, operation)
-    if operation.name in ("effect-map", "group-change"):  # Any server can take part.
+    if operation.name == "effect-map":  # Any server can take part.
         nodes |= history.servers
-    if operation.name == "group-change":  # A lookup also needs the client, if a member is on it.
-        prefix = history.get_round(operation.actor).name + "/member"
-        nodes |= {actor.events[0]["node"] for name, actor in history.actors.items()
-                  if name.startswith(prefix)}
-    return [fault for fault in faults if separates_any_pair(fault, nodes)]
+    group_faults = find_group_faults(history, operation, faults)
+    return [fault for fault in faults if separates_any_pair(fault, nodes) or fault in group_faults]

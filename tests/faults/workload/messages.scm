@@ -146,15 +146,16 @@
                                 (record-operation! actor 'nodes (list 'expected servers) nodes)
                                 (watch-node actor)))))
 
-;; Each result says whether another node saw the change once it had returned.
+;; The result of the lookup says whether another node saw the change once it had returned.
 (define (change-group-membership! actor group joins?)
   (let ((pid (self))
         (observer (draw-element actor servers)))
-    (record-operation! actor 'group-change (list 'joins joins? 'observer observer)
-                       (lambda ()
-                         (if joins? (group-join! group) (group-leave! group))
-                         (let ((members (await (async observer (lambda () (group-members group))))))
-                           (eq? joins? (pair? (memv pid members))))))))
+    (when (record-operation! actor (if joins? 'group-join 'group-leave) '()
+                             (lambda () (if joins? (group-join! group) (group-leave! group)) #t))
+      (record-operation! actor 'group-lookup (list 'joins joins? 'observer observer)
+                         (lambda ()
+                           (let ((task (async observer (lambda () (group-members group)))))
+                             (eq? joins? (pair? (memv pid (await task))))))))))
 
 (define (run-group-round round)
   (let ((group (list run-id (actor-name round)))
