@@ -60,13 +60,18 @@ void CellHistory::record_collection(GlobalId cell, bool has_moved) {
       if (other.second->endpoint.has_exited(id)) record.has_exited_holder = true;
     }
   }
+  if (record.has_exited_holder)
+    record.home_peers = record.holders.at(cell.node)->endpoint.list_peers();
 }
 
 void CellHistory::check_lifetime(const SimulatedNode& user, GlobalId cell,
                                  bool may_have_successor) {
   const Cell& record = cells_[cell];
-  // A documented limit: a node that exits may take along the grants that it forwarded to clients.
-  if (record.has_exited_holder && user.membership.get_self().is_client) return;
+  // A documented limit: a node that exits may take along the grants that it forwarded to clients
+  // that have never been in contact with the home.
+  if (record.has_exited_holder && user.membership.get_self().is_client &&
+      std::ranges::count(record.home_peers, user.get_id()) == 0)
+    return;
   history_.check(!record.must_be_unused || (record.has_moved && may_have_successor),
                  "P3: a cell was collected while it had a proxy");
 }

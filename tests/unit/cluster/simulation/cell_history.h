@@ -28,6 +28,7 @@ class CellHistory {
   uint64_t record_write(size_t index);
   /// The caller gets `status`, and with kApplied also `version`.
   void record_result(size_t index, ProxyReply::Status status, uint64_t version);
+  Instant get_start_time(size_t index) const { return operations_.at(index).start_time; }
   uint64_t get_version(GlobalId cell) { return cells_[cell].version; }
 
   /// `node` has made `cell` or a proxy of it.
@@ -65,6 +66,7 @@ class CellHistory {
     bool must_be_unused = false;
     bool has_moved = false;
     bool has_exited_holder = false;  ///< When it was collected.
+    std::vector<NodeId> home_peers;  ///< With which the home had been in contact by then.
   };
 
   const SimulatedNetwork& network_;

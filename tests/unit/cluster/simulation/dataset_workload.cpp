@@ -83,13 +83,16 @@ class DatasetWorkload final : public Workload {
     const auto finish = world_.begin_operation(node, "progress: a put or a drop never ended");
     ++own.started_count;
     const bool follows_all = opposite.decided_count == opposite.started_count;
-    return [=, this, &own,
+    return [=, this, &node, &own, start_time = network_.get_now(),
             opposite_count = opposite.started_count](const std::optional<Failure>& failure) {
       finish();
       if (!failure || failure->kind != FailureKind::kNodeDownUnknown) ++own.decided_count;
       if (!failure && follows_all)
         own.superseded_count = std::max(own.superseded_count.value_or(0), opposite_count);
-      if (failure && failure->kind != FailureKind::kInvalidName) ++world_.node_down_count;
+      if (!failure || failure->kind == FailureKind::kInvalidName) return;
+      ++world_.node_down_count;
+      history_.check(faults_.may_lack_majority(node.get_member().id, start_time),
+                     "datasets: a put or a drop failed although its caller had a quorum");
     };
   }
 
@@ -132,9 +135,12 @@ class DatasetWorkload final : public Workload {
   void list_datasets(ModelNode& node, const Dataset& dataset) {
     const auto finish = world_.begin_operation(node, "progress: a listing of datasets never ended");
     node.get_tasks().datasets.list_datasets(
-        "", [=, this, &dataset,
+        "", [=, this, &node, &dataset, start_time = network_.get_now(),
              must_exist = track_existence(dataset)](const DatasetStore::ListResult& result) {
           finish();
+          history_.check(
+              result.index() == 0 || faults_.may_lack_majority(node.get_member().id, start_time),
+              "datasets: a listing failed although its caller had a quorum");
           if (result.index() != 0 || !must_exist()) return;
           history_.check(
               std::ranges::count(*std::get<0>(result), dataset.name, &ListedDataset::name) == 1,

@@ -51,8 +51,7 @@ class GroupWorkload final : public Workload {
                           history_.check(is_confirmed || may_fail_join(host, start),
                                          "groups: a join on a connected node failed");
                           ++phase;
-                          announced_pids_.erase(pid);
-                          if (!faults_.is_affected(pid.node)) announced_pids_.insert(pid);
+                          confirmations_[pid] = is_confirmed;
                           finish();
                         });
   }
@@ -64,57 +63,56 @@ class GroupWorkload final : public Workload {
   /// Whether an outage since `start` may have denied `host` half of the machines.
   bool may_fail_join(NodeId host, Instant start) const {
     return (may_be_unreachable(host) || faults_.exceeds_one_failure()) &&
-           faults_.may_lack_majority(host, start);
+           world_.outages.is_denied_half_of_cluster(host, start);
   }
 
-  /// Whether `pid` has been only on nodes that every unaffected node reaches.
-  bool is_always_reachable(GlobalId pid) const {
-    return std::ranges::none_of(world_.visited_nodes[pid],
-                                [this](NodeId node) { return may_be_unreachable(node); });
-  }
-
-  /// Whether `node` has had a fault, and a member since then.
-  bool is_affected_host(ModelNode& node) {
+  /// Whether `node` has had a fault, and a member since then or since `start`.
+  bool is_affected_host(ModelNode& node, Instant start = Instant::max()) {
     const NodeId id = node.get_node().get_id();
     if (!may_be_unreachable(id)) return false;
     const auto deadline = world_.group_host_deadlines.find(id);
     return (deadline != world_.group_host_deadlines.end() &&
-            deadline->second >= last_unaffected_times_[id]) ||
+            deadline->second >= std::min(start, last_unaffected_times_[id])) ||
            std::ranges::any_of(phases_, [&](const auto& entry) {
              const ModelProcess* process = node.find_process(entry.first);
              return process != nullptr && !process->group_names.empty();
            });
   }
 
-  bool has_unreachable_host(ModelNode& caller) {
-    return std::ranges::any_of(simulation_.get_nodes(), [&](const auto& node) {
-      return is_affected_host(*node) &&
-             caller.get_node().membership.is_down(node->get_node().get_id());
-    });
+  /// Without overlapping faults, a caller that is not affected must also regard the host as down.
+  bool may_fail_lookup(ModelNode& caller, Instant start) {
+    const NodeId id = caller.get_node().get_id();
+    const bool is_connected = !may_be_unreachable(id) && !faults_.exceeds_one_failure();
+    return may_fail_join(id, start) ||
+           std::ranges::any_of(simulation_.get_nodes(), [&](const auto& node) {
+             const NodeId host = node->get_node().get_id();
+             return is_affected_host(*node, start) &&
+                    world_.outages.has_outage({id, host}, start) &&
+                    (!is_connected || caller.get_node().membership.is_down(host));
+           });
   }
 
-  /// Whether the join of `pid` ended before any fault of its node, which it has never left.
-  bool is_announced(GlobalId pid) const {
-    return announced_pids_.contains(pid) && world_.visited_nodes[pid].size() == 1;
+  /// The known issue `cluster_restart_omits_client_group_members`.
+  bool may_be_unannounced(GlobalId pid, const ModelNode& caller, Instant start) const {
+    const Member& host = world_.nodes.at(world_.last_nodes.at(pid))->get_member();
+    return host.is_client && faults_.has_lost_all_servers() &&
+           (world_.outages.is_denied_all_servers(host.id, start) ||
+            world_.outages.has_outage({host.id, caller.get_member().id}, start));
   }
 
   void check_lookup(ModelNode& node, bool is_final) {
     const auto finish = world_.begin_operation(node, "progress: a group was never listed");
-    const NodeId caller = node.get_node().get_id();
+    const Instant start = network_.get_now();
     const auto handle_members = [=, this, &node, initial_phases = phases_](const auto& members) {
       finish();
-      const bool is_connected = is_final || !may_be_unreachable(caller);
-      history_.check(
-          members || !is_connected ||
-              (!is_final && (faults_.exceeds_one_failure() || has_unreachable_host(node))),
-          "groups: a lookup on a connected node failed");
+      history_.check(members || (!is_final && may_fail_lookup(node, start)),
+                     "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {
         if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
         if (phase % 4 == 0) {
           history_.check(!members->contains(pid), "groups: a former member is still listed");
-        } else if (is_connected && world_.is_running(pid) &&
-                   (is_final || is_always_reachable(pid) ||
-                    (is_announced(pid) && !faults_.exceeds_one_failure()))) {
+        } else if (world_.is_running(pid) &&
+                   (is_final || (confirmations_[pid] && !may_be_unannounced(pid, node, start)))) {
           history_.check(members->contains(pid), "groups: a member is not listed");
         }
       }
@@ -129,7 +127,7 @@ class GroupWorkload final : public Workload {
   }
 
   std::map<GlobalId, Phase> phases_;
-  std::set<GlobalId> announced_pids_;
+  std::map<GlobalId, bool> confirmations_;  // Whether the last change returned without an error.
   std::map<NodeId, Instant> last_unaffected_times_;
   std::vector<GlobalId> exited_pids_;  // Before the final lookup.
 };

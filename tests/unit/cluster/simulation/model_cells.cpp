@@ -48,7 +48,7 @@ class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
         {}, batch.has_writes() ? world.draw_payload(cells_.memory_, bytes) : seal_payload(bytes)};
   }
 
-  void complete_batch(const BoundReference& /*proxy*/, const Batch& batch,
+  void complete_batch(const BoundReference& proxy, const Batch& batch,
                       const ProxyReply& reply) override {
     ModelWorld& world = cells_.world_;
     is_request_in_flight_ = false;
@@ -57,7 +57,7 @@ class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
       check_payload(world.history, reply.payload.bytes, reply.payload.dependencies);
       cells_.memory_.add_roots(reply.payload.dependencies);
     } else {
-      ++world.node_down_count;
+      record_node_down(proxy, batch);
     }
     ByteReader reader(reply.payload.bytes);
     const auto read_version = [&] { return is_applied ? reader.read_fixed<uint64_t>() : 0; };
@@ -67,6 +67,21 @@ class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
     const uint64_t version = read_version();
     for (const size_t index : batch.reads) {
       world.cell_history.record_result(index, reply.status, version);
+    }
+  }
+
+  void record_node_down(const BoundReference& proxy, const Batch& batch) {
+    ModelWorld& world = cells_.world_;
+    ++world.node_down_count;
+    if (!world.checks_false_reports) return;
+    std::set<NodeId> nodes = ModelMemory::list_homes(proxy);
+    nodes.insert(cells_.node_.get_id());
+    for (const auto* indexes : {&batch.writes, &batch.reads}) {
+      for (const size_t index : *indexes) {
+        world.history.check(
+            world.outages.has_outage(nodes, world.cell_history.get_start_time(index)),
+            "P5: a reachable home was reported as node-down");
+      }
     }
   }
 

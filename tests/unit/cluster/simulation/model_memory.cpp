@@ -158,6 +158,13 @@ std::shared_ptr<void>& ModelMemory::get_state(const BoundReference& reference) {
   return static_cast<const Object&>(get_handle(reference)).state;
 }
 
+std::set<NodeId> ModelMemory::list_homes(BoundReference reference) {
+  std::set<NodeId> homes;
+  for (; reference; reference = static_cast<const Object&>(get_handle(reference)).successor)
+    homes.insert(get_handle(reference).get_id().node);
+  return homes;
+}
+
 BoundReference ModelMemory::intern_reference(GlobalId id, ByteView /*descriptor*/) {
   boost::intrusive_ptr<Object>& object = objects_[id];
   if (object == nullptr) {

@@ -45,6 +45,8 @@ class ModelMemory final : public FakeBlobStore, public BoundStore {
 
   /// The content of a cell, or the combiner of a proxy. It lives as long as `reference`.
   static std::shared_ptr<void>& get_state(const BoundReference& reference);
+  /// The home of `reference`, and those of its successors.
+  static std::set<NodeId> list_homes(BoundReference reference);
   /// Only for a cell at its home.
   static ModelCellState& get_cell_state(const BoundReference& cell) {
     return *static_cast<ModelCellState*>(get_state(cell).get());

@@ -46,6 +46,11 @@ void ModelWorld::record_node_down(const History::ProcessPair& pair, Instant star
                 "P5: a reachable process was reported as node-down");
 }
 
+void ModelWorld::record_reported_loss(const History::ProcessPair& pair) {
+  history.record_reported_loss(pair);
+  loss_report_times[pair] = network.get_now();
+}
+
 std::function<void()> ModelWorld::begin_operation(ModelNode& node, const char* violation) {
   const auto entry =
       pending_operations.emplace(pending_operations.end(), &node, violation, network.get_now());
@@ -174,9 +179,9 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
   process.awaited_ref.reset();
   process.is_blocked = result == SendResult::kBlocked;
   if (result >= SendResult::kNodeDown) {
-    world_.record_node_down({process.pid, target}, /*start=*/{});
+    world_.record_node_down({process.pid, target}, world_.loss_report_times[{process.pid, target}]);
     process.unraised_losses.erase(target);
-    world_.history.record_reported_loss({process.pid, target});
+    world_.record_reported_loss({process.pid, target});
   }
   return result;
 }
@@ -235,7 +240,7 @@ void ModelNode::receive_messages(ModelProcess& process) {
   end_burst();
   for (const GlobalId target : std::exchange(process.unraised_losses, {})) {
     drain_outboxes();
-    world_.history.record_reported_loss({process.pid, target});
+    world_.record_reported_loss({process.pid, target});
     signal_service_.get_loss_reporter().clear_loss_mark(process.pid, target);
   }
   for (const auto& [ref, watcher] : std::map(process.watchers)) {
@@ -351,7 +356,10 @@ void ModelNode::wake_sender(GlobalId sender) {
 
 void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId node) {
   // The notice of a missed message names the node of its sender, but not always the process.
-  world_.record_node_down({sender, target.serial == 0 ? GlobalId{node, 0} : target}, /*start=*/{});
+  // Several nodes can each send one for a single outage of a client.
+  const bool may_be_notice = world_.visited_nodes[sender].contains(world_.owning_client);
+  const Instant start = may_be_notice ? Instant() : world_.loss_report_times[{sender, target}];
+  world_.record_node_down({sender, target.serial == 0 ? GlobalId{node, 0} : target}, start);
   ModelProcess& process = processes_.at(sender);
   world_.history.record_step(sender, process.step_count);
   process.unraised_losses.insert(target);

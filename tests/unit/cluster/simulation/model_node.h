@@ -53,6 +53,8 @@ struct ModelWorld {
   /// Checks that a node of `pair`, or `destination`, has had an outage since `start`.
   void record_node_down(const History::ProcessPair& pair, Instant start,
                         NodeId destination = kNoNode);
+  /// The sender has been told of a loss, so a further report needs a further outage.
+  void record_reported_loss(const History::ProcessPair& pair);
   /// Unless the result is called or `node` crashes, the run ends with `violation`.
   std::function<void()> begin_operation(ModelNode& node, const char* violation);
 
@@ -74,6 +76,7 @@ struct ModelWorld {
   /// Until when other nodes may assume that a node has group members, although it has none.
   std::map<NodeId, Instant> group_host_deadlines;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
+  std::map<History::ProcessPair, Instant> loss_report_times;
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
   double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.

@@ -14,6 +14,10 @@ bool has_recent_interval(const auto& intervals, const auto& key, Instant start) 
   return entry != intervals.end() && entry->second.end + kFailureReportTimeout >= start;
 }
 
+bool is_serving(const SimulatedNode& server) {
+  return server.is_running() && server.membership.get_join_state() != JoinState::kJoining;
+}
+
 }  // namespace
 
 void OutageHistory::extend_interval(Interval& interval, Duration duration, Duration max_gap) const {
@@ -36,21 +40,28 @@ void OutageHistory::sample_nodes() {
     if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
       extend_interval(quorum_outages_[member.id], {}, interval);
   }
+  for (const auto& [name, server] : list_latest_servers()) {
+    if (previous_time == Instant()) seed_names_.insert(name);
+    if (!is_serving(*server)) extend_interval(server_outages_[name], {}, interval);
+  }
   for (const std::string& machine : list_unavailable_machines())
     extend_interval(machine_outages_[machine], {}, interval);
 }
 
-std::set<std::string> OutageHistory::list_unavailable_machines() const {
+std::map<std::string, const SimulatedNode*> OutageHistory::list_latest_servers() const {
   std::map<std::string, const SimulatedNode*> latest_servers;
   for (const auto& node : network_.get_nodes()) {
     const Member& member = node->membership.get_self();
     if (!member.is_client) latest_servers[member.name] = node.get();
   }
+  return latest_servers;
+}
+
+std::set<std::string> OutageHistory::list_unavailable_machines() const {
   std::set<std::string> machines;
-  for (const auto& [name, server] : latest_servers) {
+  for (const auto& [name, server] : list_latest_servers()) {
     const Member& member = server->membership.get_self();
-    const bool is_joining = server->membership.get_join_state() == JoinState::kJoining;
-    if (!server->is_running() || member.is_draining || is_joining) machines.insert(member.machine);
+    if (!is_serving(*server) || member.is_draining) machines.insert(member.machine);
   }
   return machines;
 }
@@ -102,6 +113,33 @@ bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
     }
   }
   return has_partitioned_pair;
+}
+
+bool OutageHistory::has_reached_server(NodeId node, const SimulatedNode& server,
+                                       Instant start) const {
+  return is_serving(server) && !has_outage({node, server.get_id()}, start) &&
+         !has_recent_interval(server_outages_, server.membership.get_self().name, start);
+}
+
+bool OutageHistory::is_denied_all_servers(NodeId node, Instant start) const {
+  return std::ranges::none_of(list_latest_servers(), [&](const auto& entry) {
+    return seed_names_.contains(entry.first) && has_reached_server(node, *entry.second, start);
+  });
+}
+
+bool OutageHistory::is_denied_half_of_cluster(NodeId node, Instant start) const {
+  const auto servers = list_latest_servers();
+  std::set<std::string> machines;
+  std::set<std::string> reached_machines;
+  size_t reached_count = 0;
+  for (const auto& [name, server] : servers) {
+    const std::string& machine = server->membership.get_self().machine;
+    machines.insert(machine);
+    if (!has_reached_server(node, *server, start)) continue;
+    reached_machines.insert(machine);
+    ++reached_count;
+  }
+  return 2 * reached_count < servers.size() || 2 * reached_machines.size() <= machines.size();
 }
 
 bool OutageHistory::is_unreachable_for(NodeId node, NodeId peer, Duration duration) const {

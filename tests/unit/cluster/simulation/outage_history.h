@@ -30,6 +30,11 @@ class OutageHistory {
   /// or the disk of each of two machines, which can have every copy of a value. The
   /// outage of one machine suffices if no two of the others reach each other.
   bool has_storage_outage(NodeId node, Instant start) const;
+  /// Whether `node` has been denied every server whose address the clients are given, each at some
+  /// time since `start`.
+  bool is_denied_all_servers(NodeId node, Instant start) const;
+  /// The same for more than half of the servers, or for all servers of half of the machines.
+  bool is_denied_half_of_cluster(NodeId node, Instant start) const;
   /// Whether `peer` has been stopped, or cut off from `node`, for all of the last `duration`.
   bool is_unreachable_for(NodeId node, NodeId peer, Duration duration) const;
 
@@ -41,15 +46,21 @@ class OutageHistory {
 
   /// Starts a new interval, unless `interval` has ended at most `max_gap` ago.
   void extend_interval(Interval& interval, Duration duration, Duration max_gap) const;
+  /// The latest incarnation of each server, by name.
+  std::map<std::string, const SimulatedNode*> list_latest_servers() const;
+  /// Whether `node` has reached `server` at all times since `start`.
+  bool has_reached_server(NodeId node, const SimulatedNode& server, Instant start) const;
   /// The machines with a server that is now stopped, draining or joining.
   std::set<std::string> list_unavailable_machines() const;
 
   SimulatedQuorum& quorum_;
   const SimulatedNetwork& network_;
   Instant sample_time_;
+  std::set<std::string> seed_names_;  // The servers of the first sample.
   std::map<NodeId, Interval> node_outages_;
   std::map<std::pair<NodeId, NodeId>, Interval> link_outages_;
   std::map<NodeId, Interval> quorum_outages_;
+  std::map<std::string, Interval> server_outages_;  // By name, until a restart has joined.
   std::map<std::string, Interval> machine_outages_;
 };
 

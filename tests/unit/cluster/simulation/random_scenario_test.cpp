@@ -37,16 +37,24 @@ TEST(RandomScenarioTest, LargerClusterKeepsEveryPromise) {
   }
 }
 
+bool is_detected_without(Safeguard safeguard, std::string_view violation) {
+  disabled_safeguard = safeguard;
+  bool is_detected = false;
+  for (uint64_t seed = 0; seed < kSeedsPerCase && !is_detected; ++seed)
+    is_detected = run_random_scenario({.seed = seed}).violation == violation;
+  disabled_safeguard = Safeguard::kNone;
+  return is_detected;
+}
+
 // Without this safeguard a watch on a migrated process times out, although no node has failed.
 TEST(RandomScenarioTest, DetectsAFalseNodeDown) {
-  disabled_safeguard = Safeguard::kMovedNotice;
-  bool is_detected = false;
-  for (uint64_t seed = 0; seed < kSeedsPerCase && !is_detected; ++seed) {
-    is_detected = run_random_scenario({.seed = seed}).violation ==
-                  "P5: a reachable process was reported as node-down";
-  }
-  disabled_safeguard = Safeguard::kNone;
-  EXPECT_TRUE(is_detected);
+  EXPECT_TRUE(is_detected_without(Safeguard::kMovedNotice,
+                                  "P5: a reachable process was reported as node-down"));
+}
+
+TEST(RandomScenarioTest, DetectsAFalseNodeDownOfACell) {
+  EXPECT_TRUE(is_detected_without(Safeguard::kSuccessorResend,
+                                  "P5: a reachable home was reported as node-down"));
 }
 
 TEST(RandomScenarioTest, SeedReplaysExactly) {

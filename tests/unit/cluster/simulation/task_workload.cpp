@@ -103,7 +103,8 @@ class TaskWorkload final : public Workload {
     const bool is_client = world_.nodes.at(submission.caller)->get_member().is_client;
     history_.check(
         submission.script.has_effect != 0 || group.pinned_node != kNoNode ||
-            (is_client && faults_.may_lack_majority(submission.caller, submission.start_time)),
+            (is_client && faults_.may_lack_majority(submission.caller, submission.start_time) &&
+             world_.outages.is_denied_all_servers(submission.caller, submission.start_time)),
         "tasks: a task without effects failed");
   }
 

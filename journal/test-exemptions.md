@@ -1,0 +1,62 @@
+# Exemptions in the fault checks
+
+A model's review of 2491d04 listed 24 gaps, W1 to W24, in `tests/faults` and the simulator. Another model, which had written none of the changes
+since, compared each with the code and narrowed W10, W11, W18, W20, W21 and W23. Quotations are from `docs/`.
+
+## Restored checks
+
+| Check | Test |
+| --- | --- |
+| An isolated put is `not-applied` | `datasets_test.cpp` |
+| A sleeping client: a spawn that has not started, the crash of a sender's node | `test_client_sleep.py` |
+| Every kind of frame that the simulator sends is pinned | `GoldenFrames` and `check_wire_version.sh`. **Gap:** rare kinds are only in the snapshot, which may be replaced without a new wire version. |
+| The count of names shrinks only under sanitizers; leaked descriptors | `test_quotas.py`; `test_connection_guards.py` |
+
+## The gaps
+
+| Row | State | What is still excused, and why |
+| --- | --- | --- |
+| W1, W2, W9, W19 | CI injects every listed fault, with the timing checks in the release build. A missing fault or a skipped test fails. | The runs use one seed and three servers. |
+| W3 | CI runs 300 seeds. Rare failures have scripted tests. | The README lists those that still fail. |
+| W4-W7 | Every operation is timed, also one that never returns. A failed job needs the loss of the quorum. | Two outages within 5 s count as simultaneous: see W23. |
+| W8 | Closed: cells have no replicas. | |
+| W10 | A client's task may fail only without any server, a group's join without half of the cluster, and a lookup also "if a node with members of the group is unreachable". Puts, drops and listings are checked. Each excuse ends 5 s after its outage. | **Wider than a promise:** random catalog failures excuse every storage error and suspend the 15 s limit while they last. So do outages of two machines. Also one [open bug](bug-cluster-restart-omits-client-group-members.md). |
+| W11 | Checked in every seed, also for cells. A second report of a loss needs a further outage. | The first may come at any time after an outage, since "the sender's next `send` to that pid raises". So may those to a process that has been on its client. |
+| W12-W14 | Watches and cell operations are timed under all faults, also after a move. | "A watcher that is migrating sees the report when it resumes." A drained process counts as on any server until its next event. |
+| W15 | Lost ticks are bounded by the failure's duration and the unreachable positions. | "A message in a mailbox dies with the receiver". |
+| W16, W17, W24 | **Unchanged.** | A benchmark that misses a target exits with 0, CI runs the three scenarios at a small scale, and the integration tests' timeout is 120 s. |
+| W18 | A paused sender, a receiver that is closing or never started, and a disturbed spawn all need a report. | A message "to a process that has exited is dropped". Those to the sender's own client wait: "the sender sees no error". An outage of under 5 s needs no report if the receiver closes in it. |
+| W20 | Only a client that the home does not know may lose a reference, after a holder's exit. | "The exception is a client that has never been in contact with the home". Its 5 s are not measured. |
+| W21 | In a client's pair partition an operation ends in 5 s. One on its own client's cell ends in 5 minutes. A paused watcher is timed from its resumption. | A relayed watch may stay in effect. "Its own work waits for it for 5 minutes". |
+| W22 | Clients know only the first servers' addresses. `StrandedClient` has scripted tests. | |
+| W23 | No fault excuses a stale group. Joins, leaves and lookups are separate operations with their own needs. A client in a minority must finish its maps. Each addition has its own digit. A run also fails if a node has vanished. | A node-down up to 5 s after a fault, since reports come "within 5 seconds". A crash of a router is found only by its log text. A map with effects may fail with any server: a task is rerun "unless it is pinned or has begun an outside effect". |
+
+`test_fault_checkers.py`, `exemption_test.cpp` and `RandomScenarioTest` show that the checks can fail. Those of members, puts and lookups
+failed on the unchanged code:
+
+- [A member that had migrated to a client was omitted](bug-group-omits-member-migrated-to-client.md). Fixed.
+- [A put failed despite a quorum](bug-put-fails-after-loss-of-half-of-servers.md). Fixed.
+- [A restart of every server omits the members on clients](bug-cluster-restart-omits-client-group-members.md). Open.
+- In seed 8514, a lookup on a new server raises for an unreachable node that no longer has members. Open and not traced. The suspect is an outdated table that the server imported.
+
+`check_silent_losses` had rejected correct histories, in which a message waited for its isolated client until the receiver closed. It now requires delivery within 5 s of the heal.
+
+## Tests that changed since 2491d04
+
+| Change | Was the old test wrong or outdated? | Is the new one as strict? |
+| --- | --- | --- |
+| `checkers/failures.py`, `checkers/storage.py` | Too lax. The time limits moved to `deadlines.py`. | Stricter, except that two outages 5 s apart now excuse a job. That is right: a restarted voter does not vote at once. |
+| `history.py`, `injector.py` | It never timed a moved process, and could skip a fault. | Stricter |
+| `workload/messages.scm` | Wrong: its wait could expire during the sender's pause. | Yes: still 6 s of running time. |
+| `workload/objects.scm` | Outdated: 20,000 reads exercised replicas, and a blind store can now raise. | Yes: retries are bounded, and each conflict needs another write. |
+| `replica_reader.*`, `object_workload.cpp` | Outdated: the code is gone. | Stricter: every read is compared with the home's version. |
+| `simulation.cpp` | Wrong: it gave clients addresses that they cannot have. | Stricter in that. They reconnect every 3 s, as real ones do. |
+| `group_scenario_test.cpp` | Wrong: it accepted a partial list after a silent crash. One round trip could list an exited member. | Yes for answers. The limit is two round trips if other nodes have members. |
+| `test_fault_checkers.py` | One invalid history had a process that moved without a cause. | Yes: its replacement is a late report without a drain. |
+| `test_connection_guards.py` | Too lax: 19 leaks for 20 clients. | Stricter: none for 100, beside a pool of 16 connections to etcd. |
+| `test_profiling.py` | Outdated: it required replicas. | Yes: exact counts. |
+| `client_tracker_test.cpp` | Outdated: scopes are fences now. | Yes: `FenceServiceTest.KillsOneScopeOnceAPartitionHeals`. |
+| `kill_without_quorum_misses_string_job` | Wrong: it required a guess that [cancelled another job](bug-kill-without-quorum-cancels-other-job.md). The manual says to write the name "as `alate top --by job` shows it". | Yes: the original symptom fails it, and the quoted name must kill. |
+| 30fb4ea1 | Too lax | Stricter, but catalog and disk faults still excused a join. They no longer do. |
+| 7081e4d3 | It only adds a test. | |
+| 7ee2483e | Wrong: it missed the outages since the last sample. | Yes: it adds only outages that are in effect. |
