@@ -105,17 +105,13 @@ std::vector<NodeId> GroupPresence::list_unreachable_servers() const {
 }
 
 std::strong_ordering GroupPresence::compare_machine_counts(
-    const std::function<bool(NodeId)>& is_reached, const std::set<uint64_t>& stopped_stores) const {
+    const std::function<bool(NodeId)>& is_reached) const {
   std::set<std::string_view> machines;
   std::set<std::string_view> reached_machines;
   const auto count_server = [&](const Member& server) {
     if (!may_be_alive(server.id)) return;
-    if (is_reached(server.id)) {
-      reached_machines.insert(server.machine);
-    } else if (stopped_stores.contains(server.store_id)) {
-      return;
-    }
     machines.insert(server.machine);
+    if (is_reached(server.id)) reached_machines.insert(server.machine);
   };
   for (const Member* server : membership_.get_servers()) count_server(*server);
   for (const auto& [node, time] : get_down_times()) {

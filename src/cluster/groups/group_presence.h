@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -46,9 +45,8 @@ class GroupPresence {
   /// Those servers, and the live ones that this node does not reach.
   std::vector<NodeId> list_unreachable_servers() const;
   /// Compares the number of machines with a server that satisfies `is_reached` with the number of
-  /// other machines with a server that may be alive and is not of `stopped_stores`.
-  std::strong_ordering compare_machine_counts(const std::function<bool(NodeId)>& is_reached,
-                                              const std::set<uint64_t>& stopped_stores = {}) const;
+  /// other machines with a server that may be alive.
+  std::strong_ordering compare_machine_counts(const std::function<bool(NodeId)>& is_reached) const;
 
  private:
   struct RelayedChange {

@@ -92,12 +92,11 @@ struct ProcessGroups::Lookup {
 };
 
 ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                             SignalService& signal_service, StoppedStoreLister list_stopped_stores)
+                             SignalService& signal_service)
     : endpoint_(endpoint),
       membership_(membership),
       requests_(requests),
       signal_service_(signal_service),
-      list_stopped_stores_(std::move(list_stopped_stores)),
       cache_(endpoint),
       arrival_table_(endpoint),
       presence_(endpoint, membership),
@@ -419,8 +418,7 @@ bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
   if (answer_count == 0 || 2 * answer_count < live_count) return false;
   const auto has_answered = [&](NodeId server) { return lookup.answered_nodes.contains(server); };
   return !lookup.has_unreachable_server ||
-         std::is_gt(presence_.compare_machine_counts(
-             has_answered, list_stopped_stores_ ? list_stopped_stores_() : std::set<uint64_t>()));
+         std::is_gt(presence_.compare_machine_counts(has_answered));
 }
 
 bool ProcessGroups::has_heard_from_clients() const {

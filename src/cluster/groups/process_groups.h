@@ -35,19 +35,16 @@ namespace alate {
 /// 7. The other servers learn that through any peer that reaches both, and a new server from an
 ///    older one.
 /// 8. A join is confirmed only if half of the machines that may be alive know that, and a lookup
-///    needs answers from more than half, so the two sets intersect. A lookup does not count a
-///    machine whose host refuses connections: no join there can be observed.
+///    needs answers from more than half, so the two sets intersect.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
   using MembersCallback = std::function<void(const std::optional<std::set<GlobalId>>&)>;
   /// Gets false if too few machines know of the join. The process is a member in either case.
   using JoinCallback = std::function<void(bool is_confirmed)>;
-  /// Returns the ids of the stores whose hosts answer that nothing listens on their ports.
-  using StoppedStoreLister = std::function<std::set<uint64_t>()>;
 
   ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                SignalService& signal_service, StoppedStoreLister list_stopped_stores = nullptr);
+                SignalService& signal_service);
 
   // For processes of this node. `on_done` may be null, and runs once lookups reflect the change.
   void add_member(const std::string& name, GlobalId pid, JoinCallback on_done = nullptr);
@@ -100,7 +97,6 @@ class ProcessGroups final : public Service {
   Membership& membership_;
   RequestService& requests_;
   SignalService& signal_service_;
-  StoppedStoreLister list_stopped_stores_;
   GroupCache cache_;
   ArrivalTable arrival_table_;
   GroupPresence presence_;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "node/components/catalog_component.h"
 #include "node/components/signal_component.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -16,20 +15,11 @@ size_t estimate_membership_bytes(const std::string& name) {
   return kRecordBytes + kNameCopyCount * name.size();
 }
 
-std::set<StoreId> list_stopped_stores(Node& node) {
-  std::set<StoreId> stores;
-  for (const auto& member : node.get_component<CatalogComponent>().get_status().members) {
-    if (member.contact == CatalogStatus::Contact::kRefused) stores.insert(member.store_id);
-  }
-  return stores;
-}
-
 }  // namespace
 
 GroupComponent::GroupComponent(Node& node)
     : groups_(node.get_endpoint(), node.get_membership(), node.get_requests(),
-              node.get_component<SignalComponent>().get_signal_service(),
-              [&node] { return list_stopped_stores(node); }) {}
+              node.get_component<SignalComponent>().get_signal_service()) {}
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid,
                                 ProcessGroups::JoinCallback on_done) {
