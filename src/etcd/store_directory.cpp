@@ -270,8 +270,8 @@ void StoreDirectory::save_state(const SupervisorState& state,
 
 void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   const fs::path former_path = get_former_etcd_path();
-  // An earlier attempt may have lacked space for a snapshot, which etcd then deletes.
   const bool has_failed_attempt = fs::exists(former_path);
+  const bool was_disk_full = has_failed_attempt && is_disk_full();
   // If both exist, the files at etcd's path are of a member that never caught up.
   if (fs::exists(get_etcd_path()) && !has_failed_attempt) fs::rename(get_etcd_path(), former_path);
   fs::remove_all(get_etcd_path());
@@ -284,7 +284,7 @@ void StoreDirectory::retire_etcd_files(const LocalMemberState& member) const {
   if (!error) release_preallocated_space(former_path / "member/wal");
   const bool lacks_space = fs::space(get_data_path()).available < required_bytes || is_disk_full();
   if (error == std::errc::no_such_file_or_directory ||
-      (count_voter_machines(member) > 1 && (has_failed_attempt || lacks_space))) {
+      (count_voter_machines(member) > 1 && (was_disk_full || lacks_space))) {
     fs::remove_all(former_path);
   }
 }
