@@ -60,10 +60,7 @@ void CatalogHistory::handle_entry(const CatalogResult& result) {
 
 Revision CatalogHistory::get_end_revision(uint64_t cluster_id) const {
   const auto cluster = std::ranges::find(former_clusters_, cluster_id, &FormerCluster::cluster_id);
-  const size_t next_index =
-      cluster == former_clusters_.end() ? 1 : cluster - former_clusters_.begin() + 1;
-  return next_index < former_clusters_.size() ? former_clusters_[next_index].start_revision
-                                              : revision_;
+  return former_clusters_.end() - cluster > 1 ? std::next(cluster)->start_revision : revision_;
 }
 
 void CatalogHistory::finish_load(const std::optional<Failure>& failure) {
