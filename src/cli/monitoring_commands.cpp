@@ -154,9 +154,10 @@ int run_kill(KillOptions options) {
     empty_round_count =
         run_kill_round(options, kFence, silent_names) == 0 ? empty_round_count + 1 : 0;
   }
+  // A job that was taken over after kRelease would see the cancellation of the others.
+  const std::optional<Failure> job_failure = cancel_jobs(options);
   run_kill_round(options, kRelease, silent_names);
   silent_names.merge(unprepared_names);
-  const std::optional<Failure> job_failure = cancel_jobs(options);
   if (job_failure)
     fmt::print(stderr, "alate: matching jobs may start again: {}\n", job_failure->message);
   for (const Member& server : list_down_servers()) {

@@ -110,7 +110,11 @@ void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
   const bool is_upload_collected = was_outcome_sent && entry.revision == revision_;
   record_ = current;
   revision_ = entry.revision;
-  if (phase_ == Phase::kAcquiring) {
+  if (phase_ == Phase::kAcquiring && is_cancellation_prepared_) {
+    uploads_ = {};
+    set_phase(Phase::kAwaitingCancellation);
+    if (is_cancellation_requested_) cancel_job();
+  } else if (phase_ == Phase::kAcquiring) {
     uploads_ = {};
     set_phase(Phase::kRunning);
     record_.run_number == 1 ? start_thunk(std::exchange(value_, {}))
@@ -211,14 +215,15 @@ JobRecord JobRun::get_status() const {
 }
 
 void JobRun::cancel_job() {
+  is_cancellation_requested_ = is_cancellation_prepared_;
   const bool is_unfinished = phase_ >= Phase::kRunning && phase_ <= Phase::kAwaitingCancellation;
   if (is_unfinished || !space_failure_.empty()) finish_job(JobState::kCancelled);
 }
 
-void JobRun::prepare_cancellation(Duration timeout) {
+void JobRun::prepare_cancellation() {
+  is_cancellation_prepared_ = true;
   if (phase_ < Phase::kRunning || phase_ > Phase::kHandingOver) return;
   set_phase(Phase::kAwaitingCancellation);
-  services_.endpoint.start_timer(timeout, bind_to_phase([this] { cancel_job(); }));
 }
 
 void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {

@@ -43,10 +43,11 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void verify_record();
   /// Replies when the run ends, or after `max_wait`.
   void answer_query(ReplyAddress address, RunQuery query, Duration max_wait);
-  /// Has no effect before the thunk has started, or once the outcome is decided.
+  /// Has no effect once the outcome is decided, or on an unprepared run that has not started.
   void cancel_job();
-  /// Ignores the thunk's outcome from now on, but lets it run until cancel_job(), or for `timeout`.
-  void prepare_cancellation(Duration timeout);
+  /// Ignores the thunk's outcome from now on, but lets it run until cancel_job(), which must
+  /// follow. A thunk that has not started never does.
+  void prepare_cancellation();
   /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
   void hand_over_job();
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
@@ -137,6 +138,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool may_be_acquired_ = false;
   bool needs_claim_ = false;
   bool needs_verification_ = false;
+  bool is_cancellation_prepared_ = false;
+  bool is_cancellation_requested_ = false;
   TimerId verification_timer_;
 
   Payload value_;              // The submitted thunk until it starts, and later the result.

@@ -120,8 +120,10 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
     names_and_serials_.erase(entry);
     runs_.erase(serial);
   };
-  return runs_[serial] = std::make_shared<JobRun>(services_, dispatcher_, references_,
-                                                  std::move(record), revision, remove_run);
+  auto run = runs_[serial] = std::make_shared<JobRun>(services_, dispatcher_, references_,
+                                                      std::move(record), revision, remove_run);
+  if (run_listener_) run_listener_(*run);
+  return run;
 }
 
 void JobRunner::record_ended_job(JobRecord record) {

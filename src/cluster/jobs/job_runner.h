@@ -30,6 +30,10 @@ class JobRunner final : public Service {
   std::vector<JobRecord> list_recent_jobs() const;
   /// `visit` may end the run.
   void visit_runs(const std::function<void(JobRun&)>& visit);
+  /// `listener` gets each new run before it starts.
+  void set_run_listener(std::function<void(JobRun&)> listener) {
+    run_listener_ = std::move(listener);
+  }
   size_t get_run_count() const { return runs_.size(); }
 
   void handle_frame(NodeId source, ByteView payload) override;
@@ -56,6 +60,7 @@ class JobRunner final : public Service {
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;
   uint64_t last_serial_ = 0;
   std::deque<JobRecord> ended_jobs_;
+  std::function<void(JobRun&)> run_listener_;
 };
 
 }  // namespace alate

@@ -10,6 +10,13 @@
 #include "process/scheduler.h"
 
 namespace alate {
+namespace {
+
+bool matches_run(const Fence& fence, const JobRun& run) {
+  return (fence.kind == Fence::Kind::kJob ? run.get_name() : run.get_status().user) == fence.name;
+}
+
+}  // namespace
 
 AdminComponent::AdminComponent(Node& node)
     : node_(node),
@@ -19,6 +26,8 @@ AdminComponent::AdminComponent(Node& node)
                                       std::bind_front(&AdminComponent::handle_kill_request, this));
   node.get_scheduler().set_error_logger(
       std::bind_front(&ErrorReporter::report_error, &error_reporter_));
+  node.get_component<JobComponent>().get_protocol().get_runner().set_run_listener(
+      std::bind_front(&AdminComponent::prepare_new_run, this));
 }
 
 void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request) {
@@ -30,20 +39,15 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
     throw DecodeError("a kill request names neither a user nor a job");
 
   Endpoint& endpoint = node_.get_endpoint();
-  if (round == KillRound::kFence && !kill_commands_.contains(address.node)) {
-    const KillCommand& command = kill_commands_[address.node] = {
-        {kind, {}, name},
-        endpoint.start_timer(kMaxKillDuration, [=, this] { end_kill_command(address.node); })};
-    get_runtime().owners.add_fence(command.fence);
-  }
+  const Fence fence{kind, {}, name};
+  register_kill_round(address.node, round, fence);
   const auto matches = [&](const OwnerId& owner) {
     return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
   };
   get_job_protocol().get_runner().visit_runs([&](JobRun& run) {
-    constexpr std::chrono::seconds kNextRoundTimeout{5};
-    if ((kind == Fence::Kind::kJob ? run.get_name() : run.get_status().user) != name) return;
-    round == KillRound::kCancelJobs ? run.prepare_cancellation(kNextRoundTimeout)
-                                    : run.cancel_job();
+    if (!matches_run(fence, run)) return;
+    run.prepare_cancellation();
+    if (round != KillRound::kCancelJobs) run.cancel_job();
   });
   size_t process_count = 0;
   if (round == KillRound::kCancelJobs) {
@@ -69,11 +73,41 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
   for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
 }
 
+void AdminComponent::register_kill_round(NodeId issuer, KillRound round, const Fence& fence) {
+  KillCommand& command = kill_commands_.try_emplace(issuer, KillCommand{fence}).first->second;
+  if (command.is_fence_active) return;
+  Endpoint& endpoint = node_.get_endpoint();
+  endpoint.cancel_timer(command.expiry_timer);
+  command.expiry_timer =
+      endpoint.start_timer(kMaxKillDuration, [=, this] { end_kill_command(issuer); });
+  command.is_fence_active = round == KillRound::kFence;
+  if (command.is_fence_active) get_runtime().owners.add_fence(command.fence);
+  if (round == KillRound::kCancelJobs) check_issuer(issuer);
+}
+
+void AdminComponent::check_issuer(NodeId issuer) {
+  constexpr std::chrono::milliseconds kCheckInterval{250};
+  const auto command = kill_commands_.find(issuer);
+  if (command == kill_commands_.end() || command->second.is_fence_active) return;
+  if (node_.get_endpoint().is_unreachable(issuer)) return end_kill_command(issuer);
+  node_.get_endpoint().start_timer(kCheckInterval, [=, this] { check_issuer(issuer); });
+}
+
+void AdminComponent::prepare_new_run(JobRun& run) const {
+  for (const auto& [issuer, command] : kill_commands_) {
+    if (matches_run(command.fence, run)) run.prepare_cancellation();
+  }
+}
+
 void AdminComponent::end_kill_command(NodeId issuer) {
   const auto command = kill_commands_.extract(issuer);
   if (command.empty()) return;
   node_.get_endpoint().cancel_timer(command.mapped().expiry_timer);
-  get_runtime().owners.remove_fence(command.mapped().fence);
+  const Fence& fence = command.mapped().fence;
+  get_job_protocol().get_runner().visit_runs([&](JobRun& run) {
+    if (matches_run(fence, run)) run.cancel_job();
+  });
+  if (command.mapped().is_fence_active) get_runtime().owners.remove_fence(fence);
 }
 
 void AdminComponent::kill_scope(uint64_t scope) {

@@ -10,6 +10,8 @@
 
 namespace alate {
 
+class JobRun;
+
 /// Stops processes by owner: at a client's exit, for Ctrl-C, and for `alate kill`. Also shows
 /// an uncaught error to its owner.
 class AdminComponent final : private ClientTracker::Host {
@@ -19,7 +21,7 @@ class AdminComponent final : private ClientTracker::Host {
   /// spawns and migrations that had left this node have arrived.
   static constexpr std::string_view kKillMethod = "kill";
   enum class KillRound : uint8_t {
-    kCancelJobs,  ///< Counts the processes, and fixes the outcome of local jobs. Kills nothing.
+    kCancelJobs,  ///< Counts the processes, and fixes the outcome of current and later runs.
     kFence,       ///< Kills later ones too, until kRelease, the issuer's exit or kMaxKillDuration.
     kRelease,     ///< The last round.
   };
@@ -36,7 +38,8 @@ class AdminComponent final : private ClientTracker::Host {
  private:
   struct KillCommand {
     Fence fence;
-    TimerId expiry_timer;
+    TimerId expiry_timer{};
+    bool is_fence_active = false;
   };
 
   std::set<NodeId> list_hosted_clients() override;
@@ -44,6 +47,11 @@ class AdminComponent final : private ClientTracker::Host {
   void kill_abandoned_processes(NodeId client) override;
   void handle_abandonment(NodeId server) override;
   void handle_kill_request(ReplyAddress address, ByteView request);
+  void register_kill_round(NodeId issuer, KillRound round, const Fence& fence);
+  /// Ends the command if `issuer` becomes unreachable before its second round.
+  void check_issuer(NodeId issuer);
+  void prepare_new_run(JobRun& run) const;
+  /// Also cancels the runs that the command has prepared.
   void end_kill_command(NodeId issuer);
 
   Node& node_;

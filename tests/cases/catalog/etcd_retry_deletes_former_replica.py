@@ -41,7 +41,6 @@ if not IS_CONTROL:
     send_signal(voter_pids, signal.SIGKILL)
 start_thread.join()
 time.sleep(5)
-print("replicas with the sentinel:", [path.parent.name for path in directory.glob("data/*/sentinel")])
 del cluster._groups["a"], cluster._groups["b"]
 cluster.stop_machines("c")
 
