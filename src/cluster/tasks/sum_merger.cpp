@@ -26,7 +26,13 @@ void SumMerger::merge_sums(TaskHost::SumParts parts, TaskHost::SumCallback on_do
   });
 }
 
+// A part that arrives during a merge is in the next one, so this waits for both.
 void SumMerger::call_when_merged(NodeId node, std::function<void()> on_done) {
+  await_running_merges(
+      node, [this, node, on_done = std::move(on_done)] { await_running_merges(node, on_done); });
+}
+
+void SumMerger::await_running_merges(NodeId node, std::function<void()> on_done) {
   requests_.send_request(node, kAwaitMergesMethod, {},
                          [on_done = std::move(on_done)](auto /*reply*/) { on_done(); });
 }

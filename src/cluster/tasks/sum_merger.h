@@ -10,7 +10,7 @@
 namespace alate {
 
 /// Runs this node's merges of partial sums, and gives the producers of large parts backpressure:
-/// they can wait until the merges that were running when their part arrived have ended. A sum then
+/// they can wait until their part has been merged. A sum then
 /// holds a few parts per producer, however much faster than it they are.
 class SumMerger {
  public:
@@ -26,6 +26,7 @@ class SumMerger {
   void call_when_merged(NodeId node, std::function<void()> on_done);
 
  private:
+  void await_running_merges(NodeId node, std::function<void()> on_done);
   void answer_waiters();
 
   RequestService& requests_;

@@ -371,6 +371,7 @@ void TaskDispatcher::store_result(TaskGroup& group, size_t index, Payload result
   if (group.is_sum && !task.result.bytes.empty() && task.result.dependencies.is_empty()) {
     group.unmerged_indexes.push_back(index);
     group.unmerged_size += task.result.bytes.size();
+    group.max_summand_size = std::max(group.max_summand_size, task.result.bytes.size());
   }
   if (std::exchange(task.is_complete, true)) return;
   ++group.completed_count;

@@ -134,6 +134,7 @@ struct TaskGroup {
   /// In a sum, the tasks whose results the dispatcher may still merge, and the size of those.
   std::vector<size_t> unmerged_indexes;
   size_t unmerged_size = 0;
+  size_t max_summand_size = 0;
   bool is_merging = false;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/tasks/sum_merger.h"
+
 namespace alate {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr size_t kMaxLiveAttemptCount = 4;
 constexpr Duration kMinStragglerCheckInterval = 30ms;
 constexpr size_t kMinStragglersPerCheck = 16;
 constexpr size_t kMaxStragglersPerCheck = 256;
+/// Relays cannot merge the results of stragglers' hedges, so only about this many bytes of them
+/// may be in transit.
+constexpr size_t kMaxHedgedSummandSize = 8 << 20;
 
 bool may_hedge(const TaskGroup& group, const Task& task) {
   return group.pinned_node == kNoNode && task.exclusivity == Exclusivity::kNone &&
@@ -47,6 +52,12 @@ void TaskHedger::schedule_straggler_check(const TaskGroupPtr& group, Duration de
 void TaskHedger::hedge_stragglers(TaskGroup& group) {
   size_t remaining_count =
       std::clamp(group.tasks.size() / 16, kMinStragglersPerCheck, kMaxStragglersPerCheck);
+  if (group.max_summand_size > SumMerger::kMaxUnthrottledSize) {
+    const size_t max_count = std::max<size_t>(kMaxHedgedSummandSize / group.max_summand_size, 1);
+    const size_t hedged_count = std::ranges::count_if(
+        group.tasks, [](const Task& task) { return task.live_attempts.size() > 1; });
+    remaining_count = std::min(remaining_count, max_count - std::min(max_count, hedged_count));
+  }
   for (size_t index = group.tasks.size(); index-- > 0 && remaining_count > 0;) {
     const Task& task = group.tasks[index];
     if (task.live_attempts.size() != 1 || !may_hedge(group, task)) continue;
