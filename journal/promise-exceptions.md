@@ -6,7 +6,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 
 | Id | Exception | Verdict |
 | --- | --- | --- |
-| X1 | A report takes over 5 s when a migration overlaps a second fault | Bug. The crash cases are fixed; a one-way partition that overlaps another remains, as does `HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns`. |
+| X1 | A report takes over 5 s when a migration overlaps a second fault | Bug. The crash cases are fixed; a one-way partition that overlaps another remains. |
 | X2 | False node-down in a split on saturated machines; a link of two migrating processes breaks | Bug. The link and one cause in a split are fixed; 150 loaded nodes were not run again for this review. |
 | X3 | A dataset task or `job-result` fails in a split | Bug. Several causes are fixed, and [it did not reproduce](bug-splits-and-floods-not-reproduced.md) on idle machines. |
 | X4 | A job without effects fails for good in a split | [Fixed](bug-known-job-fails-in-split.md). |
@@ -26,7 +26,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X18 | Node-down for a live process after its former node crashes | Limit. |
 | X19 | What cannot migrate | Limit. |
 | X20 | A migrating or overloaded watcher sees a report late | Limit. |
-| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes or behind a firewall that rejects connections. |
+| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes and in `cluster_restart_omits_client_group_members`. |
 | X22 | Some large structures are copied per send | Limit. |
 | X23 | Read-only closures keep a redefined built-in | Limit. A frozen closure still does. |
 | X24 | Many separate `alate node` processes fail at scale | Bug, without a test. |
@@ -49,7 +49,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X41 | A node exceeds `--max-memory` | Fixed: `runaway_senders_exceed_max_memory`. The excess of one collection is a limit. |
 | X42 | A flood stops its receiver | Bug, without a test: [it did not reproduce](bug-splits-and-floods-not-reproduced.md). |
 | X43 | Tasks that grow late get a limit error | Limit: a task's memory is unknown until it has grown. |
-| X44 | A long call delays other processes | Bug, not measured: cancelling a large map stops its node. The bounded thread pools are a limit. |
+| X44 | A long call delays other processes | Bug: `map_of_killed_client_stalls_node`. The bounded thread pools are a limit. |
 | X45 | A kill does not interrupt some calls | Limit. |
 | X46 | CPU is shared per node; a migrating heap delays messages | Limit. The delay is gone: calls took at most 35 ms during a migration of 4 s. |
 | X47 | Some cycles and weak keys are freed late or never | Limit. |
@@ -75,13 +75,13 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | An exit reason may become `memory-limit`; a job that prints waits for its node; a cut terminal line raises | Listed, no step | Cost of a fix |
 | A large `reply` waits for the network; a task that waits for a segment is hedged after 200 ms | Listed, no step | Cost of a fix |
 | For 30 s after a client wakes, a missing quorum is reported late | Listed, no step | Cost of a fix: the client cannot tell it from a network that has not returned |
-| `group-members` raises after the power loss of one of two machines | Upgrade step | Cost of a fix, and listed as a bug: `group_lookup_fails_after_power_loss_of_second_machine` |
+| `group-members` raises after the failure of one of two machines | Upgrade step | Cost of a fix, and listed as a bug: `group_lookup_fails_after_power_loss_of_second_machine` |
 | Parts of a cell's content lose their identity, or stay in memory, beyond limits | Listed, no step | Describes bugs: `remote_reads_break_identity_in_very_long_list`, `cell_retains_contents_with_large_reused_part` |
 | After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. The README lists where it does not raise. |
 | A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_large_procedures` |
 | An inconsistent comparison can evade a sort's check | Not listed | Describes a bug: `sort_inconsistent_comparison_long_input` |
 | A title above a table of text needs `skip-rows` | Not listed | Describes a bug: `csv_title_above_unusual_text_columns` |
-| Short tasks that grow in several steps can get a limit error | Not listed | Describes the rest of [a bug](bug-short-tasks-exceed-memory-share.md), without a test |
+| Short tasks that grow in several steps can get a limit error | Not listed | Describes the rest of [a bug](bug-short-tasks-exceed-memory-share.md): `doubling_tasks_exceed_memory_share` |
 | A stored continuation resumes the original, until 256 others or 8 MB have been stored | Not listed | More than was promised, but the behavior changes at that bound with no error |
 
 ## The bugs that this review reproduced
