@@ -334,7 +334,10 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
     segment.wasted_copy_cost += budget;
     segment.large_part_root.store(visit.first_pointer, std::memory_order_relaxed);
   }
-  visit.has_forced_promise = policy_.resolves_promises && has_forced_promise(segment);
+  // A dataset or a cell's content is shared in place, so a copy would lose its identity.
+  visit.has_forced_promise = policy_.resolves_promises &&
+                             segment.get_kind() == SegmentKind::kTaskCapture &&
+                             has_forced_promise(segment);
   if (visit.has_forced_promise) return false;
   visit.is_referenced = true;
   needs_restart_ |= has_copied_objects;

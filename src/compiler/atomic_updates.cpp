@@ -294,7 +294,7 @@ class DependentOperandSearch {
   const std::set<CellName>& list_read_cells(const Expression& value) {
     const auto [entry, is_new] = read_cells_.try_emplace(&value);
     if (!is_new) return entry->second;
-    ReadSummary summary = named_reads_.summarize_evaluation(value, ReadFilter::kResultOnly);
+    ReadSummary summary = named_reads_.summarize_evaluation(value, ReadFilter::kWithoutReports);
     for (const CellName& cell : summary.stored_cells) {
       if (!contains_expression(
               value, [&](const Expression& part) { return find_read_cell(part) == cell; }))

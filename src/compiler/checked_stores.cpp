@@ -62,8 +62,9 @@ class StoreChecker {
   Variable* append_clock_load(Expression& binding) {
     if (!binding.variables.empty() && binding.variables.back() == last_clock_) return last_clock_;
     const ExpressionBuilder builder = get_builder(binding);
-    return last_clock_ = append_binding(binding, builder.make_variable("clock"),
-                                        make_read_clock_load(builder));
+    last_clock_ = builder.make_variable("clock");
+    clock_indexes_.emplace(last_clock_, clock_indexes_.size() + 1);
+    return append_binding(binding, last_clock_, make_read_clock_load(builder));
   }
 
   Expression* bind_clock_if_used(Variable* clock, Expression* body) const {
@@ -420,10 +421,25 @@ class StoreChecker {
   }
 
   /// Prepares `reads` for a callee, which checks them against each of its `cells`.
-  static void select_named_reads(ReadSet& reads, const std::set<CellName>& cells) {
+  void select_named_reads(ReadSet& reads, const std::set<CellName>& cells) const {
     for (const auto& [start, cell] : std::exchange(reads.named_reads, {})) {
       if (cells.contains(cell)) reads.add_reads({.named_reads = {{start, kUnnamedBox}}});
     }
+    // Of the starts without an interval, the first applies to the shadows. The earliest of the
+    // others covers the rest, which keeps the code of a call at a constant size.
+    std::vector<Variable*> starts;
+    std::erase_if(reads.named_reads, [&](const auto& read) {
+      if (std::ranges::count(reads.intervals, read.first, &ReadSet::Interval::first) > 0)
+        return false;
+      starts.push_back(read.first);
+      return starts.size() > 1;
+    });
+    if (starts.size() <= 1) return;
+    Variable* earliest_start =
+        std::ranges::min(std::span(starts).subspan(1), {}, [&](const Variable* start) {
+          return clock_indexes_.contains(start) ? clock_indexes_.at(start) : 0;
+        });
+    reads.named_reads.emplace_back(earliest_start, kUnnamedBox);
   }
 
   /// Returns code that passes the guard reads to the callee of `summary`, or nullptr.
@@ -694,6 +710,8 @@ class StoreChecker {
   const bool is_program_;
   Variable* last_clock_ = nullptr;   ///< Of append_clock_load, which merges consecutive loads.
   Variable* entry_clock_ = nullptr;  ///< The clock value when the current procedure was called.
+  /// The results of append_clock_load in source order, from 1.
+  std::unordered_map<const Variable*, size_t> clock_indexes_;
   std::unordered_map<const Node*, ReadSet> scope_;
   std::unordered_map<const void*, Variable*> shadows_;  ///< By the key of a node.
   std::unordered_map<const Expression*, std::vector<std::pair<const void*, ReadSet>>>

@@ -81,6 +81,7 @@ class Namespace::Linker {
       const NamedReadAnalysis named_reads(value);
       form->global->call_reads = named_reads.summarize_call(value);
       form->global->result_reads = named_reads.summarize_call(value, ReadFilter::kResultOnly);
+      form->global->operand_reads = named_reads.summarize_call(value, ReadFilter::kWithoutReports);
       form->global->value_reads =
           named_reads.summarize_direct_reads(value, ReadFilter::kResultOnly);
     }

@@ -84,13 +84,26 @@ bool may_redirect_output(std::string_view builtin_name) {
          builtin_name == "current-error-port";
 }
 
-/// Whether the code of `root` or of its callees may do more than compute a result and print.
-bool may_have_effect(const ReadSummary& root) {
+bool is_report_name(std::string_view builtin_name) {
+  constexpr std::string_view kNames[] = {"error", "raise", "%raise-assertion-error", "send"};
+  return std::ranges::count(kNames, builtin_name) > 0;
+}
+
+bool may_observe_reports(std::string_view builtin_name) {
+  constexpr std::string_view kNames[] = {"%call-catching", "with-exception-handler", "call",
+                                         "%receive-message", "%next-mailbox-entry"};
+  return std::ranges::count(kNames, remove_clause_index(builtin_name)) > 0;
+}
+
+/// Whether the code of `root` or of its callees may do more than compute a result and print, or if
+/// `omits_reports`, raise and send.
+bool may_have_effect(const ReadSummary& root, bool omits_reports) {
   std::unordered_set<const GlobalVariable*> visited;
   for (std::vector pending{&root}; !pending.empty();) {
     const ReadSummary& summary = *pending.back();
     pending.pop_back();
-    if (summary.has_effect || summary.has_unknown_callee) return true;
+    const bool has_effect = omits_reports ? summary.has_non_report_effect : summary.has_effect;
+    if (has_effect || summary.has_unknown_callee) return true;
     for (const GlobalVariable* callee : summary.callees) {
       if (visited.insert(callee).second) pending.push_back(&callee->call_reads);
     }
@@ -110,6 +123,8 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     pending.pop_back();
     if (!visited.insert(&summary).second) continue;
     result.has_unknown_callee |= summary.has_unknown_callee;
+    result.observes_reports |= summary.observes_reports;
+    omitted_calls.omits_reports |= summary.omits_reports;
     result.stored_cells.insert(summary.stored_cells.begin(), summary.stored_cells.end());
     const auto add_cell = [&](const CellName& cell) {
       if (result.cells.insert(cell).second && follows_definitions && cell.global)
@@ -117,7 +132,9 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     };
     const auto add_callee = [&](const GlobalVariable* callee) {
       result.callees.insert(callee);
-      pending.push_back(summary.is_result_only && !callee->is_assigned ? &callee->result_reads
+      const ReadSummary& result_reads =
+          summary.omits_reports ? callee->operand_reads : callee->result_reads;
+      pending.push_back(summary.is_result_only && !callee->is_assigned ? &result_reads
                                                                        : &callee->call_reads);
     };
     std::ranges::for_each(summary.cells, add_cell);
@@ -129,7 +146,8 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
       omitted_calls.callees.insert(summary.omitted_callees.begin(), summary.omitted_callees.end());
     }
   }
-  if (may_have_effect(omitted_calls)) return merge_summaries(roots, follows_definitions, true);
+  if (may_have_effect(omitted_calls, omitted_calls.omits_reports))
+    return merge_summaries(roots, follows_definitions, true);
   return result;
 }
 
@@ -143,12 +161,17 @@ bool forces_promise(const Expression& expression) {
 class NamedReadAnalysis::Search {
  public:
   Search(const NamedReadAnalysis& analysis, ReadFilter filter)
-      : analysis_(analysis), summary_{.is_result_only = filter == ReadFilter::kResultOnly} {}
+      : analysis_(analysis),
+        summary_{.is_result_only = filter != ReadFilter::kAll,
+                 .omits_reports = filter == ReadFilter::kWithoutReports} {}
 
   void add_evaluation(const Expression& expression) {
     check_stack_depth(expression.position);
     if (is_procedure_kind(expression.kind)) return;
     if (summary_.is_result_only && is_output_call(expression) && try_omit_statement(expression))
+      return;
+    if (summary_.omits_reports && is_report_name(get_called_builtin_name(expression)) &&
+        try_omit_statement(expression))
       return;
     if (get_called_builtin_name(expression) == "unbox") {
       summary_.cells.insert(find_read_cell(expression).value_or(kUnnamedBox));
@@ -159,11 +182,14 @@ class NamedReadAnalysis::Search {
       summary_.stored_cells.insert(find_stored_cell(expression).value_or(kUnnamedBox));
     bound_variables_.insert(expression.variables.begin(), expression.variables.end());
     if (expression.kind == kBuiltin) {
-      summary_.has_effect |= !is_pure_builtin(*expression.builtin);
+      const bool has_effect = !is_pure_builtin(*expression.builtin);
+      summary_.has_effect |= has_effect;
+      summary_.has_non_report_effect |= has_effect && !is_report_name(expression.builtin->name);
+      summary_.observes_reports |= may_observe_reports(expression.builtin->name);
       summary_.redirects_output |= may_redirect_output(expression.builtin->name);
     }
-    summary_.has_effect |=
-        expression.kind == kLocalAssignment || expression.kind == kGlobalAssignment;
+    if (expression.kind == kLocalAssignment || expression.kind == kGlobalAssignment)
+      summary_.has_effect = summary_.has_non_report_effect = true;
     summary_.has_unknown_callee |= forces_promise(expression);
     if (expression.kind == kJump) add_call(expression);
     if (expression.kind == kCall) add_call(*expression.operands[0]);
@@ -209,7 +235,7 @@ class NamedReadAnalysis::Search {
  private:
   bool try_omit_statement(const Expression& statement) {
     ReadSummary reads = analysis_.summarize_direct_reads(statement);
-    if (may_have_effect(reads)) return false;
+    if (may_have_effect(reads, summary_.omits_reports)) return false;
     summary_.omitted_cells.merge(reads.cells);
     summary_.omitted_callees.merge(reads.callees);
     return true;
@@ -259,6 +285,8 @@ ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression
                                                     ReadFilter filter) const {
   const ReadSummary direct_reads = summarize_direct_reads(expression, filter);
   ReadSummary result = merge_summaries({&direct_reads}, /*follows_definitions=*/false);
+  if (direct_reads.omits_reports && result.observes_reports)
+    return summarize_evaluation(expression, ReadFilter::kResultOnly);
   std::set<CellName>& cells = result.cells;
   // The unnamed box may be the value of any variable that is read.
   if (cells.contains(kUnnamedBox)) {

@@ -16,7 +16,9 @@ inline constexpr CellName kAnyCell{nullptr, nullptr, false};
 
 enum class ReadFilter : uint8_t {
   kAll,
-  kResultOnly,  ///< Omits each statement that only prints, or computes an unused value.
+  kResultOnly,      ///< Omits each statement that only prints, or computes an unused value.
+  kWithoutReports,  ///< Also omits each that only raises or sends, unless the code may observe
+                    ///< that.
 };
 
 /// Whether `expression` is a built-in that calls the thunk of a promise.

@@ -37,8 +37,11 @@ struct ReadSummary {
   bool has_unknown_callee = false;  ///< A procedure that is passed as a value may read any cell.
   /// Whether it may do more than compute a result and print, apart from its `callees`.
   bool has_effect = false;
-  bool redirects_output = false;  ///< Likewise. Printed text may then become part of a result.
-  bool is_result_only = false;    ///< Whether it omits the reads that no result depends on.
+  bool has_non_report_effect = false;  ///< Likewise, if a *report*, a raise or a send, is none.
+  bool observes_reports = false;       ///< Whether it may handle an exception or take a message.
+  bool redirects_output = false;       ///< Printed text may then become part of a result.
+  bool is_result_only = false;         ///< Whether it omits the reads that no result depends on.
+  bool omits_reports = false;          ///< Whether those include the reads of reports.
   /// Those of the omitted statements, which count again if a callee gains an effect.
   std::set<CellName> omitted_cells;
   std::set<const GlobalVariable*> omitted_callees;
@@ -85,12 +88,13 @@ struct GlobalVariable {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  ReadSummary call_reads{.has_unknown_callee = true};    ///< Of its latest definition.
-  ReadSummary result_reads{.has_unknown_callee = true};  ///< Likewise, for the result of a call.
-  ExitSummary call_exits;                                ///< Likewise.
-  ParameterSummary parameter_uses;                       ///< Likewise.
-  ReadSummary value_reads;                               ///< Likewise, to compute its value.
-  bool is_assigned = false;                              ///< By code that has been compiled.
+  ReadSummary call_reads{.has_unknown_callee = true};     ///< Of its latest definition.
+  ReadSummary result_reads{.has_unknown_callee = true};   ///< Likewise, for the result of a call.
+  ExitSummary call_exits;                                 ///< Likewise.
+  ParameterSummary parameter_uses;                        ///< Likewise.
+  ReadSummary operand_reads{.has_unknown_callee = true};  ///< The same without reports.
+  ReadSummary value_reads;                                ///< Likewise, to compute its value.
+  bool is_assigned = false;                               ///< By code that has been compiled.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

@@ -348,6 +348,22 @@ void CellAccessLog::consume_reads(Value reads) {
   if (entry_->first_read_time > start) clear_last_read();
 }
 
+Value CellAccessLog::omit_superseded_reads(Value reads) const {
+  const int64_t first_read_time = entry_->first_read_time;
+  if (first_read_time == 0) return kNull;
+  if (!entry_->has_stored_literal) return reads;
+  Heap& heap = call_.get_heap();
+  Value result = kNull;
+  for (const Value element : ListElements(reads)) {
+    if (!element.is_pair()) continue;
+    const auto [start, end] = convert_interval(element);
+    if (end < first_read_time) continue;
+    const Value new_start = Value::from_fixnum(std::max(start, first_read_time - 1));
+    result = heap.make_pair(heap.make_pair(new_start, Value::from_fixnum(end)), result);
+  }
+  return result;
+}
+
 void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
   const std::optional<int64_t> version = find_last_read_version();
   if (version && !is_last_read_imported) reads.try_emplace(cell_hash, *version);

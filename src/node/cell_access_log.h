@@ -53,6 +53,10 @@ class CellAccessLog {
   /// Makes the latest read or result the last read.
   void set_last_read();
   void clear_last_read() { entry_->first_read_time = 0; }
+  void record_literal_store() {
+    clear_last_read();
+    entry_->has_stored_literal = true;
+  }
   /// As find_expected_version, for the last read.
   std::optional<int64_t> find_last_read_version() const { return entry_->find_last_read_version(); }
   /// The version after the process's own writes, if nobody else wrote since its latest read or
@@ -62,6 +66,8 @@ class CellAccessLog {
   }
   /// An atomic update has used the reads of the latest interval in the read set `reads`.
   void consume_reads(Value reads);
+  /// Returns the part of the read set `reads` that follows the process's last store of a literal.
+  Value omit_superseded_reads(Value reads) const;
   /// Adds the last read to `reads`, if the process made it itself.
   void export_last_read(TaskReads& reads) const { entry_->export_last_read(reads); }
   /// Returns the last reads that the process made itself, of the cells that it read after the clock
@@ -118,6 +124,7 @@ class CellAccessLog {
     int64_t last_read_foreign_write_count = 0;  ///< Negative if it was stale on arrival.
     bool is_last_read_imported = false;
     bool has_own_access = false;  ///< Otherwise it has only imported reads.
+    bool has_stored_literal = false;
 
     std::optional<int64_t> find_last_read_version() const;
     void export_last_read(TaskReads& reads) const;

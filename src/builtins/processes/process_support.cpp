@@ -7,6 +7,7 @@
 #include "data/arithmetic.h"
 #include "node/node.h"
 #include "objects/bound_object.h"
+#include "process/carrier.h"
 #include "process/messaging/signal_delivery.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -59,7 +60,7 @@ Value await_reply(CallContext& call, Value subject) {
     if (!answer->message)
       throw SchemeError(ErrorKind::kNoProcess, "the process has exited", {subject});
     throw SchemeError(ErrorKind::kNoProcess, "the process exited without a reply",
-                      {subject, value});
+                      {subject, remove_carrier(value)});
   }
   const Value node = is_symbol(answer->failed_node) ? answer->failed_node : subject;
   throw_node_down_error(

@@ -146,7 +146,7 @@ Value store_literal(CallContext& call, Value cell, Value content, Value test_rea
   CellAccessLog log(call, get_shared_cell(cell));
   const Value result = store_or_raise(call, cell, content, kWriteIfUnchangedOrEqual,
                                       log.find_expected_version(test_reads));
-  if (result != kSignal) log.clear_last_read();
+  if (result != kSignal) log.record_literal_store();
   return result;
 }
 
@@ -204,11 +204,12 @@ Value select_test_reads(CallContext& call, Value cell, Value test_reads, Value g
                         Value value_reads, RestArguments argument_reads) {
   if (guard_reads.is_false()) return test_reads;
   const CellAccessLog log(call, get_shared_cell(cell));
-  const auto find_reads = [&](Value chains) -> std::optional<Value> {
+  const auto find_reads = [&](Value chains, bool is_guard = false) -> std::optional<Value> {
     if (chains.is_false()) return std::nullopt;
-    for (const Value reads : convert_argument<VectorRef>(chains).get_slots()) {
-      if (!reads.is_false() &&
-          log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell))))
+    for (Value reads : convert_argument<VectorRef>(chains).get_slots()) {
+      if (reads.is_false()) continue;
+      if (is_guard) reads = log.omit_superseded_reads(reads);
+      if (log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell))))
         return reads;
     }
     return std::nullopt;
@@ -218,7 +219,7 @@ Value select_test_reads(CallContext& call, Value cell, Value test_reads, Value g
       std::ranges::any_of(argument_reads,
                           [&](Value chains) { return find_reads(chains).has_value(); }))
     return test_reads;
-  return find_reads(guard_reads).value_or(test_reads);
+  return find_reads(guard_reads, /*is_guard=*/true).value_or(test_reads);
 }
 
 bool pass_guards(RestArguments /*values*/) { return true; }
