@@ -8,3 +8,5 @@
     It now lists two, which give the same result.
 - **Open:** `unrelated_test_rejects_callee_literal_store`. A call of a procedure value before the first send counts as a read, because
   an unshared cell records that it was read but not when.
+- **Failed attempt:** Without that presumed read in tests, the case passes, but a predicate that does read the cell lets the setter
+  overwrite another process's update with no error, which is worse.
