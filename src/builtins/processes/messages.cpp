@@ -212,8 +212,12 @@ Value get_process_info(CallContext& call, PidRef target) {
 Value register_name(CallContext& call, Symbol& name, PidRef pid) {
   if (!acquire_effect_permission()) return call.suspend();
   if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
-  const Value owner = get_runtime().names.register_name(
-      name.get_value(), pid, get_runtime().processes, get_process(call).get_account());
+  Runtime& runtime = get_runtime();
+  Value owner = runtime.names.find_reservation(name.get_value());
+  if (!owner.is_pid() || owner == pid.get_value()) {
+    owner = runtime.names.register_name(name.get_value(), pid, runtime.processes,
+                                        get_process(call).get_account());
+  }
   if (owner.is_pid() && owner != pid.get_value())
     throw SchemeError("the name is already registered", {name.get_value(), owner});
   return Value::from_boolean(owner.is_pid());

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kAdoptMethod = "names.adopt";
 constexpr std::string_view kAnnounceMethod = "names.announce";
+constexpr std::string_view kWithdrawMethod = "names.withdraw";
 constexpr std::string_view kLocateMethod = "names.locate";
 /// An announcement ends after this time, because its source may have failed.
 constexpr std::chrono::seconds kAnnouncementLifetime{4};
@@ -36,13 +37,14 @@ NameComponent::NameComponent(Node& node) : node_(node) {
                                       std::bind_front(&NameComponent::handle_announcement, this));
   node.get_requests().register_method(std::string(kLocateMethod),
                                       std::bind_front(&NameComponent::reply_with_routes, this));
+  node.get_requests().register_method(std::string(kWithdrawMethod),
+                                      std::bind_front(&NameComponent::handle_withdrawal, this));
+  get_runtime().names.set_removal_handler(std::bind_front(&NameComponent::withdraw_names, this));
 }
 
 Bytes NameComponent::encode_names(GlobalId pid) {
   Bytes names;
   if (!node_.get_membership().get_self().is_draining) return names;
-  // The mailbox of `pid` may report the exit of a daemon whose name has been announced.
-  if (is_local_daemon(make_pid(pid))) withdraw_ended_names();
   for (const std::string& name : get_runtime().names.list_names(make_pid(pid))) {
     ByteWriter(names).write_bytes(name);
     carried_names_.emplace(name, pid);
@@ -68,7 +70,7 @@ void NameComponent::register_remote_name(const std::string& name, GlobalId pid,
 
 void NameComponent::restore_names(ByteView names, GlobalId pid) {
   Runtime& runtime = get_runtime();
-  if (departed_pids_.erase(pid) != 0) runtime.names.set_process_down(make_pid(pid), false);
+  if (departed_pids_.erase(pid) != 0) runtime.names.remove_departed_process(make_pid(pid));
   for (ByteReader reader(names); !reader.is_at_end();) {
     const Value name = intern_symbol(reader.read_bytes());
     std::shared_ptr<Account> account;
@@ -148,6 +150,7 @@ bool NameComponent::check_departed_process(GlobalId pid, std::optional<Instant>&
 
 void NameComponent::announce_daemon_names(NodeId destination) {
   Runtime& runtime = get_runtime();
+  runtime.names.set_reports_removals(true);
   Bytes names;
   ByteWriter writer(names);
   for (const auto& [name, pid] : runtime.names.list_entries()) {
@@ -155,6 +158,7 @@ void NameComponent::announce_daemon_names(NodeId destination) {
     writer.write_bytes(name);
     writer.write_fixed(get_global_id(pid));
   }
+  runtime.names.set_reports_removals(!names.empty() || !announced_names_.empty());
   if (destination != announcement_destination_ && !announced_names_.empty())
     send_announcement(announcement_destination_, {});
   if (names != announced_names_ ||
@@ -162,20 +166,21 @@ void NameComponent::announce_daemon_names(NodeId destination) {
     send_announcement(destination, std::move(names));
 }
 
-void NameComponent::withdraw_ended_names() {
-  Bytes names;
-  ByteWriter writer(names);
-  for (ByteReader reader(announced_names_); !reader.is_at_end();) {
-    const ByteView name = reader.read_bytes();
-    const auto pid = reader.read_fixed<GlobalId>();
-    // A process that has left may have exited at the destination.
-    if (!is_local_daemon(make_pid(pid)) ||
-        get_runtime().names.find_registered_name(intern_symbol(name)) != make_pid(pid))
-      continue;
-    writer.write_bytes(name);
-    writer.write_fixed(pid);
-  }
-  if (names != announced_names_) send_announcement(announcement_destination_, std::move(names));
+void NameComponent::withdraw_names(const std::vector<std::string>& names) {
+  const NodeLock lock;
+  if (announced_names_.empty()) return;
+  Bytes request;
+  for (const std::string& name : names) ByteWriter(request).write_bytes(name);
+  // The same process may register a name again, which leaves `announced_names_` unchanged.
+  announcement_renewal_time_ = {};
+  node_.get_requests().send_request(announcement_destination_, kWithdrawMethod, request,
+                                    [](std::optional<ByteView>) {});
+}
+
+void NameComponent::handle_withdrawal(ReplyAddress address, ByteView request) {
+  for (ByteReader reader(request); !reader.is_at_end();)
+    get_runtime().names.withdraw_announced_name(address.node, intern_symbol(reader.read_bytes()));
+  node_.get_requests().send_reply(address, {});
 }
 
 void NameComponent::send_announcement(NodeId destination, Bytes names) {
@@ -262,9 +267,11 @@ void NameComponent::adopt_name(ReplyAddress address, ByteView request) {
   const Value pid = make_pid(reader.read_fixed<GlobalId>());
   const bool is_carried = reader.read_byte() != 0;
   const Pinned name(intern_symbol(reader.get_remaining()));
-  const auto send_reply = [this, address, pid, name] {
+  const auto send_reply = [this, address, pid, name, is_carried] {
     const NodeLock lock;
-    const Value owner = get_runtime().names.find_registered_name(name.get_value());
+    const NameRegistry& names = get_runtime().names;
+    Value owner = names.find_registered_name(name.get_value());
+    if (!owner.is_pid() && !is_carried) owner = names.find_reservation(name.get_value());
     node_.get_requests().send_reply(address, encode_fields(owner.is_pid() && owner != pid));
   };
   // The process may have unregistered a carried name since it arrived.
@@ -290,6 +297,7 @@ std::vector<std::string> NameComponent::describe_conflicts() const {
 
 void NameComponent::end_drain() {
   if (!announced_names_.empty()) send_announcement(announcement_destination_, {});
+  get_runtime().names.set_reports_removals(false);
   carried_names_.clear();
   moving_names_.clear();
   conflicts_.clear();

@@ -50,7 +50,9 @@ class NameComponent {
 
   void send_name(const Registration& registration, NodeId fallback);
   void adopt_name(ReplyAddress address, ByteView request);
-  void withdraw_ended_names();
+  /// Takes the NodeLock. The request precedes any signal or snapshot that reveals the removal.
+  void withdraw_names(const std::vector<std::string>& names);
+  void handle_withdrawal(ReplyAddress address, ByteView request);
   void send_announcement(NodeId destination, Bytes names);
   void handle_announcement(ReplyAddress address, ByteView request);
   void schedule_departure_check();

@@ -41,19 +41,44 @@ bool NameRegistry::add_departed_process(Value pid) {
   return true;
 }
 
+void NameRegistry::remove_departed_process(Value pid) {
+  const std::lock_guard guard(mutex_);
+  departed_pids_.erase(pid);
+  down_pids_.erase(pid);
+}
+
 void NameRegistry::unregister_remote_process(Value pid, bool has_exited) {
   if (!has_remote_pids_) return;
-  {
-    const std::shared_lock guard(mutex_);
-    const bool may_have_name = departed_pids_.contains(pid) || !announced_names_.empty();
-    if (!remote_pids_.contains(pid) && !(has_exited && may_have_name)) return;
-  }
-  unregister_process(pid);
+  std::shared_lock guard(mutex_);
+  const bool has_ended = remote_pids_.contains(pid) || (has_exited && departed_pids_.contains(pid));
+  const bool may_be_announced = !announced_names_.empty();
+  guard.unlock();
+  if (has_ended) return unregister_process(pid);
+  if (!may_be_announced) return;
+  const std::lock_guard write_guard(mutex_);
+  remove_announced_names(pid);
 }
 
 void NameRegistry::unregister_name(Value name) {
-  const std::lock_guard guard(mutex_);
+  std::unique_lock guard(mutex_);
+  const bool is_reported = should_report_removal(find_holder(name));
+  cancel_reservation(name);
   remove_name(name);
+  guard.unlock();
+  if (is_reported) removal_handler_({std::string(Symbol::from_value(name).get_key())});
+}
+
+bool NameRegistry::should_report_removal(Value pid) const {
+  return reports_removals_ && pid.is_pid() && !remote_pids_.contains(pid) &&
+         !departed_pids_.contains(pid);
+}
+
+void NameRegistry::cancel_reservation(Value name) {
+  if (announced_names_.contains(name)) unreserved_names_.emplace(name, Pinned(name));
+}
+
+void NameRegistry::remove_announced_names(Value pid) {
+  erase_if(announced_names_, [pid](const auto& entry) { return entry.second.pid == pid; });
 }
 
 void NameRegistry::remove_name(Value name) {
@@ -65,14 +90,20 @@ void NameRegistry::remove_name(Value name) {
 }
 
 void NameRegistry::unregister_process(Value pid) {
-  const std::lock_guard guard(mutex_);
-  for (const Value name : names_by_pid_[pid]) entries_by_name_.erase(name);
+  std::unique_lock guard(mutex_);
+  std::vector<std::string> reported_keys;
+  for (const Value name : names_by_pid_[pid]) {
+    if (should_report_removal(pid)) reported_keys.emplace_back(Symbol::from_value(name).get_key());
+    entries_by_name_.erase(name);
+  }
   names_by_pid_.erase(pid);
   down_pids_.erase(pid);
   remote_pids_.erase(pid);
   departed_pids_.erase(pid);
-  erase_if(announced_names_, [pid](const auto& entry) { return entry.second.pid == pid; });
+  remove_announced_names(pid);
   has_remote_pids_ = !remote_pids_.empty() || !departed_pids_.empty() || !announced_names_.empty();
+  guard.unlock();
+  if (!reported_keys.empty()) removal_handler_(reported_keys);
 }
 
 bool NameRegistry::contains_process(Value pid) const {
@@ -96,8 +127,27 @@ void NameRegistry::set_announced_names(NodeId source,
   for (const auto& [key, pid] : names) {
     const Value name = intern_symbol(key);
     announced_names_.emplace(name, AnnouncedName{Pinned(name), pid, source});
+    if (const Value holder = find_holder(name); holder.is_pid() && holder != pid)
+      cancel_reservation(name);
     has_remote_pids_ = true;
   }
+  if (announced_names_.empty()) unreserved_names_.clear();
+}
+
+void NameRegistry::withdraw_announced_name(NodeId source, Value name) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = announced_names_.find(name);
+  if (entry != announced_names_.end() && entry->second.source == source)
+    announced_names_.erase(entry);
+}
+
+Value NameRegistry::find_reservation(Value name) const {
+  if (!has_remote_pids_) return kFalse;
+  const std::shared_lock guard(mutex_);
+  const auto entry = announced_names_.find(name);
+  const bool is_reserved = entry != announced_names_.end() && !unreserved_names_.contains(name) &&
+                           find_holder(name).is_false();
+  return is_reserved ? entry->second.pid : kFalse;
 }
 
 Value NameRegistry::find_holder(Value name) const {
