@@ -26,6 +26,7 @@ struct Request : BlockAllocated {
   Value target = kFalse;
   /// Whether `target` or the transport may still track `ref`, so that kDemonitor is due at the end.
   bool is_tracked = false;
+  bool awaits_tasks = false;
   Mobility mobility = Mobility::kFixed;
   std::optional<Instant> deadline;
   std::optional<Answer> answer;
@@ -107,6 +108,7 @@ struct ProcessFlags {
       false;  ///< The next release passes the claim to the node collector.
   bool is_claim_granted : 1 = false;
   bool has_shared_backlog : 1 = false;
+  bool was_found_idle : 1 = false;  ///< By a JobStallDetector, since its last activation.
   MigrationPhase migration_phase = MigrationPhase::kNone;
 
   // These need the claim instead.

@@ -96,17 +96,11 @@ Value open_input_file(CallContext& call, const std::string& path) {
   return adopt_object(port);
 }
 
-/// The outermost task of the job of `owner`. Empty outside a job.
-GlobalId get_job_task(const OwnerId& owner) {
-  if (owner.job.empty()) return {};
-  return owner.enclosing_tasks.empty() ? owner.task : owner.enclosing_tasks.front();
-}
-
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
-  const GlobalId job_task = get_job_task(get_current_owner().get_id());
+  const GlobalId job_task = get_current_owner().get_id().get_job_task();
   if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary,
                                             get_global_id(get_current_pid()), job_task)) {
     port->set_reservation(std::move(reservation));

@@ -298,7 +298,12 @@ Value await_task(CallContext& call, Value task, Value timeout, Value remaining_t
   RequestOptions options;
   if (!timeout.is_false()) options.timeout = convert_seconds(remaining_timeout);
   AwaitedGroup& group = *convert_argument<TaskHandle&>(task).group;
-  const auto answer = await_request([&](RequestToken token) { add_waiter(group, token); }, options);
+  const auto answer = await_request(
+      [&](RequestToken token) {
+        get_process(call).request->awaits_tasks = true;
+        add_waiter(group, token);
+      },
+      options);
   if (!answer) return call.suspend();
   if (answer->has_timed_out) {
     throw SchemeError(ErrorKind::kTimeout, "the task is still running after the timeout",
@@ -318,6 +323,7 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   const auto answer = await_request([&](RequestToken token) {
     // The tasks of a map end with their caller.
     set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
+    get_process(call).request->awaits_tasks = true;
     handle.group->is_sum = is_sum;
     handle.group->ends_with_caller = true;
     handle.group->waiters.push_back(token);

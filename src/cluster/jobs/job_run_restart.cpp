@@ -14,6 +14,8 @@ constexpr Duration kMaxRestartDelay = 1min;
 /// The same while no server is known to be down. The outage may have ended already.
 constexpr uint64_t kMaxRunCountWithoutOutage = 3;
 constexpr Duration kStallCheckInterval = 1s;
+/// A job has stalled if every check for this long, and one more, finds it idle.
+constexpr Duration kMinStallDuration = 2s;
 
 }  // namespace
 
@@ -75,17 +77,17 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   return true;
 }
 
-void JobRun::schedule_stall_check(Instant loss_time) {
-  const auto check_stall = [this, loss_time] {
-    if (needs_claim_ || group_->tasks[0].live_attempts.empty()) return;
-    const AttemptId attempt{{services_.endpoint.get_node_id(), group_->first_serial},
-                            group_->tasks[0].live_attempts.front().number};
-    // A monitor may fire slightly before the dispatcher learns of the failure.
-    services_.host.is_waiting_uninformed(attempt, loss_time - kStallCheckInterval)
-        ? hand_over_job()
-        : schedule_stall_check(loss_time);
-  };
-  services_.endpoint.start_timer(kStallCheckInterval, bind_to_phase(check_stall));
+void JobRun::schedule_stall_check(Instant last_active_time) {
+  const bool is_last_check = services_.endpoint.get_now() - last_active_time >= kMinStallDuration;
+  const auto handle_result = bind_to_phase([=, this](bool is_idle) {
+    // After an outside effect, the job may get a message from any process.
+    if (needs_claim_ || group_->tasks[0].is_claimed) return;
+    if (is_idle && is_last_check) return hand_over_job();
+    schedule_stall_check(is_idle ? last_active_time : services_.endpoint.get_now());
+  });
+  services_.endpoint.start_timer(kStallCheckInterval, bind_to_phase([this, handle_result] {
+                                   services_.host.check_job_idleness(record_.name, handle_result);
+                                 }));
 }
 
 void JobRun::wait_for_servers(Instant deadline, const std::string& node_name) {

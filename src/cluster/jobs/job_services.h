@@ -10,7 +10,6 @@
 #include "cluster/storage/adoption_registry.h"
 #include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/server_registry.h"
-#include "cluster/tasks/task_frames.h"
 
 namespace alate {
 
@@ -43,9 +42,9 @@ class JobHost {
   /// Whether this node has a process of one of `jobs` (by default any job), or exports an
   /// object that one may have made.
   virtual bool has_job_state(const std::optional<JobUsers>& jobs) = 0;
-  /// Whether a process of `attempt` waits for a message on this node, although no link, monitor or
-  /// call has told any of them of a failed node after `since`.
-  virtual bool is_waiting_uninformed(const AttemptId& attempt, Instant since) = 0;
+  /// Reports whether the processes of the job `name` only wait for each other, without timeouts,
+  /// and have not run since the previous call.
+  virtual void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) = 0;
   /// Whether `user` may start the processes of another job on this node.
   virtual bool can_start_job(const std::string& user) = 0;
   /// Reports why a file that the processes of `job_task` have left open here could not be flushed,

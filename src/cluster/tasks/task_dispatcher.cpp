@@ -221,10 +221,50 @@ void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
   if (type <= DispatcherFrame::kClaim)
     return handle_join(source, id, type == DispatcherFrame::kClaim);
-  if (TaskAttempt* attempt = find_attempt(id).attempt) {
-    std::erase(attempt->occupied_nodes, source);
-    if (type == DispatcherFrame::kPresent) attempt->occupied_nodes.push_back(source);
+  update_job_presence(source, id.task.serial, type == DispatcherFrame::kPresent);
+}
+
+void TaskDispatcher::update_job_presence(NodeId source, uint64_t job_serial, bool is_present) {
+  const auto [entry, is_new] = job_serials_by_occupied_node_.try_emplace(source);
+  if (is_new) services_.endpoint.watch_peer(source);
+  entry->second.erase(job_serial);
+  if (is_present) entry->second.insert(job_serial);
+  if (!entry->second.empty()) return;
+  job_serials_by_occupied_node_.erase(entry);
+  services_.endpoint.unwatch_peer(source);
+}
+
+void TaskDispatcher::report_process_losses(NodeId peer) {
+  const auto entry = job_serials_by_occupied_node_.extract(peer);
+  if (entry.empty()) return;
+  services_.endpoint.unwatch_peer(peer);
+  const Member* member = services_.membership.find_member(peer);
+  if (member != nullptr && member->is_draining && member->drain_backlog == DrainBacklog::kNone)
+    return;
+  for (const uint64_t serial : entry.mapped()) {
+    const auto group = groups_.find(serial);
+    if (group != groups_.end() && group->second->on_process_loss)
+      std::exchange(group->second->on_process_loss, nullptr)();
   }
+}
+
+std::set<NodeId> TaskDispatcher::list_occupied_nodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, serials] : job_serials_by_occupied_node_) nodes.insert(node);
+  return nodes;
+}
+
+std::vector<GlobalId> TaskDispatcher::list_unfinished_tasks(
+    const std::function<bool(ByteView)>& matches) const {
+  std::vector<GlobalId> tasks;
+  for (const auto& [serial, group] : groups_) {
+    if (group->is_done || !matches(group->context)) continue;
+    for (size_t index = 0; index < group->tasks.size(); ++index) {
+      if (!group->tasks[index].is_complete)
+        tasks.push_back({services_.endpoint.get_node_id(), serial + index});
+    }
+  }
+  return tasks;
 }
 
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
@@ -512,9 +552,7 @@ bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
   const bool may_resume = may_resume_attempts(peer);
-  const Member* member = services_.membership.find_member(peer);
-  const bool is_drained =
-      member != nullptr && member->is_draining && member->drain_backlog == DrainBacklog::kNone;
+  report_process_losses(peer);
   Bytes resumed_ids;
   ByteWriter writer(resumed_ids);
   for (const AttemptId& id : attempts_by_peer_.list_keys(peer)) {
@@ -525,9 +563,6 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
     // Any other attempt may be waiting for its process on a joined node that has failed.
     if (is_resumable && location.attempt->node != peer) {
       location.group->has_lost_joined_node = true;
-      if (location.group->on_process_loss && !is_drained &&
-          std::erase(location.attempt->occupied_nodes, peer) > 0)
-        location.group->on_process_loss();
       continue;
     }
     if (is_resumable && may_resume) {

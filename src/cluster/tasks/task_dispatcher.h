@@ -42,6 +42,10 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void cancel_group(const TaskGroupPtr& group);
   /// Cancels each group whose TaskGroup::context matches.
   void cancel_groups(const std::function<bool(ByteView)>& matches);
+  /// Of the groups whose TaskGroup::context matches.
+  std::vector<GlobalId> list_unfinished_tasks(const std::function<bool(ByteView)>& matches) const;
+  /// The nodes that have reported live processes of a job that runs here.
+  std::set<NodeId> list_occupied_nodes() const;
   /// Permits or cancels the groups whose `parent` this is, and the processes that they left behind.
   void apply_parent_decision(const AttemptId& parent, bool is_permitted);
   /// Whether that call would affect any group or process.
@@ -86,6 +90,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
                      HedgeReason hedge_reason = HedgeReason::kNone);
   AttemptRequest create_attempt(TaskGroup& group, size_t index);
+  void update_job_presence(NodeId source, uint64_t job_serial, bool is_present);
+  void report_process_losses(NodeId peer);
   void handle_results(NodeId source, ByteReader& reader);
   void complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
                      bool has_survivors);
@@ -137,6 +143,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   std::map<uint64_t, TaskGroupPtr> groups_;
   uint64_t next_serial_ = 1;
   PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
+  std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
   boost::unordered_flat_set<AttemptId> cancelled_attempts_;

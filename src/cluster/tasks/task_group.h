@@ -31,9 +31,8 @@ struct TaskAttempt {
 
   uint32_t number = 0;
   bool is_silent = false;
-  NodeId node = kNoNode;               ///< Its executor, once the caller has adopted it.
-  std::vector<NodeId> joined_nodes;    ///< Other nodes on which it has processes. Watched.
-  std::vector<NodeId> occupied_nodes;  ///< Of a job: those on which a process is still alive.
+  NodeId node = kNoNode;             ///< Its executor, once the caller has adopted it.
+  std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has processes. Watched.
 };
 
 struct Task {
@@ -85,7 +84,7 @@ struct TaskGroup {
   std::shared_ptr<TaskCounts> shared_counts;
   /// Gets each task when it has its result, and still has its argument. May be null.
   std::function<void(const Task&)> on_result;
-  /// For a job: another node has failed while it had live processes. May be null.
+  /// For a job: another node has failed while it had live processes. Runs once. May be null.
   std::function<void()> on_process_loss;
   std::function<void()> on_done;
 

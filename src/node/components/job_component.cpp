@@ -48,7 +48,8 @@ void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback
 
 JobComponent::JobComponent(Node& node)
     : protocol_(get_task_component().get_services(), get_storage_component().get_service(),
-                get_task_component().get_dispatcher(), *this) {
+                get_task_component().get_dispatcher(), *this),
+      stall_detector_(node) {
   node.get_component<TaskComponent>().set_job_progress_lookup([this](const std::string& name) {
     const JobRun* run = protocol_.get_runner().find_executing_run(name);
     return run != nullptr ? run->get_progress() : nullptr;
@@ -114,17 +115,8 @@ bool JobComponent::has_job_state(const std::optional<JobUsers>& jobs) {
              is_job_object);
 }
 
-bool JobComponent::is_waiting_uninformed(const AttemptId& attempt, Instant since) {
-  Runtime& runtime = get_runtime();
-  bool is_waiting = false;
-  for (const OwnerPtr& owner : runtime.owners.list_attempt_owners(attempt.task, attempt.number)) {
-    if (owner->last_node_down_time.load() > since) return false;
-    owner->visit_pids([&](Value pid) {
-      const LockedProcess process = runtime.processes.find_process(pid);
-      is_waiting |= process && process->flags.wakes_on_message && !process->flags.is_ready;
-    });
-  }
-  return is_waiting;
+void JobComponent::check_job_idleness(const std::string& name, std::function<void(bool)> on_done) {
+  stall_detector_.check_idleness(name, std::move(on_done));
 }
 
 bool JobComponent::can_start_job(const std::string& user) {

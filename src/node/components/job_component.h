@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/jobs/job_protocol.h"
+#include "node/components/job_stall_detector.h"
 #include "node/node.h"
 #include "value/value.h"
 
@@ -26,7 +27,7 @@ class JobComponent final : private JobHost {
   RaisedValue describe_raised_value(const Payload& value) override;
   void fence_job(const std::string& name) override;
   bool has_job_state(const std::optional<JobUsers>& jobs) override;
-  bool is_waiting_uninformed(const AttemptId& attempt, Instant since) override;
+  void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) override;
   bool can_start_job(const std::string& user) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
 
@@ -35,6 +36,7 @@ class JobComponent final : private JobHost {
   void collect_logs();
 
   JobProtocol protocol_;
+  JobStallDetector stall_detector_;
   std::deque<std::string> jobs_with_output_;  // A timer is running unless it is empty.
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "cluster/channel/endpoint.h"
@@ -13,14 +14,23 @@ class JobPresenceReporter {
  public:
   explicit JobPresenceReporter(Endpoint& endpoint) : endpoint_(endpoint) {}
 
-  /// Call when a process of `owner` is spawned from another node, or migrates here.
+  /// Call when a process of `owner` is spawned from another node, migrates here or outlives a task.
   void report_arrival(const OwnerPtr& owner);
+  /// Whether that has happened for `job` within about the last 250 ms.
+  bool has_recent_arrival(std::string_view job) const;
 
  private:
+  struct Presence {
+    std::string job;
+    std::set<OwnerPtr> owners;
+    Instant last_arrival_time;
+  };
+
+  bool is_recent(const Presence& presence) const;
   void report_departures();
 
   Endpoint& endpoint_;
-  std::set<OwnerPtr> present_owners_;  // A timer is running unless it is empty.
+  std::map<GlobalId, Presence> presences_;  // By job task. A timer is running unless it is empty.
 };
 
 }  // namespace alate

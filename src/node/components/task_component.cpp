@@ -269,6 +269,11 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
     // Tasks that are already running are held back by a review, if many finish at once.
     uncharged_shared_bytes += result.bytes.size();
   }
+  if (owner.get_process_count() > 1 && !owner.get_id().job.empty()) {
+    post_to_node([this, survivors = scheduler_.intern_owner(owner.get_id())] {
+      job_presence_.report_arrival(survivors);
+    });
+  }
   auto complete = [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
                    result = std::move(result), has_survivors = owner.get_process_count() > 1,
                    charge = std::move(charge)]() mutable {

@@ -8,6 +8,11 @@
 
 namespace alate {
 
+GlobalId OwnerId::get_job_task() const {
+  if (job.empty()) return {};
+  return enclosing_tasks.empty() ? task : enclosing_tasks.front();
+}
+
 void OwnerId::leave_task() {
   // Without a limit, the memory of a recursion would be quadratic in its depth.
   constexpr size_t kMaxEnclosingTaskCount = 32;

@@ -12,7 +12,6 @@
 #include "base/bytes.h"
 #include "base/exclusivity.h"
 #include "base/ids.h"
-#include "base/time.h"
 #include "process/accounting/map_throttle.h"
 #include "process/spin_lock.h"
 #include "value/value.h"
@@ -41,6 +40,8 @@ struct OwnerId {
   std::vector<GlobalId> enclosing_tasks;
 
   bool is_task() const { return task.node != kNoNode; }
+  /// The outermost task of the job. Empty outside a job.
+  GlobalId get_job_task() const;
   /// Moves `task` to `enclosing_tasks`. The process then needs no claim, but ends with the task.
   void leave_task();
   friend bool operator==(const OwnerId&, const OwnerId&) = default;
@@ -93,8 +94,6 @@ class Owner : public std::enable_shared_from_this<Owner> {
     return remote_processes_.contains(pid);
   }
 
-  /// When a link, monitor or request last told one of its processes that a node is down.
-  std::atomic<Instant> last_node_down_time = Instant::min();
   /// Of a task's first process, whose claim guards it.
   std::optional<MapThrottle::Member> throttle_member;
 

@@ -94,7 +94,6 @@ bool is_early_signal(const Process& process, const Signal& signal) {
     process.get_extension().early_signals.emplace_back(signal, std::move(payload));
     return;
   }
-  if (is_node_down(signal.failure)) process.owner->last_node_down_time = Clock::now();
   switch (signal.kind) {
     case kReply:
       return apply_answer(runtime, process, signal, std::move(payload));

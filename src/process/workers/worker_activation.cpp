@@ -198,6 +198,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
+  process.flags.was_found_idle = false;
   process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.has_incoming_messages());
   // A short process that is preempted by chance must not wait behind its account's whole backlog.
   const bool is_computing = is_preempted && process.flags.was_preempted;

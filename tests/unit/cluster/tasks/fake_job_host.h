@@ -29,7 +29,9 @@ class FakeJobHost final : public JobHost {
   RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
   void fence_job(const std::string& name) override { fenced_names.insert(name); }
   bool has_job_state(const std::optional<JobUsers>& /*jobs*/) override { return false; }
-  bool is_waiting_uninformed(const AttemptId&, Instant) override { return false; }
+  void check_job_idleness(const std::string&, std::function<void(bool)> on_done) override {
+    on_done(false);
+  }
   bool can_start_job(const std::string& /*user*/) override { return true; }
   void check_job_files(GlobalId /*job_task*/, FileCheckCallback on_done) override { on_done(""); }
 

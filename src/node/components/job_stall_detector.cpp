@@ -1,0 +1,112 @@
+#include "node/components/job_stall_detector.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/completion_barrier.h"
+#include "cluster/wire_format.h"
+#include "node/components/task_component.h"
+#include "process/runtime.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+/// The reply is empty unless the job is idle. It is then `true`, and pairs of a Role and an id.
+constexpr std::string_view kDescribeMethod = "jobs.describe_waits";
+
+enum class Role : uint8_t { kAwaitedTask, kIdleTask, kWatchedProcess, kIdleProcess };
+
+/// Needs the process lock. Returns false if `process` may continue without the help of another.
+bool describe_process(Process& process, Bytes& reply) {
+  const Request* request = process.request.get();
+  if (process.flags.is_claimed || process.flags.is_ready || process.is_timer_armed ||
+      !(request != nullptr ? request->awaits_tasks : process.flags.wakes_on_message))
+    return false;
+  bool is_idle = process.flags.was_found_idle;
+  process.flags.was_found_idle = true;
+  if (process.has_exit_callback())
+    reply += encode_fields(Role::kIdleTask, process.owner->get_id().task);
+  if (!process.watches.is_empty())
+    reply += encode_fields(Role::kIdleProcess, get_global_id(process.get_pid()));
+  process.watches.visit_watches([&](Value, const Watch& watch) {
+    if (watch.kind == Watch::Kind::kNodeMonitor) {
+      is_idle = false;
+    } else if (watch.kind != Watch::Kind::kWatcher) {
+      reply += encode_fields(Role::kWatchedProcess, get_global_id(watch.peer));
+    }
+  });
+  return is_idle;
+}
+
+Bytes describe_local_waits(ByteView job) {
+  Runtime& runtime = get_runtime();
+  Bytes reply = encode_fields(true);
+  bool is_idle = !get_task_component().get_job_presence().has_recent_arrival(job);
+  for (const OwnerPtr& owner : runtime.owners.list_owners()) {
+    if (owner->get_id().job != job) continue;
+    owner->visit_pids([&](Value pid) {
+      const LockedProcess process = runtime.processes.find_process(pid);
+      is_idle &= process && describe_process(*process, reply);
+    });
+  }
+  if (!is_idle) return {};
+  const auto is_of_job = [job](ByteView context) {
+    ByteReader reader(context);
+    return read_owner_id(reader).job == job;
+  };
+  for (const GlobalId task : get_task_component().get_dispatcher().list_unfinished_tasks(is_of_job))
+    reply += encode_fields(Role::kAwaitedTask, task);
+  return reply;
+}
+
+bool is_job_idle(const std::vector<Bytes>& replies) {
+  using enum Role;
+  std::map<Role, std::set<GlobalId>> ids;
+  for (const Bytes& reply : replies) {
+    if (reply.empty()) return false;
+    for (ByteReader reader(ByteView(reply).substr(1)); !reader.is_at_end();) {
+      const Role role = read_enum(reader, kIdleProcess);
+      ids[role].insert(reader.read_fixed<GlobalId>());
+    }
+  }
+  return std::ranges::includes(ids[kIdleTask], ids[kAwaitedTask]) &&
+         std::ranges::includes(ids[kIdleProcess], ids[kWatchedProcess]);
+}
+
+}  // namespace
+
+JobStallDetector::JobStallDetector(Node& node) : node_(node) {
+  node.get_requests().register_method(std::string(kDescribeMethod),
+                                      std::bind_front(&JobStallDetector::handle_request, this));
+}
+
+void JobStallDetector::check_idleness(const std::string& job, std::function<void(bool)> on_done) {
+  const auto replies = std::make_shared<std::vector<Bytes>>(1, describe_local_waits(job));
+  std::set<NodeId> peers = get_task_component().get_dispatcher().list_occupied_nodes();
+  const Membership& membership = node_.get_membership();
+  for (const Member* server : membership.get_servers()) {
+    if (server->id != node_.get_id() && !membership.is_down(server->id)) peers.insert(server->id);
+  }
+  if (replies->front().empty() || peers.empty()) return on_done(is_job_idle(*replies));
+  const auto add_reply = [replies, peer_count = peers.size(),
+                          on_done = std::move(on_done)](std::optional<ByteView> reply) {
+    replies->emplace_back(reply.value_or(ByteView()));
+    if (replies->size() > peer_count) on_done(is_job_idle(*replies));
+  };
+  for (const NodeId peer : peers)
+    node_.get_requests().send_request(peer, kDescribeMethod, job, add_reply);
+}
+
+void JobStallDetector::handle_request(ReplyAddress address, ByteView job) {
+  Endpoint& endpoint = node_.get_endpoint();
+  std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
+  std::erase_if(peers, [this](NodeId peer) { return node_.get_membership().is_down(peer); });
+  const auto arrive =
+      make_completion_barrier(peers.size(), [this, address, job = std::string(job)] {
+        node_.get_requests().send_reply(address, describe_local_waits(job));
+      });
+  for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
+}
+
+}  // namespace alate
