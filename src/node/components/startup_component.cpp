@@ -15,7 +15,7 @@ constexpr std::string_view kDescribeMethod = "startup.describe";
 constexpr std::string_view kStopMethod = "startup.stop";
 /// Like kStopMethod, after the new run has started.
 constexpr std::string_view kLateStopMethod = "startup.late_stop";
-/// The request is the node field of a scope, and whether that node still has such processes.
+/// The request is the node field of a scope, and a DrainReport.
 constexpr std::string_view kDrainReportMethod = "startup.report_drain";
 constexpr std::chrono::milliseconds kExitPollInterval{10};
 constexpr std::chrono::milliseconds kReturnPollInterval{100};
@@ -69,15 +69,17 @@ StartupComponent::StartupComponent(Node& node)
       Bytes(kLateStopMethod), [this](ReplyAddress address, ByteView request) {
         stop_earlier_runs(address, ByteReader(request).read_fixed<uint64_t>(), std::nullopt);
       });
-  node.get_requests().register_method(Bytes(kDrainReportMethod),
-                                      [this](ReplyAddress address, ByteView request) {
-                                        ByteReader reader(request);
-                                        const auto node_hash = reader.read_fixed<uint64_t>();
-                                        partly_drained_nodes_.erase(node_hash);
-                                        if (reader.read_byte() != 0)
-                                          partly_drained_nodes_.insert(node_hash);
-                                        node_.get_requests().send_reply(address, {});
-                                      });
+  node.get_requests().register_method(
+      Bytes(kDrainReportMethod), [this](ReplyAddress address, ByteView request) {
+        ByteReader reader(request);
+        const auto node_hash = reader.read_fixed<uint64_t>();
+        reports_by_node_hash_[node_hash] = read_drain_report(reader);
+        node_.get_requests().send_reply(address, {});
+      });
+}
+
+StartupComponent::DrainReport StartupComponent::read_drain_report(ByteReader& reader) {
+  return {reader.read_fixed<int64_t>(), reader.read_byte() != 0};
 }
 
 std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
@@ -85,14 +87,18 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
   RunState state = RunState::kAbsent;
   std::map<std::string, GlobalId> pids_by_name;
   std::set<NodeId> silent_servers;
+  DrainReport latest_report;
   for (const Bytes& reply : query_servers(kDescribeMethod, scope, silent_servers)) {
     ByteReader reader(reply);
     state = std::max(state, read_enum(reader, RunState::kObsolete));
+    latest_report =
+        std::ranges::max(latest_report, read_drain_report(reader), {}, &DrainReport::wall_time);
     while (!reader.is_at_end()) {
       const std::string name(reader.read_bytes());
       pids_by_name[name] = reader.read_fixed<GlobalId>();
     }
   }
+  if (state == RunState::kAdoptable && latest_report.has_processes) state = RunState::kObsolete;
   if (state == RunState::kObsolete) {
     query_servers(kStopMethod, scope, silent_servers);
     log_info("load_replaced");
@@ -118,18 +124,24 @@ void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
         return is_unmoved_from(node_hash_, owner->get_id()) && !owner->get_id().is_task() &&
                owner->get_process_count() > 0;
       });
-  if (std::exchange(has_reported_processes_, has_processes) != has_processes) {
-    const Membership& membership = node_.get_membership();
-    for (const Member* server : membership.get_servers()) {
-      if (server->id == membership.get_self().id || membership.is_down(server->id)) continue;
-      ++pending_report_count_;
-      node_.get_requests().send_request(server->id, kDrainReportMethod,
-                                        encode_fields(node_hash_, has_processes),
-                                        [this](std::optional<ByteView> reply) {
-                                          --pending_report_count_;
-                                          if (!reply) has_reported_processes_.reset();
-                                        });
-    }
+  if (has_processes != own_report_.has_processes) {
+    const int64_t now = std::chrono::system_clock::now().time_since_epoch().count();
+    own_report_ = {std::max(now, own_report_.wall_time + 1), has_processes};
+    informed_servers_.clear();
+  }
+  if (own_report_.wall_time == 0) return;
+  const Membership& membership = node_.get_membership();
+  for (const Member* server : membership.get_servers()) {
+    const NodeId id = server->id;
+    if (id == node_.get_id() || membership.is_down(id) || !informed_servers_.insert(id).second)
+      continue;
+    ++pending_report_count_;
+    node_.get_requests().send_request(
+        id, kDrainReportMethod, encode_fields(node_hash_, own_report_.wall_time, has_processes),
+        [this, id](std::optional<ByteView> reply) {
+          --pending_report_count_;
+          if (!reply) informed_servers_.erase(id);
+        });
   }
   if (pending_report_count_ > 0)
     remaining.emplace_back("an unconfirmed report on the --load program");
@@ -184,7 +196,7 @@ void StartupComponent::request_late_stop(NodeId server, uint64_t scope) {
                                     retry_unless_answered);
 }
 
-/// Replies with a RunState, and then each name of a moved process with its pid.
+/// Replies with a RunState, a DrainReport, and then each name of a moved process with its pid.
 void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView request) {
   const auto scope = ByteReader(request).read_fixed<uint64_t>();
   Runtime& runtime = get_runtime();
@@ -196,9 +208,8 @@ void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView r
     const bool is_adoptable = id.scope == (scope | kMovedFlag);
     state = std::max(state, is_adoptable ? RunState::kAdoptable : RunState::kObsolete);
   }
-  if (state == RunState::kAbsent) partly_drained_nodes_.erase(scope & kNodeMask);
-  if (partly_drained_nodes_.contains(scope & kNodeMask)) state = RunState::kObsolete;
-  Bytes reply = encode_fields(state);
+  const DrainReport report = reports_by_node_hash_[scope & kNodeMask];
+  Bytes reply = encode_fields(state, report.wall_time, report.has_processes);
   ByteWriter writer(reply);
   for (const auto& [name, pid] : runtime.names.list_entries()) {
     const LockedProcess process = runtime.processes.find_process(pid);

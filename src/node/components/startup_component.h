@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -40,6 +41,13 @@ class StartupComponent {
   static void mark_name_conflict(OwnerId& owner);
 
  private:
+  /// A server may have missed the last report of a node, so the latest on any server decides.
+  struct DrainReport {
+    int64_t wall_time = 0;  ///< On the clock of the draining node. Zero if there is no report.
+    bool has_processes = false;
+  };
+
+  static DrainReport read_drain_report(ByteReader& reader);
   /// Returns the reply of each reachable server, and adds the others to `silent_servers`.
   std::vector<Bytes> query_servers(std::string_view method, uint64_t scope,
                                    std::set<NodeId>& silent_servers);
@@ -53,9 +61,10 @@ class StartupComponent {
   Node& node_;
   const uint64_t node_hash_;
   std::atomic<bool> has_program_ended_ = false;
-  std::optional<bool> has_reported_processes_ = false;  // Empty after a failed report.
+  DrainReport own_report_;
+  std::set<NodeId> informed_servers_;  // They have `own_report_`, or it is in flight.
   size_t pending_report_count_ = 0;
-  std::set<uint64_t> partly_drained_nodes_;  // Their values of `node_hash_`.
+  std::map<uint64_t, DrainReport> reports_by_node_hash_;
 };
 
 }  // namespace alate
