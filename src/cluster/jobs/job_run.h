@@ -102,8 +102,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   // In job_run_restart.cpp.
   /// Returns false if `raised` is the outcome of the job.
   bool try_restart_job(const RaisedValue& raised);
-  /// Starts the job again once it may be waiting for a process that was lost at `loss_time`.
-  void schedule_stall_check(Instant loss_time);
+  /// After the loss of a process: starts the job again once its other processes have stalled.
+  void schedule_stall_check(Instant last_active_time);
   bool has_down_server() const;
   bool is_node_down(const std::string& node_name) const;
   /// For the server `node_name`, or for any if that is empty.

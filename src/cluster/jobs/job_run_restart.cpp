@@ -16,6 +16,17 @@ constexpr uint64_t kMaxRunCountWithoutOutage = 3;
 constexpr Duration kStallCheckInterval = 1s;
 /// A job has stalled if every check for this long, and one more, finds it idle.
 constexpr Duration kMinStallDuration = 2s;
+/// The same while a silent server may return.
+constexpr Duration kStallDurationInOutage = 15s;
+
+/// The processes on a server that is only paused or cut off continue when it returns.
+bool may_server_return(const JobServices& services) {
+  const auto is_absent = [&](NodeId server) {
+    return services.membership.is_down(server) && !services.endpoint.has_exited(server);
+  };
+  return std::ranges::any_of(services.membership.list_failed_servers(), is_absent, &Member::id) ||
+         std::ranges::any_of(services.membership.get_servers(), is_absent, &Member::id);
+}
 
 }  // namespace
 
@@ -78,11 +89,14 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
 }
 
 void JobRun::schedule_stall_check(Instant last_active_time) {
-  const bool is_last_check = services_.endpoint.get_now() - last_active_time >= kMinStallDuration;
-  const auto handle_result = bind_to_phase([=, this](bool is_idle) {
+  const auto is_overdue = [=, this] {
+    return services_.endpoint.get_now() - last_active_time >=
+           (may_server_return(services_) ? kStallDurationInOutage : kMinStallDuration);
+  };
+  const auto handle_result = bind_to_phase([=, this, was_overdue = is_overdue()](bool is_idle) {
     // After an outside effect, the job may get a message from any process.
     if (needs_claim_ || group_->tasks[0].is_claimed) return;
-    if (is_idle && is_last_check) return hand_over_job();
+    if (is_idle && was_overdue && is_overdue()) return hand_over_job();
     schedule_stall_check(is_idle ? last_active_time : services_.endpoint.get_now());
   });
   services_.endpoint.start_timer(kStallCheckInterval, bind_to_phase([this, handle_result] {

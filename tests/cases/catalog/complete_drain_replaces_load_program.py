@@ -34,7 +34,8 @@ with pause_processes([] if IS_CONTROL else [cluster.get_node_pid(counter_node)])
 time.sleep(4)
 cluster.drain_node("b0")
 check_equal("the count after the drain", "4", client.evaluate_source("(call counter 0)"))
-check_equal("the number of pricers", "1", client.evaluate_source("(length (group-members 'pricer))"))
+check_equal("the number of pricers", "1",
+            client.evaluate_source("(length (group-members 'pricer))"))
 
 send_signal([group.get_pids()["b0"]], signal.SIGTERM)
 check_equal("b0 has exited", True, wait_until(lambda: "b0" not in group.get_pids(), 40))

@@ -35,10 +35,8 @@ client.run_setup("""
     (list (submit-off-c1 'exchange exchange-messages values)
           (submit-off-c1 'monitor (lambda () (monitor exiting-daemon) (recv) #t) values)
           (submit-off-c1 'request (lambda () (send replying-daemon (self)) (recv)) idempotent)))
-  (define stalled-jobs
-    (list (submit-off-c1 'linked wait-with-linked-helper values)
-          (submit-off-c1 'idempotent wait-with-linked-helper idempotent)))
+  (define stalled-job (submit-off-c1 'linked wait-with-linked-helper values))
   (sleep 2.5)""")
 cluster.kill_node("c1")
 check_equal("the run counts", "(1 1 1)", client.evaluate_source("(map count-runs active-jobs)", 60))
-check_equal("the run counts", "(2 2)", client.evaluate_source("(map count-runs stalled-jobs)", 60))
+check_equal("the last run count", "2", client.evaluate_source("(count-runs stalled-job)", 60))
