@@ -8,5 +8,6 @@
 - **Cost:** One copy per such receipt on each node that uses it, at most 64 MB per sending node.
 - **Still open:** Identity is an address, so it needs a copy. Without a bound, 1,000 processes that capture 50 MB and a counter would need
   50 GB, against the promise of one copy per node. Receipts are still merged above 16 MB, beyond the 64 MB, and if the task does not capture the cell.
+  A task's capture has [lower limits](bug-progress-counter-copies-receipt-per-worker.md).
 - **Test:** The case `large_private_copies_are_aliased_in_cell`, and `tests/scheme/cluster/cell_identity_test.scm`.
   `huge_private_copies_are_aliased_in_cell` is an expected failure.

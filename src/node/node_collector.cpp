@@ -9,6 +9,7 @@
 #include "base/resource_usage.h"
 
 #include "codec/segments/segment_instance.h"
+#include "codec/wire/segment_blob.h"
 #include "node/idle_graph_builder.h"
 #include "node/node.h"
 #include "node/proxy/reference_component.h"
@@ -26,6 +27,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kMinGrowthSize = size_t{8} << 20;
+/// Checkpoints of garbage count toward the node's limit in codec/wire/segment_bundle.cpp.
+constexpr size_t kMaxCheckpointEntryGrowth = 4096;
 constexpr Duration kStressPollInterval = milliseconds(1);
 constexpr Duration kBusyPollInterval = milliseconds(25);
 constexpr Duration kIdlePollInterval = milliseconds(1000);
@@ -71,12 +74,16 @@ class CycleSchedule {
     const Duration period =
         std::clamp(last_cpu_time_ * kPeriodPerCycleTime, is_urgent ? kMinPeriod : kMaxUrgentPeriod,
                    is_urgent ? kMaxUrgentPeriod : kMaxPeriod);
-    return growth >= growth_limit || Clock::now() >= last_cycle_end_ + period;
+    return growth >= growth_limit ||
+           SegmentBlob::get_checkpoint_entry_count() >=
+               last_checkpoint_entry_count_ + kMaxCheckpointEntryGrowth ||
+           Clock::now() >= last_cycle_end_ + period;
   }
 
   void record_cycle(Duration cpu_time) {
     last_cycle_end_ = Clock::now();
     last_cpu_time_ = cpu_time;
+    last_checkpoint_entry_count_ = SegmentBlob::get_checkpoint_entry_count();
     last_cycle_growth_ = allocated_bytes_ - last_usage_.allocated_bytes;
     last_usage_ = {get_shared_space_usage().live_bytes, allocated_bytes_};
   }
@@ -97,6 +104,7 @@ class CycleSchedule {
   Instant last_cycle_end_ = Clock::now();
   Duration last_cpu_time_{};
   size_t last_cycle_growth_ = 0;
+  size_t last_checkpoint_entry_count_ = 0;
   size_t burst_growth_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
+#include "codec/segments/distinct_copies.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
 #include "process/migration.h"
@@ -23,6 +24,7 @@ enum StateSlot : uint8_t {
   kRequestTarget,
   kFailedNode,
   kResultRef,
+  kReceiptIds,  ///< See export_receipt_ids.
   kStateSlotCount,
 };
 
@@ -64,6 +66,7 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   slots.fill(kFalse);
   slots[kMachineState] = machine.export_state();
   slots[kEntries] = process.mailbox.get_next_entry(kFalse);
+  slots[kReceiptIds] = export_receipt_ids(heap, slots);
 
   std::unique_lock guard(process.lock);
   const ProcessExtension& extension = process.get_extension();
@@ -112,7 +115,7 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   std::ranges::reverse(snapshot.incoming_messages);
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
   snapshot.state = heap.make_object(ObjectType::kVector, slots);
-  slots[kMachineState] = slots[kEntries] = kFalse;
+  slots[kMachineState] = slots[kEntries] = slots[kReceiptIds] = kFalse;
   snapshot.summary = heap.make_object(ObjectType::kVector, slots);
   return snapshot;
 }
@@ -292,6 +295,7 @@ void import_snapshot(Value state) {
     const Scalars scalars = read_scalars(load_slot(state, kScalars));
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries), scalars.examined_bytes);
+    import_receipt_ids(heap, load_slot(state, kReceiptIds));
   } catch (const std::exception& error) {
     const UnlimitedAllocation unlimited(heap);
     MessagePtr reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));

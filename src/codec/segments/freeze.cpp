@@ -95,11 +95,11 @@ bool may_reach_shared_cell(const FlatGraph& graph) {
 
 /// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
 void separate_receipts(Heap& heap, FlatGraph& graph, std::vector<const SegmentInstance*>& segments,
-                       SegmentKind kind) {
+                       SegmentKind kind, bool is_speculative) {
   SegmentRebinding rebinding;
   std::erase_if(segments, [&](const SegmentInstance* segment) {
     if (segment->get_kind() < SegmentKind::kCopyOnWrite) return false;
-    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind);
+    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind, is_speculative);
     if (copy != nullptr) rebinding.add_replacement(*segment, *copy);
     return copy != nullptr;
   });
@@ -133,7 +133,8 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
   if (!segments.empty() &&
       (kind == SegmentKind::kCellContent ||
        (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
-    separate_receipts(heap, graph, segments, kind);
+    separate_receipts(heap, graph, segments, kind,
+                      /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
   }
   const Value frozen = freeze_flat_graph(graph, segments, kind, subject, cell_segment_count);
   if (!identities.empty()) {
@@ -150,12 +151,21 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
   return frozen;
 }
 
-Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size, bool is_update = false) {
-  const SegmentFilter is_in_reply = make_reply_segment_filter();
+Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size,
+                     const SegmentFilter* update_filter = nullptr) {
   GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  if (is_update) copy.set_reference_filter(&is_in_reply);
+  copy.set_reference_filter(update_filter);
   return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size,
-                          is_update);
+                          /*is_update=*/update_filter != nullptr);
+}
+
+/// Whether `id` may be that of `box` or of one of its successors.
+bool may_identify_cell(GlobalId id, BoundObject& box) {
+  const BoundObject& target = box.resolve_moves();
+  if (&target == &box) return id == box.get_id();
+  // A successor that has moved again may have been collected.
+  const BoundReference cell = get_bound_store().find_reference(id);
+  return !cell || &BoundObject::from_reference(cell).resolve_moves() == &target;
 }
 
 }  // namespace
@@ -219,9 +229,12 @@ bool contains_frames(Value frozen) {
   return is_found;
 }
 
-Value freeze_update_request(Heap& heap, Value request) {
-  const Value frozen = freeze_capture(heap, request, kMinReferencedSize, /*is_update=*/true);
-  return contains_frames(frozen) ? freeze_capture(heap, request, 0, /*is_update=*/true) : frozen;
+Value freeze_update_request(Heap& heap, Value request, BoundObject& box) {
+  // A part of another cell's content is copied, or else it would bring all of its segment.
+  const SegmentFilter is_in_reply =
+      make_reply_segment_filter([&](GlobalId id) { return may_identify_cell(id, box); });
+  const Value frozen = freeze_capture(heap, request, kMinReferencedSize, &is_in_reply);
+  return contains_frames(frozen) ? freeze_capture(heap, request, 0, &is_in_reply) : frozen;
 }
 
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {
@@ -235,7 +248,7 @@ Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string
     const SegmentInstance* part = SegmentInstance::find_containing(slot);
     if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) segments.insert(part);
   });
-  const SegmentFilter is_in_reply = make_reply_segment_filter();
+  const SegmentFilter is_in_reply = make_reply_segment_filter([](GlobalId) { return true; });
   const SegmentFilter filter = [&](const SegmentInstance& segment) {
     return segments.contains(&segment) && !is_in_reply(segment);
   };

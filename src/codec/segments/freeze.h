@@ -8,6 +8,7 @@
 
 namespace alate {
 
+class BoundObject;
 class SegmentInstance;
 
 /// Returns a read-only copy of `value`: a shared pointer or no pointer, which C++ keeps alive with
@@ -30,9 +31,9 @@ Value freeze_task_procedure(Heap& heap, Value procedure);
 /// Whether the segment of `frozen` holds a continuation.
 bool contains_frames(Value frozen);
 
-/// As freeze_task_procedure for the `request` of a remote `box-update!`, if freeze_update_result
-/// may refer to it.
-Value freeze_update_request(Heap& heap, Value request);
+/// As freeze_task_procedure for the `request` of a remote `box-update!` of `box`, if
+/// freeze_update_result may refer to it.
+Value freeze_update_request(Heap& heap, Value request, BoundObject& box);
 
 /// For the result `value` of the `procedure` of a remote `box-update!`. Returns a value whose
 /// freezing as kCellContent keeps no large capture of `procedure` alive for a small part of it,

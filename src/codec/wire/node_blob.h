@@ -3,6 +3,7 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/payload.h"
 #include "value/node_object.h"
 
@@ -59,8 +60,12 @@ class NodeBlob : public Blob, public boost::intrusive::list_base_hook<> {
   int64_t get_memory_size() const final { return owner_.get_memory_size(); }
   void set_stored(bool is_stored) const final;
 
-  /// See reply_segments.h.
-  mutable std::atomic<uint64_t> first_reply_index = UINT64_MAX;
+  struct FirstReply {
+    GlobalId cell_id;
+    uint64_t index;
+  };
+  /// One per cell. For reply_segments.cpp, which has its lock.
+  mutable std::vector<FirstReply> first_replies;
 
  private:
   const NodeObject& owner_;

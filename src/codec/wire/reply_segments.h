@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "base/payload.h"
 #include "codec/graph_copy.h"
 
@@ -8,10 +9,13 @@
 
 namespace alate {
 
-/// Records every segment that a reply with `dependencies` reaches. Thread-safe.
-void record_reply_segments(const Dependencies& dependencies);
+using CellFilter = std::function<bool(GlobalId)>;
 
-/// Selects the segments that have been recorded so far. Later replies do not change the result.
-SegmentFilter make_reply_segment_filter();
+/// Records every segment that a reply for `cell_id` with `dependencies` reaches. Thread-safe.
+void record_reply_segments(GlobalId cell_id, const Dependencies& dependencies);
+
+/// Selects the segments that have been recorded so far for a cell that satisfies `is_target`, and
+/// the small, self-contained ones of any cell. Later replies do not change the result.
+SegmentFilter make_reply_segment_filter(CellFilter is_target);
 
 }  // namespace alate

@@ -1,6 +1,7 @@
 #include "codec/wire/segment_bundle.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "codec/graph_copy.h"
 #include "codec/wire/graph_writer.h"
@@ -16,6 +17,9 @@ constexpr size_t kMaxTotalPointerCount = 16384;  ///< From one segment to anothe
 constexpr size_t kMaxTotalSegmentSize = size_t{8} << 20;
 /// Likewise for all cells together; see SegmentBlob::get_checkpoint_entry_count.
 constexpr size_t kMaxNodeEntryCount = 32768;
+/// Segments of a larger total size are sent only if this share of it is reachable.
+constexpr size_t kMaxUncheckedSize = size_t{512} << 10;
+constexpr size_t kMinReachablePercent = 25;
 /// A longer head would delay other frames.
 constexpr size_t kMaxHeadSize = size_t{1} << 20;
 /// For the distance between checkpoints, this many bytes count as one more segment.
@@ -70,6 +74,30 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
     if (pointer_count > kMaxTotalPointerCount) return std::nullopt;
   }
   return segments;
+}
+
+/// Whether too little of `segments`, which `roots` depend on, is reachable from those.
+bool is_mostly_unreachable(const SegmentList& segments, const SegmentList& roots) {
+  size_t total_size = 0;
+  for (const SegmentInstance* segment : segments) total_size += segment->get_size();
+  if (total_size <= kMaxUncheckedSize) return false;
+
+  const boost::unordered_flat_set<const SegmentInstance*> root_set(roots.begin(), roots.end());
+  boost::unordered_flat_set<Value> visited;
+  std::vector<std::span<const Value>> pending;
+  for (const SegmentInstance* root : root_set) pending.push_back(root->get_words());
+  for (size_t reachable_size = 0; !pending.empty();) {
+    const std::span<const Value> words = pending.back();
+    pending.pop_back();
+    reachable_size += words.size_bytes();
+    if (100 * reachable_size >= kMinReachablePercent * total_size) return false;
+    scan_slots(words, [&](Value slot) {
+      const SegmentInstance* segment = find_member_primary(slot);
+      if (segment != nullptr && !root_set.contains(segment) && visited.insert(slot).second)
+        pending.emplace_back(slot.get_address(), get_object_word_count(*slot.get_address()));
+    });
+  }
+  return true;
 }
 
 /// Returns those of `segments`, a result of list_segments, that need a checkpoint, in order.
@@ -212,10 +240,10 @@ bool try_create_checkpoints(const SegmentList& roots) {
   if (!segments) return false;
   const SegmentList selected = select_checkpoint_segments(*segments);
   if (selected.empty()) return true;
-  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > kMaxNodeEntryCount ||
-      !list_segments(roots, /*stops_at_checkpoints=*/false)) {
+  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > kMaxNodeEntryCount)
     return false;
-  }
+  const auto all_segments = list_segments(roots, /*stops_at_checkpoints=*/false);
+  if (!all_segments || is_mostly_unreachable(*all_segments, roots)) return false;
   return std::ranges::all_of(selected, [](const SegmentInstance* segment) {
     const Value object = segment->get_first_object();
     const SegmentInstance* bundle = try_encode_bundle({&object, 1}, {segment});

@@ -129,7 +129,8 @@ void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& pa
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
   try {
-    const auto results = decode_results(heap, payload, waiters_.size() + !readers_.empty());
+    const auto results =
+        decode_results(heap, proxy.get_id(), payload, waiters_.size() + !readers_.empty());
     for (size_t index = 0; index < waiters_.size(); ++index) {
       const auto& [kind, token] = waiters_[index];
       answer_waiters(heap, proxy, kind, results[index], {&token, 1});

@@ -186,11 +186,11 @@ void ProxyHome::withdraw_operation(GlobalId id) {
 
 void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
                              std::span<const OperationResult> results, size_t operation_count) {
-  const Payload payload = encode_results(heap, results);
+  const BoundObject& object = BoundObject::from_reference(request.object);
+  const Payload payload = encode_results(heap, object.get_id(), results);
   const NodeLock lock;
   service_.send_reply(request, payload);
 
-  const BoundObject& object = BoundObject::from_reference(request.object);
   if (is_shared_cell(object.get_value())) count_cell_operations(object, operation_count);
 }
 

@@ -110,7 +110,7 @@ std::vector<Operation> decode_operations(Heap& heap, const Payload& payload) {
 
 // The trailer of a reply repeats the results that need no blob, for a requester that refuses one.
 
-Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
+Payload encode_results(Heap& heap, GlobalId object_id, std::span<const OperationResult> results) {
   Payload payload;
   try {
     payload = encode_result_vector(heap, results);
@@ -118,7 +118,7 @@ Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
     payload = encode_result_vector(
         heap, filter_results(heap, results, [](const Payload& /*payload*/) { return true; }));
   }
-  record_reply_segments(payload.dependencies);
+  record_reply_segments(object_id, payload.dependencies);
   Payload fallback;
   if (results.size() > 1 && !payload.dependencies.blobs.empty())
     fallback = encode_result_vector(heap, filter_results(heap, results, is_self_contained));
@@ -127,11 +127,11 @@ Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
   return payload;
 }
 
-std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
+std::vector<OperationResult> decode_results(Heap& heap, GlobalId object_id, const Payload& payload,
                                             size_t expected_count) {
   const std::optional<Payload> part = select_reply_part(payload);
   if (!part) return std::vector(expected_count, OperationResult::make_unavailable());
-  record_reply_segments(part->dependencies);
+  record_reply_segments(object_id, part->dependencies);
   const std::span<const Value> slots = decode_vector(heap, *part);
   if (slots.size() < expected_count) throw DecodeError("proxy reply has too few results");
   std::vector<OperationResult> results(expected_count);

@@ -49,8 +49,8 @@ Payload encode_operations(Heap& heap, std::span<const Operation> operations);
 std::vector<Operation> decode_operations(Heap& heap, const Payload& payload);
 /// A result that cannot be encoded, or that the requester has no memory for, arrives as unavailable
 /// and does not affect the others.
-Payload encode_results(Heap& heap, std::span<const OperationResult> results);
-std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
+Payload encode_results(Heap& heap, GlobalId object_id, std::span<const OperationResult> results);
+std::vector<OperationResult> decode_results(Heap& heap, GlobalId object_id, const Payload& payload,
                                             size_t expected_count);
 
 }  // namespace alate

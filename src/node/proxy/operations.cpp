@@ -329,7 +329,7 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
     Heap& heap = call.get_heap();
     const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
     const Value request = heap.make_pair(procedure, heap.make_pair(parameters, arguments));
-    const Value start = freeze_update_request(heap, request);
+    const Value start = freeze_update_request(heap, request, box);
     record_stored_continuations(call, request, start);
     OwnerId owner = get_current_owner().get_id();
     owner.leave_task();  // The caller has claimed the effect.

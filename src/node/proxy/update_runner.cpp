@@ -65,7 +65,8 @@ void UpdateRunner::send_results(const RunningBatch& batch) {
   results.reserve(batch.updates.size());
   for (const RunningBatch::Update& update : batch.updates)
     results.push_back({unpack_message(heap, *decode_to_message(update.result)), update.is_raised});
-  const Payload payload = encode_results(heap, results);
+  const Payload payload =
+      encode_results(heap, BoundObject::from_reference(batch.request.object).get_id(), results);
   const NodeLock lock;
   service_.send_reply(batch.request, payload);
 }
