@@ -19,5 +19,5 @@
   had been spawned before the `define` then computed `(2 2)` instead of `(2 1)`, so it was undone.
 - **Tests:** The case `redefinition_misses_shared_cell`, and `tests/scheme/cluster/outdated_procedures_test.scm`. The second tester's cases are
   `redefinition_splits_shared_records`, `redefinition_fails_every_box_cas`, `redefined_data_is_stale_in_shared_cell`,
-  `redefinition_reaches_process_of_task`, `redefinition_forces_promise_again` and `redefinition_makes_queue_quadratic`.
+  `redefinition_reaches_process_of_task`, `redefinition_forces_stored_promise_again` and `redefinition_makes_queue_quadratic`.
   `redefinition_blocks_private_variable` is an expected failure.

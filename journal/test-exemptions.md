@@ -37,9 +37,20 @@ failed on the unchanged code:
 - [A member that had migrated to a client was omitted](bug-group-omits-member-migrated-to-client.md). Fixed.
 - [A put failed despite a quorum](bug-put-fails-after-loss-of-half-of-servers.md). Fixed.
 - [A restart of every server omits the members on clients](bug-cluster-restart-omits-client-group-members.md). Open.
-- In seed 8514, a lookup on a new server raises for an unreachable node that no longer has members. Open and not traced. The suspect is an outdated table that the server imported.
+- [A server that had missed a leave failed every lookup](bug-missed-leave-fails-group-lookups.md), in seed 8514. Fixed, except for relayed and imported joins.
 
 `check_silent_losses` had rejected correct histories, in which a message waited for its isolated client until the receiver closed. It now requires delivery within 5 s of the heal.
+
+## Mutation checks
+
+Each mutation was applied temporarily to 95220151, and `simulator 0 300` ran with the narrowed check and with its former condition.
+Without a mutation no seed fails.
+
+| Mutation | Violation | Failed seeds, former and narrowed |
+| --- | --- | --- |
+| `TaskDispatcher` on a client fails a lost task instead of rerunning it | "a task without effects failed" | 1 and 2 (95, 298) |
+| `ProcessGroups::relay_bucket` confirms no join while any server is unreachable | "a join on a connected node failed" | 12 and 19 (22, 32, 41, ...) |
+| `LossReporter::add_loss_mark` repeats its report after 15 s and 30 s | "a reachable process was reported as node-down" | 0 and 9 (44, 71, 93, ...) |
 
 ## Tests that changed since 2491d04
 
@@ -60,3 +71,21 @@ failed on the unchanged code:
 | 30fb4ea1 | Too lax | Stricter, but catalog and disk faults still excused a join. They no longer do. |
 | 7081e4d3 | It only adds a test. | |
 | 7ee2483e | Wrong: it missed the outages since the last sample. | Yes: it adds only outages that are in effect. |
+
+## Tests that changed since bcb4f0f2
+
+A model that had written none of these changes reviewed them.
+
+| Change | Was the old test wrong or outdated? | Is the new one as strict? |
+| --- | --- | --- |
+| `redefinition_forces_promise_again` | **No.** 55742445 replaced it with a different program. | **No:** it lost a promise that is stored after the sharing. The old case, which passes, is restored as `redefinition_forces_stored_promise_again`. |
+| `LeaveOnAnUnreachableNodeWaitsForTheDeparture`, `LeaveWaitsForTheDeparturesFromAllFormerNodes` | Wrong: the caller cannot tell their empty list from [an omitted member](bug-group-omits-member-migrated-to-client.md). | Yes, but neither version noticed a leave that ignores `ArrivalTable`. Both now check the duration, and the second fails on that mutation. |
+| `check_silent_losses` | Wrong: a message to the sender's own client waits without an error. | Yes: only that deadline moves, to 5 s after the heal. More losses need a report. |
+| `checkers/deadlines.py`, `failures.py`, `reachability.py`, `workload/messages.scm`, `test_fault_checkers.py` | Too lax: any outage excused a group operation. | Stricter. Each removed invalid history has a counterpart. |
+| `group_workload.cpp` | Too lax for affected callers. | Stricter, except that a host also counts if it had a member during the lookup, which is right. |
+| `cell_history.cpp`, `dataset_workload.cpp`, `model_cells.cpp`, `model_node.cpp`, `task_workload.cpp`, `outage_history.cpp` | Too lax | Stricter: they add checks, or conditions to an excuse. |
+| `HeldMonitorFailsWithinFiveSecondsIfItsTargetReturns` | Outdated: it was an expected failure. | Stricter |
+| `compiler_test.cpp` | Outdated: the optimizer now treats an undefined procedure differently. | Yes: the same assertions, for defined procedures. |
+| `upgrade_refuses_repeated_procedure`, `harness.py`, `random_scenario_test.cpp`, `store_directory_test.cpp` | Neither: shared helpers and a new parameter. | Yes: the same assertions. |
+| `group_lookup_fails_after_crash_of_second_machine` | No. Its fix was reverted. | The assertions are the same, but it is an expected failure and a known issue. |
+| `kill_after_crash_ends_parent_job_as_done` | New, with 3 rounds where the tester's had 8. | It is less likely to hit the race. It failed on bcb4f0f2 in the one run tried. |

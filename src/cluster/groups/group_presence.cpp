@@ -10,10 +10,11 @@ namespace alate {
 
 GroupBucket compute_group_bucket(std::string_view name) { return hash_group_name(name); }
 
-void GroupPresence::set_presence(NodeId node, GroupBucket bucket, bool has_members) {
+void GroupPresence::set_presence(NodeId node, GroupBucket bucket, bool has_members,
+                                 PresenceVersion version) {
   auto& buckets = buckets_by_node_[node];
   if (has_members) {
-    buckets.insert(bucket);
+    buckets[bucket] = version;
   } else if (buckets.erase(bucket); buckets.empty()) {
     buckets_by_node_.erase(node);
   }
@@ -27,6 +28,7 @@ void GroupPresence::set_relayed_presence(NodeId node, GroupBucket bucket, bool h
 
 void GroupPresence::clear_presence(NodeId node) {
   buckets_by_node_.erase(node);
+  announced_versions_.erase(node);
   relayed_changes_.erase(node);
   imported_silence_times_.erase(node);
 }
@@ -49,24 +51,35 @@ const std::map<NodeId, Instant>& GroupPresence::get_down_times() const {
   return down_times_;
 }
 
-std::vector<NodeId> GroupPresence::list_hosts(std::string_view name) const {
+PresenceVersions GroupPresence::list_hosts(std::string_view name) const {
   const GroupBucket bucket = compute_group_bucket(name);
-  std::vector<NodeId> hosts;
+  PresenceVersions hosts;
   for (const auto& [node, buckets] : buckets_by_node_) {
-    if (buckets.contains(bucket) && may_be_alive(node)) hosts.push_back(node);
+    if (buckets.contains(bucket) && may_be_alive(node)) hosts[node] = buckets.at(bucket);
   }
   for (const auto& [node, changes] : relayed_changes_) {
     const auto change = changes.find(bucket);
     if (change != changes.end() && change->second.has_members && may_be_alive(node))
-      hosts.push_back(node);
+      hosts[node] = kUnknownPresenceVersion;
   }
   return hosts;
 }
 
+PresenceVersions GroupPresence::list_empty_nodes(std::string_view name) const {
+  PresenceVersions nodes;
+  for (const auto& [node, version] : announced_versions_) {
+    if (!membership_.may_answer(node) && may_be_alive(node)) nodes[node] = version;
+  }
+  if (nodes.empty()) return nodes;
+  for (const auto& [host, version] : list_hosts(name)) nodes.erase(host);
+  return nodes;
+}
+
 std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
   std::map<NodeId, std::vector<GroupBucket>> entries;
-  for (const auto& [node, buckets] : buckets_by_node_)
-    entries[node].assign(buckets.begin(), buckets.end());
+  for (const auto& [node, buckets] : buckets_by_node_) {
+    for (const auto& [bucket, version] : buckets) entries[node].push_back(bucket);
+  }
   for (const auto& [node, changes] : relayed_changes_) {
     for (const auto& [bucket, change] : changes) {
       if (change.has_members) entries[node].push_back(bucket);

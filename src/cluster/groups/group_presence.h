@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -17,6 +17,13 @@ using GroupBucket = uint64_t;
 
 GroupBucket compute_group_bucket(std::string_view name);
 
+/// The number of times that a bucket of a node has gained its first member. A bucket that is empty
+/// at one version cannot have members again at that version.
+using PresenceVersion = uint64_t;
+using PresenceVersions = std::map<NodeId, PresenceVersion>;
+/// Of members that their node has not announced itself. No other version supersedes it.
+constexpr PresenceVersion kUnknownPresenceVersion = UINT64_MAX;
+
 /// The buckets in which other nodes have group members. An entry outlives the epoch that delivered
 /// it, so that a lookup can tell whether an unreachable node may have members.
 class GroupPresence {
@@ -24,7 +31,12 @@ class GroupPresence {
   GroupPresence(const Endpoint& endpoint, const Membership& membership)
       : endpoint_(endpoint), membership_(membership) {}
 
-  void set_presence(NodeId node, GroupBucket bucket, bool has_members);
+  void set_presence(NodeId node, GroupBucket bucket, bool has_members,
+                    PresenceVersion version = kUnknownPresenceVersion);
+  /// This node has every bucket that `node` has announced up to `version`.
+  void set_announced_version(NodeId node, PresenceVersion version) {
+    announced_versions_[node] = version;
+  }
   /// As set_presence(), for a change that a peer has relayed. Such changes can be reordered, so the
   /// highest `version` counts, and none removes a bucket that `node` has announced itself.
   void set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members, uint64_t version);
@@ -35,7 +47,9 @@ class GroupPresence {
   Duration get_silence_duration(NodeId client) const;
 
   /// The nodes that may be alive and may have members of the group `name`.
-  std::vector<NodeId> list_hosts(std::string_view name) const;
+  PresenceVersions list_hosts(std::string_view name) const;
+  /// The unreachable nodes that had no members of the group `name` at their announced version.
+  PresenceVersions list_empty_nodes(std::string_view name) const;
   /// The buckets of each node that may be alive.
   std::map<NodeId, std::vector<GroupBucket>> list_entries() const;
   /// False if `node` has exited, left, been replaced, or been down for kAbandonmentTimeout.
@@ -59,7 +73,8 @@ class GroupPresence {
 
   const Endpoint& endpoint_;
   const Membership& membership_;
-  std::map<NodeId, boost::unordered_flat_set<GroupBucket>> buckets_by_node_;
+  std::map<NodeId, boost::unordered_flat_map<GroupBucket, PresenceVersion>> buckets_by_node_;
+  PresenceVersions announced_versions_;
   std::map<NodeId, std::map<GroupBucket, RelayedChange>> relayed_changes_;
   std::map<NodeId, Instant> imported_silence_times_;
   mutable std::map<NodeId, Instant> down_times_;

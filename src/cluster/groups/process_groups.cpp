@@ -17,22 +17,27 @@ using namespace std::chrono_literals;
 enum class FrameType : uint8_t {
   kAnnouncement,      // The sender has members, and gossip does not list it.
   kConfirmArrival,    // Followed by the member's Location and the group name.
-  kPresenceSnapshot,  // Followed by each GroupBucket in which the sender has members.
-  kPresenceChange,    // Followed by a GroupBucket, and whether the sender has members in it.
+  kPresenceSnapshot,  // Followed by a PresenceVersion, and each GroupBucket that has members.
+  kPresenceChange,    // Followed by a PresenceVersion, a GroupBucket, and whether it has members.
 };
 
 /// What a reply to a lookup says about a node.
 enum class ReplyEntry : uint8_t {
   kSource,     // It must be asked directly.
   kRecords,    // Its records follow.
-  kHost,       // As kSource, and the lookup has no result without it.
+  kHost,       // As kSource, and the lookup has no result without it. A PresenceVersion follows.
   kImporting,  // The registrar may not know every host yet.
+  kEmpty,      // It is unreachable, and had no members at the PresenceVersion that follows.
 };
 
 constexpr std::string_view kLookupMethod = "groups.lookup";
 constexpr std::string_view kPublishArrivalMethod = "groups.publish_arrival";
 constexpr Duration kLookupTimeout = 20s;
 constexpr Duration kTombstoneLifetime = kLookupTimeout + 10s;
+
+void merge_version(PresenceVersions& versions, NodeId node, PresenceVersion version) {
+  versions[node] = std::max(versions[node], version);
+}
 
 }  // namespace
 
@@ -84,7 +89,8 @@ struct ProcessGroups::Lookup {
   std::map<GlobalId, Observation> observations;
   std::set<NodeId> answered_nodes;
   std::set<NodeId> sources;
-  std::set<NodeId> hosts;
+  PresenceVersions hosts;
+  PresenceVersions empty_nodes;
   bool has_registrar_reply = false;
   bool has_unreachable_server = false;
   size_t pending_count = 0;
@@ -214,14 +220,15 @@ void ProcessGroups::update_member_count(GroupBucket bucket, bool is_join) {
     announced_buckets_.erase(bucket);
   }
   for (const NodeId server : presence_subscribers_) {
-    endpoint_.send_frame(server, ServiceId::kGroups,
-                         encode_fields(FrameType::kPresenceChange, bucket, is_join));
+    endpoint_.send_frame(
+        server, ServiceId::kGroups,
+        encode_fields(FrameType::kPresenceChange, presence_version_, bucket, is_join));
   }
 }
 
 void ProcessGroups::send_presence_snapshot(NodeId server) {
   if (clients_.contains(server) || !presence_subscribers_.insert(server).second) return;
-  Bytes frame = encode_fields(FrameType::kPresenceSnapshot);
+  Bytes frame = encode_fields(FrameType::kPresenceSnapshot, presence_version_);
   ByteWriter writer(frame);
   for (const auto& [bucket, member_count] : member_counts_) writer.write_fixed(bucket);
   endpoint_.send_frame(server, ServiceId::kGroups, frame);
@@ -305,11 +312,12 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
 
   Bytes reply;
   ByteWriter writer(reply);
-  for (const NodeId host : presence_.list_hosts(name)) {
+  for (const auto& [host, version] : presence_.list_hosts(name)) {
     if (!needs_all_hosts && membership_.may_answer(host)) continue;
-    writer.write_fixed(host);
-    writer.write_fixed(ReplyEntry::kHost);
+    writer.write_raw(encode_fields(host, ReplyEntry::kHost, version));
   }
+  for (const auto& [node, version] : presence_.list_empty_nodes(name))
+    writer.write_raw(encode_fields(node, ReplyEntry::kEmpty, version));
   if (is_registrar && exchange_.is_importing()) {
     writer.write_fixed(self);
     writer.write_fixed(ReplyEntry::kImporting);
@@ -365,11 +373,16 @@ void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool i
 void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
   for (ByteReader reader(reply); !reader.is_at_end();) {
     const auto node = reader.read_fixed<NodeId>();
+    const ReplyEntry entry = read_enum(reader, ReplyEntry::kEmpty);
+    if (entry == ReplyEntry::kEmpty) {
+      merge_version(lookup.empty_nodes, node, reader.read_fixed<PresenceVersion>());
+      continue;
+    }
     if (lookup.sources.insert(node).second && !membership_.may_answer(node))
       lookup.needs_restart = true;
-    const ReplyEntry entry = read_enum(reader, ReplyEntry::kImporting);
     if (entry == ReplyEntry::kImporting) lookup.has_registrar_reply = false;
-    if (entry == ReplyEntry::kHost) lookup.hosts.insert(node);
+    if (entry == ReplyEntry::kHost)
+      merge_version(lookup.hosts, node, reader.read_fixed<PresenceVersion>());
     if (entry != ReplyEntry::kRecords) continue;
     const GroupRecords records = read_group_records(reader);
     if (node != endpoint_.get_node_id() && membership_.may_answer(node))
@@ -389,8 +402,8 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   lookup->has_unreachable_server = !presence_.list_unreachable_servers().empty();
 
   auto arrivals = lookup->take_missed_arrivals();
-  for (const auto& [node, locations] : arrivals) lookup->hosts.insert(node);
-  lookup->sources.insert(lookup->hosts.begin(), lookup->hosts.end());
+  for (const auto& [node, locations] : arrivals) lookup->hosts[node] = kUnknownPresenceVersion;
+  for (const auto& [host, version] : lookup->hosts) lookup->sources.insert(host);
   for (const NodeId node : lookup->sources) {
     if (!lookup->answered_nodes.contains(node)) arrivals.try_emplace(node);
   }
@@ -399,8 +412,12 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
       request_records(lookup, node, /*is_registrar=*/false, locations);
   }
   if (lookup->pending_count > 0) return;
-  const bool has_all_hosts = std::ranges::all_of(lookup->hosts, [&](NodeId host) {
-    return lookup->answered_nodes.contains(host) || !presence_.may_be_alive(host);
+  for (const auto& [node, version] : presence_.list_empty_nodes(lookup->name))
+    merge_version(lookup->empty_nodes, node, version);
+  const bool has_all_hosts = std::ranges::all_of(lookup->hosts, [&](const auto& entry) {
+    const auto& [host, version] = entry;
+    return lookup->answered_nodes.contains(host) || !presence_.may_be_alive(host) ||
+           (lookup->empty_nodes.contains(host) && lookup->empty_nodes.at(host) >= version);
   });
   lookup->on_done(has_all_hosts && has_enough_servers(*lookup)
                       ? std::optional(lookup->list_members())
@@ -430,14 +447,18 @@ void ProcessGroups::handle_frame(NodeId source, ByteView payload) {
   const FrameType type = read_enum(reader, FrameType::kPresenceChange);
   if (type == FrameType::kAnnouncement) return add_client(source);
   if (type == FrameType::kPresenceSnapshot) {
+    const auto version = reader.read_fixed<PresenceVersion>();
     presence_.clear_presence(source);
+    presence_.set_announced_version(source, version);
     while (!reader.is_at_end())
-      presence_.set_presence(source, reader.read_fixed<GroupBucket>(), true);
+      presence_.set_presence(source, reader.read_fixed<GroupBucket>(), true, version);
     return;
   }
   if (type == FrameType::kPresenceChange) {
+    const auto version = reader.read_fixed<PresenceVersion>();
     const auto bucket = reader.read_fixed<GroupBucket>();
-    return presence_.set_presence(source, bucket, reader.read_byte() != 0);
+    presence_.set_announced_version(source, version);
+    return presence_.set_presence(source, bucket, reader.read_byte() != 0, version);
   }
   const auto [pid, route] = reader.read_fixed<Location>();
   arrival_table_.confirm_arrival(std::string(reader.get_remaining()), pid, route.version);

@@ -36,6 +36,8 @@ namespace alate {
 ///    older one.
 /// 8. A join is confirmed only if half of the machines that may be alive know that, and a lookup
 ///    needs answers from more than half, so the two sets intersect.
+/// 9. A server may miss a leave. A lookup does not need a node that another server knows to have
+///    had no members since.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.

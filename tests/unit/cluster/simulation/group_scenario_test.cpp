@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -57,6 +59,14 @@ class GroupScenario : public ScriptedScenario {
     }
     EXPECT_EQ(list_members(client), std::nullopt);
     network_.run_for(5s);
+  }
+
+  /// The leave must wait for the rest of stall_links_to_servers(), but for no failure timeout.
+  void leave_after_stalled_departure(GlobalId pid) {
+    const Instant start = network_.get_now();
+    set_membership(pid, false);
+    EXPECT_GT(network_.get_now() - start, 50ms);
+    EXPECT_LT(network_.get_now() - start, 1s);
   }
 
   /// Until then, a server cannot tell whether a member on an unreachable client has left.
@@ -258,6 +268,46 @@ TEST_F(GroupScenario, MemberThatHasMigratedToAnExitedClientFailsNoLookup) {
   EXPECT_EQ(list_members(simulation_.get_late_client().get_member().id), Members());
 }
 
+TEST_F(GroupScenario, ServerThatMissedALeaveFailsNoLookup) {
+  const GlobalId pid = create_member(get_server(3));
+  network_.partition_pair(get_server(2), get_server(3));
+  set_membership(pid, false);
+  network_.run_for(10s);
+  network_.isolate_node(get_server(3));
+  network_.run_for(10s);
+  for (const NodeId caller : {get_server(0), get_server(2), first_client_})
+    EXPECT_EQ(list_members(caller), Members());
+  network_.heal_partitions();
+}
+
+// An expected failure: an imported entry has no version.
+TEST_F(GroupScenario, NewServerThatMissedALeaveFailsNoLookup) {
+  const GlobalId pid = create_member(get_server(3));
+  simulation_.add_server();
+  network_.partition_pair(simulation_.get_nodes().back()->get_node().get_id(), get_server(3));
+  network_.run_for(10s);
+  set_membership(pid, false);
+  network_.run_for(1s);
+  network_.isolate_node(get_server(3));
+  network_.run_for(10s);
+  const std::optional<Members> members = list_members(get_server(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(members, Members()), "nullopt");
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, ServerThatMissedASecondJoinHidesNoMember) {
+  const GlobalId pid = create_member(get_server(3));
+  set_membership(pid, false);
+  network_.run_for(1s);
+  network_.partition_pair(get_server(2), get_server(3));
+  set_membership(pid, true);
+  network_.isolate_node(get_server(3));
+  network_.run_for(10s);
+  for (const NodeId caller : {get_server(0), get_server(2), first_client_})
+    EXPECT_EQ(list_members(caller), std::nullopt);
+  network_.heal_partitions();
+}
+
 TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   const GlobalId pid = create_member(second_client_);
   create_member(first_client_);
@@ -400,9 +450,7 @@ TEST_F(GroupScenario, LeaveOnAnUnreachableNodeWaitsForTheDeparture) {
   stall_links_to_servers(second_client_);
   migrate_process(pid, first_client_);
   ASSERT_EQ(world_.last_nodes.at(pid), first_client_);
-  const Instant start = network_.get_now();
-  set_membership(pid, false);
-  EXPECT_LT(network_.get_now() - start, 1s);
+  leave_after_stalled_departure(pid);
   expect_no_members_after_heal();
 }
 
@@ -416,7 +464,7 @@ TEST_F(GroupScenario, LeaveWaitsForTheDeparturesFromAllFormerNodes) {
   migrate_process(pid, first_client_);
   migrate_process(pid, destination);
   ASSERT_EQ(world_.last_nodes.at(pid), destination);
-  set_membership(pid, false);
+  leave_after_stalled_departure(pid);
   expect_no_members_after_heal();
 }
 
