@@ -24,6 +24,10 @@ bool may_hedge(const TaskGroup& group, const Task& task) {
          task.live_attempts.size() < kMaxLiveAttemptCount && is_enabled(Safeguard::kHedging);
 }
 
+bool has_large_summands(const TaskGroup& group) {
+  return group.max_summand_size > SumMerger::kMaxUnthrottledSize;
+}
+
 }  // namespace
 
 void TaskHedger::handle_silence(TaskGroup& group, size_t index, TaskAttempt& attempt, NodeId node) {
@@ -43,7 +47,10 @@ void TaskHedger::schedule_straggler_check(const TaskGroupPtr& group, Duration de
   group->straggler_timer =
       endpoint_.start_timer(std::max(delay, kMinStragglerCheckInterval), [this, group] {
         if (!group->has_unsubmitted_task()) hedge_stragglers(*group);
-        schedule_straggler_check(group, (endpoint_.get_now() - group->start_time) / 8);
+        // The few hedges of large summands are replaced as soon as they end.
+        schedule_straggler_check(group, has_large_summands(*group)
+                                            ? Duration()
+                                            : (endpoint_.get_now() - group->start_time) / 8);
       });
 }
 
@@ -52,7 +59,7 @@ void TaskHedger::schedule_straggler_check(const TaskGroupPtr& group, Duration de
 void TaskHedger::hedge_stragglers(TaskGroup& group) {
   size_t remaining_count =
       std::clamp(group.tasks.size() / 16, kMinStragglersPerCheck, kMaxStragglersPerCheck);
-  if (group.max_summand_size > SumMerger::kMaxUnthrottledSize) {
+  if (has_large_summands(group)) {
     const size_t max_count = std::max<size_t>(kMaxHedgedSummandSize / group.max_summand_size, 1);
     const size_t hedged_count = std::ranges::count_if(
         group.tasks, [](const Task& task) { return task.live_attempts.size() > 1; });
