@@ -154,14 +154,16 @@ std::vector<const NodeObject*> list_export_pins() {
 NodeCollector::NodeCollector(Node& node)
     : scheduler_(node.get_scheduler()), is_stress_mode_(read_stress_mode()) {
   if (is_stress_mode_) enable_shared_block_poisoning();
-  set_large_allocation_listener(
-      [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); });
+  const auto wake_thread = [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); };
+  set_large_allocation_listener(wake_thread);
+  SegmentBlob::checkpoint_growth_listener = +wake_thread;
   get_runtime().request_census = std::bind_front(&NodeCollector::request_cycle, this);
 }
 
 NodeCollector::~NodeCollector() {
   stop_thread();
   set_large_allocation_listener(nullptr);
+  SegmentBlob::checkpoint_growth_listener = nullptr;
 }
 
 void NodeCollector::start_thread() {

@@ -15,6 +15,9 @@ namespace {
 
 /// Bounds the temporary memory for splitting the content of a cell.
 constexpr size_t kMaxContentSize = size_t{64} << 20;
+/// GraphCopy::get_cell_segment_count counts paths. It grows exponentially if the elements of a
+/// rebuilt list or tree each keep an earlier version alive, which splitting them off prevents.
+constexpr uint32_t kMinSplitPathCount = uint32_t{1} << 24;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
@@ -230,10 +233,12 @@ FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& ide
 
 FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
                         uint32_t cell_segment_count, std::vector<Value>& storage) {
-  bool is_large = graph.words.size_bytes() >= kMinReferencedSize;
-  if (!is_large)
-    scan_slots(graph.words, [&](Value slot) { is_large |= points_to_large_segment(slot); });
-  if (!is_large || graph.words.size_bytes() > kMaxContentSize) return graph;
+  if (graph.words.empty()) return graph;
+  bool needs_split =
+      graph.words.size_bytes() >= kMinReferencedSize || cell_segment_count >= kMinSplitPathCount;
+  if (!needs_split)
+    scan_slots(graph.words, [&](Value slot) { needs_split |= points_to_large_segment(slot); });
+  if (!needs_split || graph.words.size_bytes() > kMaxContentSize) return graph;
   return CaptureSplitter(graph, storage).split_content(subject, cell_segment_count);
 }
 

@@ -18,9 +18,9 @@ inline constexpr size_t kMaxSplitCaptureSize = size_t{4} << 20;
 FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& identities,
                         std::vector<Value>& storage);
 
-/// If the cell content `graph` is large or points to a large segment, freezes the small structures
-/// near its root by themselves, so that a later content that reuses one does not keep the rest
-/// alive. Returns the rest, with its words in `storage`.
+/// If the cell content `graph` is large, or points to a large segment or to very many, freezes the
+/// small structures near its root by themselves, so that a later content that reuses one does not
+/// keep the rest alive. Returns the rest, with its words in `storage`.
 FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
                         uint32_t cell_segment_count, std::vector<Value>& storage);
 

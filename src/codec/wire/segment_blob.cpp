@@ -74,7 +74,10 @@ void SegmentBlob::set_checkpoint(const SegmentInstance& bundle) const {
   ByteReader head(manifest.head);
   head.read_fixed<BlobFormat>();
   own_entry_count_ = head.read_varint() + manifest.dependency_hashes.size();
-  checkpoint_entry_count_ += own_entry_count_;
+  constexpr size_t kListenerInterval = 1024;
+  const size_t previous_count = checkpoint_entry_count_.fetch_add(own_entry_count_);
+  if (previous_count % kListenerInterval + own_entry_count_ < kListenerInterval) return;
+  if (const auto listener = checkpoint_growth_listener.load()) listener();
 }
 
 const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content) {

@@ -44,6 +44,8 @@ class SegmentBlob : public NodeBlob {
   void set_checkpoint(const SegmentInstance& bundle) const;
   /// The number of members and dependencies of all checkpoints on this node.
   static size_t get_checkpoint_entry_count() { return checkpoint_entry_count_; }
+  /// Unless null, is called whenever that number has grown past a multiple of 1,024.
+  static inline std::atomic<void (*)()> checkpoint_growth_listener = nullptr;
 
  protected:
   SegmentLayout layout_;
