@@ -3,7 +3,7 @@
 - **Found by:** A model tester.
 - **Symptom:** An old expansion called a new helper with its arguments in the wrong order. After a body raised, a macro used the failed version's helper.
 - **Cause:** A helper followed its new version by name alone, and a failed import restored only exported variables.
-- **Fix:** A helper follows, or is restored, if the rules of the macros that name it are unchanged. A failed import also restores the names of macros.
+- **Fix:** A helper follows, or is restored, if the rules of a macro that names it are unchanged. A failed import also restores the names of macros.
 - **Cost:** An old expansion of a changed macro keeps the old private variables.
 - **Tests:** The cases `reimport_mixes_old_expansion_with_new_helper`, `failed_reimport_keeps_new_macro` and `failed_reimport_keeps_new_template`.
 - **Still open:** `failed_reimport_keeps_new_expansion`. Restoring the names does not undo the new expansion of an existing procedure, which precedes the body.

@@ -250,10 +250,9 @@ void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& bu
   }
 }
 
-/// Returns LibraryVersion::macro_variables.
-std::map<std::string, MacroVariable> find_macro_variables(TopLevelScope& scope,
-                                                          const ExportMap& exports) {
-  std::map<std::string, MacroVariable> variables;
+/// Sets the `macro_variables` and `macro_rules` of `version`.
+void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMap& exports) {
+  std::map<std::string, MacroVariable>& variables = version.macro_variables;
   std::set<Denotation> visited;
   for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
   const std::set<Denotation> exported = visited;
@@ -261,16 +260,17 @@ std::map<std::string, MacroVariable> find_macro_variables(TopLevelScope& scope,
     const auto* macro = get_denoted<const SyntaxRules>(pending.back());
     pending.pop_back();
     if (macro == nullptr) continue;
+    const std::string rules = macro->format_rules();
+    version.macro_rules.insert(rules);
     for (const Denotation& denotation : macro->list_template_denotations()) {
       if (exported.contains(denotation)) continue;
       if (visited.insert(denotation).second) pending.push_back(denotation);
       auto* variable = get_denoted<GlobalVariable>(denotation);
       if (!variable || variable != &scope.get_variable(make_identifier(variable->name))) continue;
       variables[variable->name].variable = variable;
-      variables[variable->name].rules.insert(macro->format_rules());
+      variables[variable->name].rules.insert(rules);
     }
   }
-  return variables;
 }
 
 }  // namespace
@@ -364,13 +364,14 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
         new_sources[found->second] = entry.denotation;
     }
   }
-  version.macro_variables = find_macro_variables(scope, exports);
+  record_macros(version, scope, exports);
   for (const LibraryVersion& earlier : registry.versions[key]) {
     if (!earlier.has_same_origin(version.path)) continue;
     for (const auto& [name, previous] : earlier.macro_variables) {
-      const auto current = version.macro_variables.find(name);
-      if (current != version.macro_variables.end() && current->second.can_replace(previous))
-        new_sources[previous.variable] = current->second.variable;
+      if (!previous.has_unchanged_macro(version.macro_rules)) continue;
+      const Denotation source = scope.find_denotation(make_identifier(name));
+      if (is_bound(source) && !is_keyword_denotation(source))
+        new_sources[previous.variable] = source;
     }
   }
   add_alias_definitions(context, builder, new_sources);

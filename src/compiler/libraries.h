@@ -21,9 +21,9 @@ struct MacroVariable {
   GlobalVariable* variable = nullptr;
   std::set<std::string> rules;  ///< The text of each macro that names it.
 
-  /// Whether the expansions that name `other` can use this variable instead.
-  bool can_replace(const MacroVariable& other) const {
-    return std::ranges::includes(rules, other.rules);
+  /// Whether one of those macros is unchanged in the version that has `macro_rules`.
+  bool has_unchanged_macro(const std::set<std::string>& macro_rules) const {
+    return std::ranges::find_first_of(rules, macro_rules) != rules.end();
   }
 };
 
@@ -33,6 +33,7 @@ struct LibraryVersion {
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
   /// Its private variables that the expansions of its exported macros may refer to, by name.
   std::map<std::string, MacroVariable> macro_variables;
+  std::set<std::string> macro_rules;  ///< The text of each macro that its exports reach.
   ExportMap exports;
   VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.

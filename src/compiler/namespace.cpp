@@ -202,7 +202,8 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
       }
       for (const auto& [name, current] : latest.macro_variables) {
         const auto entry = earlier.macro_variables.find(name);
-        if (entry != earlier.macro_variables.end() && entry->second.can_replace(current))
+        if (entry != earlier.macro_variables.end() &&
+            current.has_unchanged_macro(earlier.macro_rules))
           restore_variable(*current.variable, *entry->second.variable);
       }
       if (get_content(*earlier.completion_flag) != kUnbound) complete_version = &earlier;
