@@ -3,7 +3,7 @@
 - **Found by:** A model developer.
 - **Symptom:** After a `define`, a new process got the old result of a procedure that a task had stored.
 - **Cause:** Only tasks got the fingerprints of the replaced definitions.
-- **Fix:** The child gets them too, and reads each such box before its thunk. It keeps a check only for a box that is outdated then, because a later `define` may restore a replaced value.
-- **Cost:** After such a `define`, the child starts one remote read per box later, and waits for a paused node. `spawn` itself does not wait. The child's own children are not checked.
-- **Tests:** The case `redefinition_misses_spawn_with_remote_box`, and `tests/scheme/cluster/outdated_procedures_test.scm`.
-- **Still open:** `redefinition_misses_message_with_remote_box`. A message has no field for the fingerprints; no fix was attempted.
+- **First attempt, reverted:** The child got them too, and read each such box before its thunk. A model tester showed that after an unrelated `define` it fetched 200 MB that it never used and waited for a paused node, and that it raised forever once the first definition was restored.
+- **Second attempt:** The child checked at its first read. That removed the fetch, but raised for current content that was stored after a replaced definition had been restored. A sound check needs the box's version at the time of the spawn, which only its home has.
+- **Tests:** `redefinition_misses_spawn_with_remote_box` is an expected failure. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
+- **Also open:** `redefinition_misses_message_with_remote_box`. A message has no field for the fingerprints; no fix was attempted.

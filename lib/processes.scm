@@ -73,15 +73,6 @@
                      thunk)))
     ((node thunk) (%spawn-checked-daemon node thunk))))
 
-;;; Starts a process that reaches cells on other nodes. `checks` is a list of (cell . check). A cell
-;;; that cannot be read raises only if `thunk` uses it.
-(define (%call-checked checks seed thunk)
-  (for-each (lambda (entry)
-              (guard (raised ((error-object? raised) #f))
-                (%install-failing-check! (car entry) (cdr entry))))
-            checks)
-  (%call-seeded seed thunk))
-
 (define (%spawn-checked-daemon node thunk)
   (%check-nested-cells "spawn-daemon" thunk)
   (%spawn-daemon node thunk))

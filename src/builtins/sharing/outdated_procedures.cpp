@@ -278,16 +278,4 @@ Value check_task_cells(CallContext& call, Value value) {
   return make_task_checks(call, check_cells(call, value, /*checks_remote_stores=*/false));
 }
 
-Value check_spawned_cells(CallContext& call, Value value) {
-  std::vector<BoundObject*> proxies = check_cells(call, value, /*checks_remote_stores=*/true);
-  const Value checks = make_task_checks(call, proxies);
-  if (checks.is_false()) return kNull;
-  ListBuilder entries(call.get_heap());
-  for (const Value check : ListElements(checks)) {
-    entries.append_element(call.get_heap().make_pair(proxies.back()->get_value(), check));
-    proxies.pop_back();
-  }
-  return entries.finish_list();
-}
-
 }  // namespace alate

@@ -22,8 +22,5 @@ void check_sent_cells(CallContext& call, Value value);
 /// For a `value` that goes to a task, which checks the cells of other nodes when it reads them.
 /// Returns the argument of its install_task_checks.
 Value check_task_cells(CallContext& call, Value value);
-/// As check_sent_cells, for a `value` that goes to a new process. Returns the first argument of
-/// `%call-checked`, which is empty if the process has nothing to check.
-Value check_spawned_cells(CallContext& call, Value value);
 
 }  // namespace alate

@@ -7,7 +7,6 @@
 #include "codec/segments/cell_sharing.h"
 #include "codec/variable_names.h"
 #include "data/lists.h"
-#include "node/proxy/operations.h"
 #include "objects/shared_cell.h"
 #include "vm/invoke_builtin.h"
 
@@ -170,22 +169,6 @@ Value find_outdated_name(Value content, Value checked_keys) {
   });
   return outdated_name;
 }
-
-/// A process may outlive any number of definitions, so it keeps `check` only if `cell` fails it
-/// now.
-Value install_failing_check(CallContext& call, Value cell, PairRef check) {
-  if (!is_shared_cell(cell)) throw_type_error("a shared cell", cell);
-  const Value content = read_cell_at_home(call, BoundObject::from_value(cell)).content;
-  if (content == kSignal) return kSignal;
-  if (!find_outdated_name(content, check.get_cdr()).is_false())
-    install_task_checks(call, call.get_heap().make_pair(check, kNull));
-  return kUnspecified;
-}
-
-constexpr Builtin kCheckBuiltins[] = {
-    {"(%install-failing-check! cell check)", "", invoke_builtin<install_failing_check>},
-};
-const BuiltinTopic kTopic("Processes", kCheckBuiltins);
 
 }  // namespace
 

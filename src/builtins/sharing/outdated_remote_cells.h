@@ -31,7 +31,7 @@ void record_current_content(CallContext& call, BoundObject& cell);
 void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies);
 
 /// Returns #f, or a list of (key of a cell . fingerprints that its content must not have, and the
-/// exemptions from them), in the reverse order of `proxies`.
+/// exemptions from them).
 Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies);
 /// Returns `checks` together with those that the running process has installed.
 Value add_inherited_checks(CallContext& call, Value checks);

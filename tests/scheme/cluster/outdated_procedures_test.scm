@@ -156,7 +156,7 @@
 (define (get-step) 5)
 (check-equal (list (counter) (await (async counter))) '(4 4))
 
-;; A process raises only if the box was outdated when it started.
+;; A process accepts a definition that was restored after it started.
 (define (spawn-reader)
   (let ((reader (spawn (get-server 0)
                        (lambda ()
@@ -170,7 +170,7 @@
 (store-in-task!)
 (define (get-fee) 1)
 (define (get-fee) 2)
-(check-equal (call (spawn-reader) 'read) 'raised)
+(check-outdated (await (async call-task-model)))
 (store-in-task!)
 (define reader (spawn-reader))
 (define (get-fee) 1)
