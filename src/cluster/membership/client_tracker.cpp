@@ -38,6 +38,7 @@ void ClientTracker::handle_frame(NodeId source, ByteView payload) {
 }
 
 void ClientTracker::handle_peer_exit(NodeId peer) {
+  host_.handle_peer_exit(peer);
   if (last_reachable_.contains(peer)) host_.kill_client(peer);
 }
 

@@ -22,6 +22,8 @@ class ClientTracker final : public Service {
     virtual void kill_abandoned_processes(NodeId client) = 0;
     /// `server` has killed processes of this client while it was unreachable.
     virtual void handle_abandonment(NodeId server) = 0;
+    /// Also called for a `peer` that the periodic list_hosted_clients() has not yet returned.
+    virtual void handle_peer_exit(NodeId /*peer*/) {}
 
    protected:
     ~Host() = default;

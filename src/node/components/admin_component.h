@@ -46,6 +46,8 @@ class AdminComponent final : private ClientTracker::Host {
   void kill_client(NodeId client) override;
   void kill_abandoned_processes(NodeId client) override;
   void handle_abandonment(NodeId server) override;
+  /// A server that counted as down gets no kRelease.
+  void handle_peer_exit(NodeId peer) override { end_kill_command(peer); }
   void handle_kill_request(ReplyAddress address, ByteView request);
   void register_kill_round(NodeId issuer, KillRound round, const Fence& fence);
   /// Ends the command if `issuer` becomes unreachable before its second round.
