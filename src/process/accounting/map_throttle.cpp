@@ -18,8 +18,12 @@ constexpr size_t kWakeCount = 2;
 
 bool MapThrottle::Member::wait_for_memory(Worker& worker) {
   is_waiting_ = false;
-  const MemoryShare& share = worker.get_process().get_account().get_share();
+  Process& process = worker.get_process();
+  const MemoryShare& share = process.get_account().get_share();
   if (share.get_pressure() < kMinPressure || is_in_critical_section()) return false;
+  // The sender may be a larger task that awaits a reply.
+  if (large_bytes_ != 0 && (process.has_incoming_messages() || process.mailbox.has_taken()))
+    return false;
   MapThrottle& throttle = *throttle_;
   const size_t free_bytes = share.get_limit() - std::min(share.get_limit(), share.get_used_bytes());
   const size_t worker_count = worker.get_runtime().pool.get_slots().size();
@@ -30,10 +34,9 @@ bool MapThrottle::Member::wait_for_memory(Worker& worker) {
   const Totals larger = throttle.sum_totals(size_class + 1);
   const bool has_other_work =
       larger.runnable_count >= worker_count && larger.byte_count > free_bytes / 4;
-  // This wait may leave workers idle, so it ignores the next class, whose sizes may be similar.
-  const Totals much_larger = throttle.sum_totals(size_class + 2);
+  // This wait may leave workers idle, so it applies only to small tasks.
   const bool is_memory_short =
-      much_larger.task_count >= 2 * worker_count && much_larger.byte_count > free_bytes;
+      large_bytes_ == 0 && larger.task_count >= 2 * worker_count && larger.byte_count > free_bytes;
   if ((!has_other_work && !is_memory_short) || now >= throttle.deadline_) return false;
   throttle.deadline_ = std::min(throttle.deadline_, now + kMaxWait);
   update_totals(large_bytes_, /*is_runnable=*/false);

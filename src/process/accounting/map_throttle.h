@@ -16,11 +16,12 @@ class Worker;
 
 /// Admission cannot predict what a task will allocate. So the started tasks of an account's maps at
 /// one depth share a throttle, and each waits while those of higher size classes, which will
-/// free their memory, can keep every worker busy or hold half of what was free. A small task has
-/// class 0, and the class of a large one is the bit width of its size. Thread-safe.
+/// free their memory, can keep every worker busy. The class of a large task is the bit width of its
+/// size. A small task has class 0, and also waits while large ones hold half of what was free.
+/// Thread-safe.
 ///
 /// Invariants:
-/// 1. A task of the highest class never waits.
+/// 1. A task of the highest class never waits, nor does a large one with a new message.
 /// 2. No task waits once no large one has ended for 10 s, so tasks may wait for each other.
 class MapThrottle {
  public:
