@@ -98,8 +98,9 @@ struct ProcessFlags {
   bool is_queued = false;
   bool is_ready = false;
   bool wakes_on_message = false;
+  bool wakes_on_timer : 1 = false;  ///< Unlike is_timer_armed, only for the current suspension.
+  bool is_exiting : 1 = false;      ///< Lookups no longer find it.
   bool must_exit = false;
-  bool is_exiting = false;  ///< Lookups no longer find it.
   bool accepts_direct_delivery : 1 = true;
   bool has_name : 1 = false;
   bool keeps_early_signals : 1 = false;  ///< See EarlySignalBuffer.

@@ -29,8 +29,10 @@ Instant convert_deadline(const Process& process, int64_t deadline) {
   const Instant instant = convert_deadline(get_process(call), deadline);
   // A timer that is armed by then has not been seen to expire, so the clock need not be read.
   if (TimerService::is_armed_by(get_process(call), instant) &&
-      !get_process(call).is_in_critical_section())
+      !get_process(call).is_in_critical_section()) {
+    get_worker(call).wake_on_timer();
     return call.suspend();
+  }
   if (Clock::now() >= instant) return result;
   check_blocking_allowed(get_process(call));
   get_worker(call).wake_at(instant);

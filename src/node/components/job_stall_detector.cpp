@@ -15,24 +15,44 @@ namespace {
 /// The reply is empty unless the job is idle. It is then `true`, and pairs of a Role and an id.
 constexpr std::string_view kDescribeMethod = "jobs.describe_waits";
 
-enum class Role : uint8_t { kAwaitedTask, kIdleTask, kWatchedProcess, kIdleProcess };
+enum class Role : uint8_t {
+  kAwaitedTask,
+  kIdleTask,
+  kAwaitedRequest,
+  kIdleRequest,  ///< The ref of a call or monitor whose target is idle.
+  kWatchedProcess,
+  kIdleProcess,
+};
+
+/// Needs the process lock.
+bool is_waiting_without_timeout(const Process& process) {
+  const ProcessFlags& flags = process.flags;
+  if (flags.is_claimed || flags.is_ready || flags.wakes_on_timer ||
+      flags.migration_phase != MigrationPhase::kNone)
+    return false;
+  const Request* request = process.request.get();
+  if (request == nullptr) return flags.wakes_on_message;
+  return !request->deadline && !request->answer &&
+         (request->awaits_tasks || request->target.is_pid());
+}
 
 /// Needs the process lock. Returns false if `process` may continue without the help of another.
 bool describe_process(Process& process, Bytes& reply) {
-  const Request* request = process.request.get();
-  if (process.flags.is_claimed || process.flags.is_ready || process.is_timer_armed ||
-      !(request != nullptr ? request->awaits_tasks : process.flags.wakes_on_message))
-    return false;
+  if (!is_waiting_without_timeout(process)) return false;
+  if (process.request && !process.request->awaits_tasks)
+    reply += encode_fields(Role::kAwaitedRequest, get_global_id(process.request->ref));
   bool is_idle = process.flags.was_found_idle;
   process.flags.was_found_idle = true;
   if (process.has_exit_callback())
     reply += encode_fields(Role::kIdleTask, process.owner->get_id().task);
   if (!process.watches.is_empty())
     reply += encode_fields(Role::kIdleProcess, get_global_id(process.get_pid()));
-  process.watches.visit_watches([&](Value, const Watch& watch) {
+  process.watches.visit_watches([&](Value key, const Watch& watch) {
     if (watch.kind == Watch::Kind::kNodeMonitor) {
       is_idle = false;
-    } else if (watch.kind != Watch::Kind::kWatcher) {
+    } else if (watch.kind == Watch::Kind::kWatcher) {
+      reply += encode_fields(Role::kIdleRequest, get_global_id(key));
+    } else {
       reply += encode_fields(Role::kWatchedProcess, get_global_id(watch.peer));
     }
   });
@@ -71,6 +91,7 @@ bool is_job_idle(const std::vector<Bytes>& replies) {
     }
   }
   return std::ranges::includes(ids[kIdleTask], ids[kAwaitedTask]) &&
+         std::ranges::includes(ids[kIdleRequest], ids[kAwaitedRequest]) &&
          std::ranges::includes(ids[kIdleProcess], ids[kWatchedProcess]);
 }
 

@@ -50,6 +50,8 @@ class Worker final : public MachineHost, public CallLimits {
   void wake_on_message() { wakes_on_message_ = true; }
   /// Likewise for `deadline`.
   void wake_at(Instant deadline);
+  /// As wake_at, for a deadline by which the timer is already armed.
+  void wake_on_timer() { wakes_on_timer_ = true; }
   /// Brings the account up to date with the size of the process. Returns whether it has grown.
   bool update_memory_charge();
   /// Starts to charge the account of the process, which may have changed.
@@ -159,6 +161,7 @@ class Worker final : public MachineHost, public CallLimits {
   Machine machine_;
   Process* process_ = nullptr;
   bool wakes_on_message_ = false;
+  bool wakes_on_timer_ = false;
   bool may_hand_off_ = false;
   bool is_reclaim_due_ = false;  // enforce_memory_quota has interrupted the attached process.
   // The lock of the source, which its activation takes at the end anyway, guards the removal of

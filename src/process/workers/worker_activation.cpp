@@ -64,6 +64,7 @@ void Worker::cancel_handoff() {
   process_ = &process;
   SharedCell::running_pid = process.get_pid();
   wakes_on_message_ = false;
+  wakes_on_timer_ = false;
   if (&process.get_account() != meter_.get_account()) switch_account();
   machine_.attach(process.fiber);
   if (!process.flags.is_started) start_process(process);
@@ -198,6 +199,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
+  process.flags.wakes_on_timer = wakes_on_timer_;
   process.flags.was_found_idle = false;
   process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.has_incoming_messages());
   // A short process that is preempted by chance must not wait behind its account's whole backlog.
@@ -229,6 +231,7 @@ void Worker::inject_error(ErrorKind kind, std::string message, std::vector<Value
 }
 
 void Worker::wake_at(Instant deadline) {
+  wake_on_timer();
   if (runtime_.timers.arm_timer(*process_, deadline)) runtime_.pool.advance_poll_deadline(deadline);
 }
 
