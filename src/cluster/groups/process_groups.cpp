@@ -19,6 +19,7 @@ enum class FrameType : uint8_t {
   kConfirmArrival,    // Followed by the member's Location and the group name.
   kPresenceSnapshot,  // Followed by a PresenceVersion, and each GroupBucket that has members.
   kPresenceChange,    // Followed by a PresenceVersion, a GroupBucket, and whether it has members.
+  kMemberLeft,        // Followed by its last Location, which is a client, and the group name.
 };
 
 /// What a reply to a lookup says about a node.
@@ -69,6 +70,7 @@ struct ProcessGroups::Lookup {
     if (!is_enabled(Safeguard::kGroupForwarding)) return arrivals;
     for (auto& [pid, seen] : observations) {
       if (seen.member_version > seen.leave_version) continue;
+      if (seen.leave_version > seen.destination.version) continue;  // It left on a later node.
       if (std::exchange(seen.followed_version, seen.destination.version) < seen.destination.version)
         arrivals[seen.destination.node].push_back({pid, seen.destination});
     }
@@ -165,6 +167,12 @@ void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
   const uint64_t version = keeps_version ? signal_service_.get_route(pid).version : 0;
   if (on_done) on_done = make_completion_barrier(3, std::move(on_done));
   publish_tombstone(name, {pid, {kNoNode, version}}, on_done);
+  if (version > 0 && membership_.get_self().is_client) {
+    const Bytes frame =
+        encode_fields(FrameType::kMemberLeft, Location{pid, {endpoint_.get_node_id(), version}});
+    for (const NodeId server : list_sources())
+      endpoint_.send_frame(server, ServiceId::kGroups, frame, Lane::kNormal, name);
+  }
   relay_empty_bucket(
       compute_group_bucket(name), on_done ? on_done : [] {});
   if (on_done) arrival_table_.call_when_confirmed(name, pid, version, std::move(on_done));
@@ -238,14 +246,17 @@ void ProcessGroups::publish_tombstone(const std::string& name, const Location& r
                                       std::function<void()> on_done) {
   publish_record(name, record, std::move(on_done));
   if (record.route.version == 0) return;
-  endpoint_.start_timer(kTombstoneLifetime, [this, name, record] {
-    const GroupRecords& records = *cache_.find_records(endpoint_.get_node_id(), name);
-    if (const auto entry = records.find(record.pid);
-        entry != records.end() && entry->second.node == record.route.node &&
-        entry->second.version == record.route.version) {
-      cache_.publish_record(name, {record.pid, Route()}, nullptr);
-    }
-  });
+  endpoint_.start_timer(kTombstoneLifetime,
+                        [this, name, record] { erase_tombstone(name, record); });
+}
+
+void ProcessGroups::erase_tombstone(const std::string& name, const Location& record) {
+  const GroupRecords& records = *cache_.find_records(endpoint_.get_node_id(), name);
+  if (const auto entry = records.find(record.pid); entry != records.end() &&
+                                                   entry->second.node == record.route.node &&
+                                                   entry->second.version == record.route.version) {
+    cache_.publish_record(name, {record.pid, Route()}, nullptr);
+  }
 }
 
 /// Gossip lists neither a client nor a leaving server, and lists a new server late. The greeting of
@@ -444,7 +455,7 @@ bool ProcessGroups::has_heard_from_clients() const {
 
 void ProcessGroups::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const FrameType type = read_enum(reader, FrameType::kPresenceChange);
+  const FrameType type = read_enum(reader, FrameType::kMemberLeft);
   if (type == FrameType::kAnnouncement) return add_client(source);
   if (type == FrameType::kPresenceSnapshot) {
     const auto version = reader.read_fixed<PresenceVersion>();
@@ -461,7 +472,11 @@ void ProcessGroups::handle_frame(NodeId source, ByteView payload) {
     return presence_.set_presence(source, bucket, reader.read_byte() != 0, version);
   }
   const auto [pid, route] = reader.read_fixed<Location>();
-  arrival_table_.confirm_arrival(std::string(reader.get_remaining()), pid, route.version);
+  const std::string name(reader.get_remaining());
+  if (type == FrameType::kConfirmArrival)
+    return arrival_table_.confirm_arrival(name, pid, route.version);
+  // The route of a former member would make lookups depend on its destination.
+  erase_tombstone(name, {pid, route});
 }
 
 void ProcessGroups::handle_epoch_end(NodeId peer) {

@@ -77,6 +77,8 @@ class ProcessGroups final : public Service {
   void send_presence_snapshot(NodeId server);
   void publish_tombstone(const std::string& name, const Location& record,
                          std::function<void()> on_done);
+  /// Has no effect if `record` has been replaced.
+  void erase_tombstone(const std::string& name, const Location& record);
   void announce_self(std::function<void()> on_done);
   void relay_bucket(GroupBucket bucket, const JoinCallback& on_done);
   void relay_empty_bucket(GroupBucket bucket, const std::function<void()>& on_done);
