@@ -93,18 +93,56 @@ bool may_reach_shared_cell(const FlatGraph& graph) {
   return is_found;
 }
 
-/// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
-void separate_receipts(Heap& heap, FlatGraph& graph, std::vector<const SegmentInstance*>& segments,
-                       SegmentKind kind, bool is_speculative) {
+using InstanceSet = boost::container::flat_set<const SegmentInstance*>;
+
+/// Implements freeze_flat_graph. None of `segments` is rebound to one of `used_instances`.
+Value freeze_and_rebind(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
+                        InstanceSet used_instances, SegmentKind kind, std::string_view subject,
+                        uint32_t cell_segment_count) {
   SegmentRebinding rebinding;
+  used_instances.insert(segments.begin(), segments.end());
+  for (const SegmentInstance* segment : segments) {
+    // A ClosedSegment has the kind of its first use, which may have been `freeze`.
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen &&
+        !stays_read_only_when_sent(segment->get_kind())) {
+      continue;
+    }
+    const SegmentInstance& instance = segment->obtain_instance(
+        kind,
+        [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });
+    used_instances.insert(&instance);
+    rebinding.add_replacement(*segment, instance);
+  }
+  if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
+
+  SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
+  segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent;
+  if (kind == SegmentKind::kDataset && !subject.empty()) segment.assign_dataset_identity(subject);
+  segment.reached_cell_segment_count = cell_segment_count;
+  const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
+                                            segment.get_incomplete_words());
+  if (kind == SegmentKind::kTaskCapture) name_captured_segments(segment);
+  return root;
+}
+
+/// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
+/// Returns the copies.
+InstanceSet separate_receipts(Heap& heap, FlatGraph& graph,
+                              std::vector<const SegmentInstance*>& segments, SegmentKind kind,
+                              bool is_speculative) {
+  SegmentRebinding rebinding;
+  InstanceSet copies;
   std::erase_if(segments, [&](const SegmentInstance* segment) {
     if (segment->get_kind() < SegmentKind::kCopyOnWrite) return false;
     const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind, is_speculative);
-    if (copy != nullptr) rebinding.add_replacement(*segment, *copy);
-    return copy != nullptr;
+    if (copy == nullptr) return false;
+    rebinding.add_replacement(*segment, *copy);
+    copies.insert(copy);
+    return true;
   });
   graph.root = rebinding.rebind_graph(graph.root,
                                       {const_cast<Value*>(graph.words.data()), graph.words.size()});
+  return copies;
 }
 
 /// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
@@ -130,13 +168,16 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     cell_segment_count += !storage.empty();
   }
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
+  InstanceSet receipt_copies;
   if (!segments.empty() &&
       (kind == SegmentKind::kCellContent ||
        (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
-    separate_receipts(heap, graph, segments, kind,
-                      /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
+    receipt_copies =
+        separate_receipts(heap, graph, segments, kind,
+                          /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
   }
-  const Value frozen = freeze_flat_graph(graph, segments, kind, subject, cell_segment_count);
+  const Value frozen = freeze_and_rebind(graph, segments, std::move(receipt_copies), kind, subject,
+                                         cell_segment_count);
   if (!identities.empty()) {
     uint64_t id = 0;
     for (const SourceIdentity& identity : identities)
@@ -172,31 +213,7 @@ bool may_identify_cell(GlobalId id, BoundObject& box) {
 
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
                         SegmentKind kind, std::string_view subject, uint32_t cell_segment_count) {
-  SegmentRebinding rebinding;
-  boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
-                                                                    segments.end());
-  for (const SegmentInstance* segment : segments) {
-    // A ClosedSegment has the kind of its first use, which may have been `freeze`.
-    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen &&
-        !stays_read_only_when_sent(segment->get_kind())) {
-      continue;
-    }
-    const SegmentInstance& instance = segment->obtain_instance(
-        kind,
-        [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });
-    used_instances.insert(&instance);
-    rebinding.add_replacement(*segment, instance);
-  }
-  if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
-
-  SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
-  segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent;
-  if (kind == SegmentKind::kDataset && !subject.empty()) segment.assign_dataset_identity(subject);
-  segment.reached_cell_segment_count = cell_segment_count;
-  const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
-                                            segment.get_incomplete_words());
-  if (kind == SegmentKind::kTaskCapture) name_captured_segments(segment);
-  return root;
+  return freeze_and_rebind(graph, segments, {}, kind, subject, cell_segment_count);
 }
 
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject) {
