@@ -15,6 +15,7 @@ with cluster.partition_hosts("x", "b"):
     time.sleep(6)
 time.sleep(5)
 if not IS_CONTROL:
-    client.run_setup("(run-on-node (current-node) (lambda () (migrate! server 'c0) (call server 0)))")
+    client.run_setup(
+        "(run-on-node (current-node) (lambda () (migrate! server 'c0) (call server 0)))")
 check_equal("the node of the loss report", "b0", client.evaluate_source(
     "(guard (raised ((node-down-error? raised) (error-node raised))) (send server 'next))"))
