@@ -126,9 +126,10 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
             (!check_second_copy(context_, "write a file") && !has_live_member_without_target()));
   }
 
+  /// The second machine can begin its start while the first one writes.
   void retry_or_fail_write() {
     if (!targets_only_voter_machine() || !has_live_member_without_target() ||
-        count_targets(CopyState::kUnused) < targets_.size() ||
+        count_targets(CopyState::kFailed) > 0 ||
         context_.endpoint.get_now() - start_time_ >= kSecondMachineTimeout)
       return fail_write();
     context_.endpoint.start_timer(kRetryDelay,
@@ -163,6 +164,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
 
   void continue_write() {
     using enum CopyState;
+    if (!on_done_) return;
     add_targets();
     if (list_machines(kUnused).size() < required_count_) return retry_or_fail_write();
     for (Target& target : targets_) {
