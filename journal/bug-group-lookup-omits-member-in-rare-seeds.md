@@ -16,7 +16,7 @@
   6. The member was on a client during the lookup, [after every server had restarted](bug-cluster-restart-omits-client-group-members.md) (606560).
 - **Attempt:** For cause 2, count the caller only if its own hosts have answered. For 3, start the lookup again once it needs a quorum.
   For 4, count a departed member until the destination has published it. Each passed a scenario test that failed before.
-  The change was not merged, because seeds of cause 1 still failed.
+  The change is commit 2601920d. It is reverted, because the integration and fault tests have not run with it.
 - **Still open:** All six. Counting a machine only with most of its servers would remove cause 1, but one paused server of a
   machine with two would then cost that machine's vote.
 - **Test:** `build/simulator SEED 1`
