@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 /// The period of checks while a worker is late.
 constexpr Duration kBusyInterval = 10ms;
 constexpr Duration kIdleInterval = 1h;
+constexpr Duration kActiveInterval = 250ms;
 /// A late worker that uses no CPU in this time has only been preempted by the OS, or is blocked.
 constexpr Duration kConfirmationInterval = 400us;
 /// A blocked worker is marked as stalled after this time.
@@ -71,7 +72,9 @@ Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
   WorkerStatus& status = worker.get_status();
   const Instant last_service = status.get_last_service();
   const Duration delay = now - last_service;
-  if (delay < kStallTimeout) return kIdleInterval;
+  if (last_service == Instant::max()) return kIdleInterval;
+  // A worker can lose its core before it has set its stall timer again.
+  if (delay < kStallTimeout) return kActiveInterval;
 
   const Duration cpu_time = worker.get_priority().read_cpu_time();
   const bool is_first_sample = sample.last_service != last_service;
