@@ -21,6 +21,11 @@ def list_node_names(machines):
     return [name for machine in machines for name in machine.node_names]
 
 
+def list_router_pids(machine):
+    pids = machine.get_pids()
+    return [pids["router"]] if "router" in pids else []
+
+
 def signal_processes(pids, signal_number):
     for pid in pids:
         with suppress(ProcessLookupError):  # The nodes replace a router that is stopped.
@@ -67,10 +72,6 @@ class FaultInjector:
         machine = self._draw_machine()
         return machine, self._random.choice(machine.node_names)
 
-    def _draw_router_pids(self):
-        pids = self._draw_machine().get_pids()
-        return [pids["router"]] if "router" in pids else []
-
     @contextmanager
     def kill_node(self):
         machine, name = self._draw_node()
@@ -115,11 +116,13 @@ class FaultInjector:
 
     @contextmanager
     def kill_router(self):
-        signal_processes(self._draw_router_pids(), signal.SIGKILL)
+        machine = self._draw_machine()
+        machine.expected_router_start_count += 1
+        signal_processes(list_router_pids(machine), signal.SIGKILL)
         yield [], None
 
     def pause_router(self):
-        return pause_processes(self._draw_router_pids(), [])
+        return pause_processes(list_router_pids(self._draw_machine()), [])
 
     def pause_etcd(self):
         return pause_etcd_members([self._draw_machine()])

@@ -18,6 +18,7 @@ class Machine(NodeGroup):
         self.host, prefix = network.add_host(name)
         self.address = None
         self.disk = None
+        self.expected_router_start_count = 0
         self.command = [*prefix, executable]
         super().__init__(self.command, directory / name)
 
@@ -35,7 +36,19 @@ class Machine(NodeGroup):
                          if "etcd" in Path(f"/proc/{child}/comm").read_text()]
         return pids
 
+    def count_router_crashes(self):
+        """The nodes replace a router, so a crash shows only as a start that no fault explains."""
+        log = "".join(path.read_text(errors="replace") for path in self.directory.glob("*.log"))
+        return max(0, log.count("router_ready") - log.count("router_stalled") -
+                   self.expected_router_start_count)
+
+    def restart_node(self, name):
+        if self.node_names == [name]:  # A router exits when it has no nodes.
+            self.expected_router_start_count += 1
+        super().restart_node(name)
+
     def join_cluster(self, base_port, secret_file, join_addresses):
+        self.expected_router_start_count += 1
         self.address = f"{self.host}:{base_port}"
         self.start_nodes(
             len(self.node_names), base_port, f"--listen-host={self.host}", "--threads=2",

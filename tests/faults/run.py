@@ -129,6 +129,8 @@ def record_simulated_cluster(options, stack):
     failures = clients.finish_workloads()
     injected_names = {fault["name"] for fault in read_json_lines(directory / FAULT_FILE_NAME)}
     failures += [f"no {name} fault occurred" for name in set(options.faults) - injected_names]
+    failures += [f"the router of {machine.name} crashed" for machine in cluster.machines
+                 if machine.count_router_crashes()]
     return failures + [f"the node {name} crashed" for injector in injectors
                        for name in injector.find_crashed_nodes()]
 

@@ -1,12 +1,16 @@
 """Short runs of tests/faults/run.py."""
 
+import os
+import signal
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
-from harness import EXECUTABLE, IS_SANITIZED, REPOSITORY_ROOT
-from network import are_namespaces_available
+from harness import EXECUTABLE, IS_SANITIZED, REPOSITORY_ROOT, wait_until
+from machines import Machine, SimulatedCluster
+from network import LoopbackNetwork, are_namespaces_available
 
 pytestmark = pytest.mark.slow
 requires_namespaces = pytest.mark.skipif(not are_namespaces_available(),
@@ -25,6 +29,17 @@ def run_fault_test(alate, *options):
          f"--base-port={alate.allocate_ports(3)}", *SMALL_LOAD_OPTIONS, *options],
         env=alate.environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_a_router_crash_without_a_log_message_is_detected(alate):
+    directory, network = alate.create_path("history"), LoopbackNetwork()
+    directory.mkdir()
+    with closing(SimulatedCluster(network, directory, alate.allocate_ports(1))) as cluster:
+        machine = Machine("m0", 1, EXECUTABLE, directory, network)
+        cluster.start_machine(machine)
+        assert machine.count_router_crashes() == 0
+        os.kill(machine.get_pids()["router"], signal.SIGKILL)
+        wait_until(lambda: machine.count_router_crashes() == 1)
 
 
 def test_kills_and_pauses_break_no_guarantee(alate):
