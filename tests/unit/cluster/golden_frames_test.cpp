@@ -6,7 +6,8 @@
 // are counted.
 //
 // A line of the snapshot file is the kind, a hash of all its frames, and its shortest frame. It
-// covers the rare kinds too, but a change of timing replaces it.
+// covers the rare kinds too. It cannot tell a change of timing from one of an encoding, so both
+// need a new wire version.
 
 #include <xxhash.h>
 
@@ -113,10 +114,7 @@ class FrameSurvey {
 TEST(GoldenFrames, MatchTheWireVersion) {
   FrameSurvey survey;
   const std::string snapshot = survey.format_snapshot();
-  EXPECT_EQ(snapshot, read_wire_golden_file("snapshot.txt", snapshot))
-      << "if only the timing has changed, delete the snapshot file and run the test to create it; "
-         "otherwise "
-      << kWireChangeAdvice;
+  EXPECT_EQ(snapshot, read_wire_golden_file("snapshot.txt", snapshot)) << kWireChangeAdvice;
   std::string actual;
   for (const auto& [kind, samples] : survey.samples)
     actual += fmt::format("{} {}\n", kind, survey.format_pattern(kind));
