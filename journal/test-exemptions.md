@@ -9,7 +9,7 @@ since, compared each with the code and narrowed W10, W11, W18, W20, W21 and W23.
 | --- | --- |
 | An isolated put is `not-applied` | `datasets_test.cpp` |
 | A sleeping client: a spawn that has not started, the crash of a sender's node | `test_client_sleep.py` |
-| Every kind of frame that the simulator sends is pinned | `GoldenFrames` and `check_wire_version.sh`. **Gap:** rare kinds are only in the snapshot, which may be replaced without a new wire version. |
+| Every kind of frame that the simulator sends is pinned | `GoldenFrames` and `check_wire_version.sh`. The snapshot, which has the rare kinds, cannot be replaced without a new wire version either. The cost is that a change of timing needs one. |
 | The count of names shrinks only under sanitizers; leaked descriptors | `test_quotas.py`; `test_connection_guards.py` |
 
 ## The gaps
@@ -20,16 +20,16 @@ since, compared each with the code and narrowed W10, W11, W18, W20, W21 and W23.
 | W3 | CI runs 300 seeds. Rare failures have scripted tests. | The README lists those that still fail. |
 | W4-W7 | Every operation is timed, also one that never returns. A failed job needs the loss of the quorum. | Two outages within 5 s count as simultaneous: see W23. |
 | W8 | Closed: cells have no replicas. | |
-| W10 | A client's task may fail only without any server, a group's join without half of the cluster, and a lookup also "if a node with members of the group is unreachable". Puts, drops and listings are checked. Each excuse ends 5 s after its outage. | **Wider than a promise:** random catalog failures excuse every storage error and suspend the 15 s limit while they last. So do outages of two machines. Also one [open bug](bug-cluster-restart-omits-client-group-members.md). |
+| W10 | A client's task may fail only without any server, a group's join without half of the cluster, and a lookup also "if a node with members of the group is unreachable". Puts, drops and listings are checked. Each excuse ends 5 s after its outage. | A storage error is excused if a catalog request, of any node, was lost during the operation. A read is excused by the outage of two machines, which can have both holders, and a put, drop or listing only by more than CAT3 tolerates: two of up to four machines, or three of more. Also one [open bug](bug-cluster-restart-omits-client-group-members.md). |
 | W11 | Checked in every seed, also for cells. A second report of a loss needs a further outage. | The first may come at any time after an outage, since "the sender's next `send` to that pid raises". So may those to a process that has been on its client. |
 | W12-W14 | Watches and cell operations are timed under all faults, also after a move. | "A watcher that is migrating sees the report when it resumes." A drained process counts as on any server until its next event. |
 | W15 | Lost ticks are bounded by the failure's duration and the unreachable positions. | "A message in a mailbox dies with the receiver". |
 | W16, W17, W24 | **Unchanged.** | A benchmark that misses a target exits with 0, CI runs the three scenarios at a small scale, and the integration tests' timeout is 120 s. |
 | W18 | A paused sender, a receiver that is closing or never started, and a disturbed spawn all need a report. | A message "to a process that has exited is dropped". Those to the sender's own client wait: "the sender sees no error". An outage of under 5 s needs no report if the receiver closes in it. |
-| W20 | Only a client that the home does not know may lose a reference, after a holder's exit. | "The exception is a client that has never been in contact with the home". Its 5 s are not measured. |
+| W20 | Only a client that the home does not know may lose a reference, after a holder's exit. | "The exception is a client that has never been in contact with the home". A collection within 5 s of the exit is not excused. |
 | W21 | In a client's pair partition an operation ends in 5 s. One on its own client's cell ends in 5 minutes. A paused watcher is timed from its resumption. | A relayed watch may stay in effect. "Its own work waits for it for 5 minutes". |
 | W22 | Clients know only the first servers' addresses. `StrandedClient` has scripted tests. | |
-| W23 | No fault excuses a stale group. Joins, leaves and lookups are separate operations with their own needs. A client in a minority must finish its maps. Each addition has its own digit. A run also fails if a node has vanished. | A node-down up to 5 s after a fault, since reports come "within 5 seconds". A crash of a router is found only by its log text. A map with effects may fail with any server: a task is rerun "unless it is pinned or has begun an outside effect". |
+| W23 | No fault excuses a stale group. Joins, leaves and lookups are separate operations with their own needs. A client in a minority must finish its maps. Each addition has its own digit. A run also fails if a node has vanished. | A node-down up to 5 s after a fault, since reports come "within 5 seconds". A router that starts more often than the faults explain has crashed. A map with effects may fail with any server: a task is rerun "unless it is pinned or has begun an outside effect". |
 
 `test_fault_checkers.py`, `exemption_test.cpp` and `RandomScenarioTest` show that the checks can fail. Those of members, puts and lookups
 failed on the unchanged code:

@@ -76,7 +76,10 @@ void SimulatedCatalog::fail_request(const Request& request, bool was_sent) {
   const CatalogFailure failure{was_sent && request.is_write ? kUnknown : kNotApplied,
                                "the catalog has no quorum"};
   const Duration remaining = std::max<Duration>(request.deadline - network_.get_now(), {});
-  complete_request(request, {.failure = failure}, network_.draw_duration({}, remaining));
+  const Duration delay = network_.draw_duration({}, remaining);
+  if (quorum_.has_access(node_))
+    quorum_.last_failure_time = std::max(quorum_.last_failure_time, network_.get_now() + delay);
+  complete_request(request, {.failure = failure}, delay);
 }
 
 void SimulatedCatalog::complete_request(const Request& request, const CatalogResult& result,

@@ -29,6 +29,8 @@ class SimulatedQuorum {
   Duration request_timeout = kCatalogTimeout - std::chrono::seconds(1);
   /// That a request or its reply is lost although the node has access.
   double failure_probability = 0;
+  /// When the caller of the last request that was lost in that way sees it fail.
+  Instant last_failure_time;
 
  private:
   SimulatedNetwork& network_;

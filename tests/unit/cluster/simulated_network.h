@@ -42,6 +42,7 @@ class SimulatedNode final : private PacketSink {
   Membership membership;
   RequestService requests;
   bool is_crashed = false;
+  Instant crash_time;
   bool is_paused = false;
   bool is_stalled = false;
   /// This node's clock advances by 1 + clock_drift seconds per second. Set it before time passes.
@@ -84,7 +85,9 @@ class SimulatedNetwork {
   const std::vector<std::unique_ptr<SimulatedNode>>& get_nodes() const { return nodes_; }
 
   /// Stops `node` silently and for good. A restart is add_node() with the same name.
-  void crash_node(SimulatedNode& node) { node.is_crashed = true; }
+  void crash_node(SimulatedNode& node) {
+    if (!std::exchange(node.is_crashed, true)) node.crash_time = now_;
+  }
   /// Stops `node` after it has announced its exit.
   void stop_node(SimulatedNode& node);
   /// Packets for a paused node are queued.

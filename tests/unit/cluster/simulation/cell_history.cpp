@@ -7,6 +7,9 @@ namespace alate {
 
 using enum ProxyReply::Status;
 
+/// The time that a client has to reach a home after the death of the node that forwarded a grant.
+constexpr Duration kHomeContactTimeout = std::chrono::seconds(5);
+
 size_t CellHistory::record_start(const SimulatedNode& caller, GlobalId cell, GlobalId target,
                                  bool is_write) {
   pending_indexes_.insert(operations_.size());
@@ -55,7 +58,8 @@ void CellHistory::record_collection(GlobalId cell, bool has_moved) {
   record.must_be_unused = true;
   record.has_moved = has_moved;
   for (const auto& [id, holder] : record.holders) {
-    if (!holder->is_crashed) continue;
+    if (!holder->is_crashed || network_.get_now() < holder->crash_time + kHomeContactTimeout)
+      continue;
     for (const auto& other : record.holders) {
       if (other.second->endpoint.has_exited(id)) record.has_exited_holder = true;
     }

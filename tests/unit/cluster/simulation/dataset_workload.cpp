@@ -91,7 +91,7 @@ class DatasetWorkload final : public Workload {
         own.superseded_count = std::max(own.superseded_count.value_or(0), opposite_count);
       if (!failure || failure->kind == FailureKind::kInvalidName) return;
       ++world_.node_down_count;
-      history_.check(faults_.may_lack_majority(node.get_member().id, start_time),
+      history_.check(faults_.may_lack_write_quorum(node.get_member().id, start_time),
                      "datasets: a put or a drop failed although its caller had a quorum");
     };
   }
@@ -138,9 +138,9 @@ class DatasetWorkload final : public Workload {
         "", [=, this, &node, &dataset, start_time = network_.get_now(),
              must_exist = track_existence(dataset)](const DatasetStore::ListResult& result) {
           finish();
-          history_.check(
-              result.index() == 0 || faults_.may_lack_majority(node.get_member().id, start_time),
-              "datasets: a listing failed although its caller had a quorum");
+          history_.check(result.index() == 0 ||
+                             faults_.may_lack_write_quorum(node.get_member().id, start_time),
+                         "datasets: a listing failed although its caller had a quorum");
           if (result.index() != 0 || !must_exist()) return;
           history_.check(
               std::ranges::count(*std::get<0>(result), dataset.name, &ListedDataset::name) == 1,

@@ -38,6 +38,10 @@ class FaultInjector {
   bool may_lack_majority(NodeId node, Instant start) const {
     return (exceeds_one_failure_ || is_affected(node)) && outages_.has_storage_outage(node, start);
   }
+  /// The same for a put, a drop or a listing.
+  bool may_lack_write_quorum(NodeId node, Instant start) const {
+    return may_lack_majority(node, start) && outages_.has_write_outage(node, start);
+  }
 
  private:
   enum class Fault : uint8_t;

@@ -37,11 +37,14 @@ void OutageHistory::sample_nodes() {
       extend_interval(node_outages_[member.id], {},
                       node->has_resumed_since(previous_time) ? Duration() : interval);
     }
-    if (!node->is_crashed && (quorum_.failure_probability > 0 || !quorum_.has_access(*node)))
+    if (!node->is_crashed && !quorum_.has_access(*node))
       extend_interval(quorum_outages_[member.id], {}, interval);
   }
   for (const auto& [name, server] : list_latest_servers()) {
-    if (previous_time == Instant()) seed_names_.insert(name);
+    if (previous_time == Instant()) {
+      seed_names_.insert(name);
+      seed_machines_.insert(server->membership.get_self().machine);
+    }
     if (!is_serving(*server)) extend_interval(server_outages_[name], {}, interval);
   }
   for (const std::string& machine : list_unavailable_machines())
@@ -87,10 +90,7 @@ bool OutageHistory::has_outage(const std::set<NodeId>& nodes, Instant start) con
   return false;
 }
 
-bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
-  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start) ||
-      quorum_.failure_probability > 0)
-    return true;
+std::set<std::string> OutageHistory::list_denied_machines(NodeId node, Instant start) const {
   std::set<std::string> machines = list_unavailable_machines();
   for (const auto& server : network_.get_nodes()) {
     const Member& member = server->membership.get_self();
@@ -99,7 +99,20 @@ bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
          has_recent_interval(link_outages_, make_link_key(node, member.id), start)))
       machines.insert(member.machine);
   }
-  if (machines.size() != 1) return machines.size() > 1;
+  return machines;
+}
+
+bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
+  return has_write_outage(node, start) || list_denied_machines(node, start).size() > 1;
+}
+
+bool OutageHistory::has_write_outage(NodeId node, Instant start) const {
+  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start) ||
+      quorum_.last_failure_time >= start)
+    return true;
+  const std::set<std::string> machines = list_denied_machines(node, start);
+  if (machines.empty()) return false;
+  if (machines.size() > (seed_machines_.size() >= 5 ? 2 : 1)) return true;
   bool has_partitioned_pair = false;
   for (const auto& first : network_.get_nodes()) {
     for (const auto& second : network_.get_nodes()) {

@@ -30,6 +30,9 @@ class OutageHistory {
   /// or the disk of each of two machines, which can have every copy of a value. The
   /// outage of one machine suffices if no two of the others reach each other.
   bool has_storage_outage(NodeId node, Instant start) const;
+  /// The same for an operation that needs no stored value, and so tolerates the outage of two of
+  /// five or more machines.
+  bool has_write_outage(NodeId node, Instant start) const;
   /// Whether `node` has been denied every server whose address the clients are given, each at some
   /// time since `start`.
   bool is_denied_all_servers(NodeId node, Instant start) const;
@@ -50,6 +53,8 @@ class OutageHistory {
   std::map<std::string, const SimulatedNode*> list_latest_servers() const;
   /// Whether `node` has reached `server` at all times since `start`.
   bool has_reached_server(NodeId node, const SimulatedNode& server, Instant start) const;
+  /// The machines whose disk or one of whose servers `node` has been denied since `start`.
+  std::set<std::string> list_denied_machines(NodeId node, Instant start) const;
   /// The machines with a server that is now stopped, draining or joining.
   std::set<std::string> list_unavailable_machines() const;
 
@@ -57,6 +62,7 @@ class OutageHistory {
   const SimulatedNetwork& network_;
   Instant sample_time_;
   std::set<std::string> seed_names_;  // The servers of the first sample.
+  std::set<std::string> seed_machines_;
   std::map<NodeId, Interval> node_outages_;
   std::map<std::pair<NodeId, NodeId>, Interval> link_outages_;
   std::map<NodeId, Interval> quorum_outages_;
