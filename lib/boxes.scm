@@ -133,3 +133,32 @@
     (if reads
         (lambda arguments (%inherit-reads! reads) (apply procedure arguments))
         procedure)))
+
+;;; The same for the `arguments` of an `apply`, whose first or last element is the procedure.
+(define (%attach-reads-to-first arguments . sources)
+  (if (pair? arguments)
+      (cons (apply %attach-captured-reads (car arguments) sources) (cdr arguments))
+      arguments))
+
+(define (%attach-reads-to-last arguments . sources)
+  (if (list? arguments)
+      (reverse (apply %attach-reads-to-first (reverse arguments) sources))
+      arguments))
+
+;;; Makes the task of `thunk` check its stores of literals against the reads of its parent's tests.
+(define (%attach-guard-reads thunk . sources)
+  (let ((reads (apply %encode-captured-reads thunk sources)))
+    (if reads
+        (lambda () (%inherit-guard-reads! reads) (thunk))
+        thunk)))
+
+;;; `thunk` applies an atomic `min` or `max` to the shared `cell`, with an operand that depends on a
+;;; read of it. That form then raises if another process has written `cell` since the last read.
+(define (%call-checking-operand cell thunk)
+  (let ((version (%get-last-read-version cell)))
+    (if version
+        (let ((content (%variable-ref cell)))
+          (dynamic-wind (lambda () (%begin-operand-check! cell version content))
+                        thunk
+                        %end-operand-check!))
+        (thunk))))

@@ -2,6 +2,7 @@
 
 #include "compiler/builtin_library.h"
 #include "compiler/checked_stores.h"
+#include "compiler/guarded_thunks.h"
 #include "compiler/message_reads.h"
 #include "compiler/optimizer.h"
 
@@ -191,7 +192,10 @@ class CellConversion {
 Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin,
                             SetterValues setter_values) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
-  if (origin == CodeOrigin::kProgram) attach_message_reads(arena, *expression, cells);
+  if (origin == CodeOrigin::kProgram) {
+    mark_guarded_thunks(arena, *expression);
+    attach_message_reads(arena, *expression, cells);
+  }
   const bool has_stores = add_store_checks(arena, expression, cells, origin, setter_values);
   remove_guard_markers(*expression);
   if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));

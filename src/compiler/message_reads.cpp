@@ -35,15 +35,62 @@ bool is_map_name(std::string_view name) {
          name == "dataset-sum";
 }
 
-/// Returns the index of the operand that the call `expression` runs in other processes, or 0.
+/// Whether the built-in `name` runs its last argument in a new process or task.
+bool is_spawn_name(std::string_view name) {
+  return name == "spawn" || name == "spawn-link" || name == "spawn-monitor" ||
+         name == "spawn-daemon" || name == "async" || name == "with-dataset";
+}
+
+/// Whether the value of `expression` may be a built-in whose name satisfies `predicate`.
+bool may_be_builtin(const Expression& expression, bool (*predicate)(std::string_view)) {
+  check_stack_depth(expression.position);
+  if (expression.kind == kIf) {
+    return may_be_builtin(*expression.operands[1], predicate) ||
+           may_be_builtin(*expression.operands[2], predicate);
+  }
+  const BuiltinDefinition* builtin = expression.kind == kBuiltin ? expression.builtin : nullptr;
+  if (expression.kind == kGlobalReference && !expression.global->is_assigned)
+    builtin = expression.global->parameter_uses.aliased_builtin;
+  return builtin && predicate(remove_clause_index(builtin->name));
+}
+
+bool is_apply_call(const Expression& expression) {
+  return remove_clause_index(get_called_builtin_name(expression)) == "apply" &&
+         expression.operands.size() > 2;
+}
+
+/// Returns the index of the operand that the call `expression` runs in other processes, or 0. It
+/// may be the list of an `apply` that has that procedure.
 size_t find_procedure_index(const Expression& expression) {
-  const std::string_view name = remove_clause_index(get_called_builtin_name(expression));
-  if (name == "spawn" || name == "spawn-link" || name == "spawn-monitor" ||
-      name == "spawn-daemon" || name == "async" || name == "with-dataset")
-    return expression.operands.size() - 1;
-  if (name == "apply" && expression.operands.size() > 3 && expression.operands[1]->kind == kBuiltin)
-    return is_map_name(expression.operands[1]->builtin->name) ? 2 : 0;
-  return is_map_name(name) && expression.operands.size() > 1 ? 1 : 0;
+  if (expression.kind != kCall || expression.get_arguments().empty()) return 0;
+  const size_t callee_index = is_apply_call(expression) ? 1 : 0;
+  const Expression& callee = *expression.operands[callee_index];
+  const size_t last_index = expression.operands.size() - 1;
+  if (may_be_builtin(callee, is_spawn_name)) return last_index;
+  if (may_be_builtin(callee, is_map_name)) return callee_index + 1;
+  if (callee.kind == kBuiltin || callee_index > 0) return 0;
+  // A procedure that is given such a built-in and then a lambda presumably applies one to the
+  // other.
+  for (size_t index = 1; index < last_index; ++index) {
+    const Expression& argument = *expression.operands[index];
+    if (!may_be_builtin(argument, is_spawn_name) && !may_be_builtin(argument, is_map_name))
+      continue;
+    const auto lambda = std::find_if(
+        expression.operands.begin() + static_cast<ptrdiff_t>(index), expression.operands.end(),
+        [](const Expression* operand) { return operand->is_lambda(); });
+    return lambda == expression.operands.end() ? 0 : lambda - expression.operands.begin();
+  }
+  return 0;
+}
+
+/// Whether `value` reads boxes in a loop, as a sum over a list of boxes does.
+bool reads_boxes_in_loop(const Expression& value) {
+  return contains_expression(value, [](const Expression& loop) {
+    const bool is_loop = loop.is_loop || loop.kind == kFix || calls_arguments_synchronously(loop);
+    return is_loop && contains_expression(loop, [](const Expression& part) {
+             return part.kind == kBuiltin && part.builtin->name == "unbox";
+           });
+  });
 }
 
 /// Returns that operand and those after it, which are the lists of a map.
@@ -53,7 +100,8 @@ std::span<Expression*> get_task_operands(Expression& expression) {
 }
 
 bool sends_argument(const ParameterSummary& summary) {
-  return std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
+  return !summary.task_parameter_objects.empty() ||
+         std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
 }
 
 /// Whether `expression` is the statement of a `parameterize` that installs the new bindings.
@@ -149,7 +197,15 @@ class MessageRewriter {
         procedure.is_lambda() && count_sent_operands(procedure) > kMaxSentOperandCount;
     Variable* outer_clock =
         std::exchange(entry_clock_, is_large ? builder.make_variable("clock") : nullptr);
+    Variable* outer_parameterization = std::exchange(
+        parameterization_reads_,
+        procedure.name.empty() || is_in_task_ || list_task_parameter_objects(procedure).empty()
+            ? nullptr
+            : builder.make_variable("reads"));
     rewrite_expression(procedure, scope);
+    if (parameterization_reads_)
+      bind_argument_reads(procedure, kParameterizationIndex, parameterization_reads_);
+    parameterization_reads_ = outer_parameterization;
     if (entry_clock_)
       procedure.get_body() =
           builder.make_let({entry_clock_}, {make_read_clock_load(builder)}, procedure.get_body());
@@ -183,6 +239,7 @@ class MessageRewriter {
     /// Whether a new process captures the value. A message omits the reads of a procedure that is
     /// called as a value, or else each result of a generic worker would carry all reads of its job.
     bool is_captured = false;
+    bool overwrites_box = false;  ///< Whether that process may overwrite a box.
     /// Set for an argument of the next iteration of a loop. The variables up to this
     /// Initializer::depth are not followed.
     std::optional<size_t> loop_depth;
@@ -305,6 +362,14 @@ class MessageRewriter {
     });
   }
 
+  /// Whether a task that the callee of `call` starts stores a parameter that `bindings` names.
+  bool stores_parameter_in_task(const Expression& call, const Expression& bindings) const {
+    const auto objects = parameter_uses_.summarize_call(call).task_parameter_objects;
+    return !objects.empty() && contains_expression(bindings, [&](const Expression& part) {
+      return objects.contains(part.global);
+    });
+  }
+
   /// If new processes in `expression` depend on its parameter bindings or on its test, binds that
   /// to one of `implicit_captures_`.
   void bind_implicit_capture(Expression& expression) {
@@ -314,13 +379,17 @@ class MessageRewriter {
         guards_store_in_task(expression)) {
       value = expression.operands.data();
     } else if (expression.kind == kSequence && binds_parameters(*expression.operands[0]) &&
-               contains_expression(expression, starts_processes)) {
+               contains_expression(expression, [&](const Expression& part) {
+                 return starts_processes(part) ||
+                        stores_parameter_in_task(part, *expression.operands[0]);
+               })) {
       value = &expression.operands[0]->operands[1];
     }
     if (!value) return;
     const ExpressionBuilder builder(arena_, expression.position);
     Variable* variable = builder.make_variable("capture");
     implicit_captures_.push_back(variable);
+    (expression.kind == kIf ? captured_tests_ : captured_bindings_).push_back(variable);
     Expression* initializer = std::exchange(*value, builder.make_reference(variable));
     expression = *builder.make_let({variable}, {initializer}, arena_.create(expression));
   }
@@ -408,6 +477,14 @@ class MessageRewriter {
     return std::ranges::count(procedure_->variables, variable) > 0;
   }
 
+  /// Returns the sources that a new process would inherit from `variables`.
+  std::vector<Expression*> list_variable_sources(const ExpressionBuilder& builder,
+                                                 const std::vector<const Variable*>& variables,
+                                                 Scope& scope) {
+    Initializer constant{builder.make_constant(kFalse)};
+    return list_sources(constant, scope, {.is_captured = true}, variables);
+  }
+
   /// Passes the sources of each argument that the callee of `call` sends.
   void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) {
     const bool is_recursive = summary.procedure_name == procedure_->name;
@@ -427,6 +504,13 @@ class MessageRewriter {
           std::back_inserter(
               parameter_sources[std::min(index, summary.rest_index.value_or(index))]));
     }
+    std::vector<const Variable*> bindings = captured_bindings_;
+    std::erase_if(bindings, [&](const Variable* variable) {
+      const Expression* value = scope.contains(variable) ? scope.at(variable).value : nullptr;
+      return !value || !stores_parameter_in_task(call, *value);
+    });
+    if (!bindings.empty())
+      parameter_sources[kParameterizationIndex] = list_variable_sources(builder, bindings, scope);
     std::vector<Expression*> statements;
     for (const auto& [index, sources] : parameter_sources) {
       if (sources.empty()) continue;
@@ -448,15 +532,34 @@ class MessageRewriter {
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> sources;
     std::vector<const Variable*> inputs = implicit_captures_;
+    const bool overwrites_box = std::ranges::any_of(
+        parameter_uses_.summarize_procedure(*call.operands[index]).overwritten_cells,
+        &CellName::is_box);
     for (Initializer& argument : std::span(arguments).subspan(index - 1))
       std::ranges::copy(
-          list_sources(argument, scope, {.is_captured = true}, std::exchange(inputs, {})),
+          list_sources(argument, scope, {.is_captured = true, .overwrites_box = overwrites_box},
+                       std::exchange(inputs, {})),
           std::back_inserter(sources));
+    if (parameterization_reads_) sources.push_back(builder.make_reference(parameterization_reads_));
     if (sources.empty()) return;
+    const auto guard_sources = call.is_guarded
+                                   ? list_variable_sources(builder, captured_tests_, scope)
+                                   : std::vector<Expression*>();
+    std::string_view name = "%attach-captured-reads";
+    if (is_apply_call(call) && index + 1 == call.operands.size()) {
+      name = may_be_builtin(*call.operands[1], is_map_name) ? "%attach-reads-to-first"
+                                                            : "%attach-reads-to-last";
+    }
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
+    procedure = make_attachment(
+        builder, builder.make_builtin_call(name, {arena_.create(*procedure)}), sources, procedure);
+    if (guard_sources.empty()) return;
+    Variable* thunk = builder.make_variable("thunk");
     Expression* attachment =
-        builder.make_builtin_call("%attach-captured-reads", {arena_.create(*procedure)});
-    procedure = make_attachment(builder, attachment, sources, procedure);
+        builder.make_builtin_call("%attach-guard-reads", {builder.make_reference(thunk)});
+    procedure = builder.make_let(
+        {thunk}, {procedure},
+        make_attachment(builder, attachment, guard_sources, builder.make_reference(thunk)));
   }
 
   /// Binds the variables of `initializer`, which is operand `index` of the kLet `binding`.
@@ -526,12 +629,44 @@ class MessageRewriter {
     reads = builder.make_if(reads, call, builder.make_constant(kFalse));
   }
 
+  /// Adds to `summary` the reads of the procedures that `value` passes to a callee that calls them.
+  void add_thunk_reads(Expression& value, ReadSummary& summary) const {
+    if (!summary.has_unknown_callee) return;
+    visit_expressions(value, [&](const Expression& call) {
+      for (Expression* procedure : list_called_arguments(call)) {
+        ReadSummary reads = named_reads_.summarize_evaluation(
+            *ExpressionBuilder(arena_, call.position).make_call(procedure),
+            ReadFilter::kResultOnly);
+        summary.cells.merge(reads.cells);
+        summary.callees.merge(reads.callees);
+      }
+    });
+  }
+
+  /// Adds the reads from before their first send of the boxes in the sequences that `initializer`
+  /// names.
+  void add_element_reads(const Initializer& initializer, const Scope& scope, Sources& sources) {
+    const ExpressionBuilder builder(arena_, initializer.value->position);
+    for (const Variable* variable : list_free_variables(*initializer.value)) {
+      if (!scope.contains(variable) || variable->is_assigned || labels_.contains(variable) ||
+          unshared_read_budget_ == 0)
+        continue;
+      --unshared_read_budget_;
+      auto* sequence = const_cast<Variable*>(variable);
+      ++sequence->reference_count;
+      sources.arguments.push_back(builder.make_builtin_call(
+          "%find-element-reads",
+          {builder.make_reference(sequence), builder.make_reference(initializer.end)}));
+    }
+  }
+
   /// The cells that `initializer` reads itself are named, because the read of an unshared cell is
   /// not logged.
-  void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) const {
+  void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) {
     const ExpressionBuilder builder(arena_, initializer.value->position);
     ReadSummary summary =
         named_reads_.summarize_evaluation(*initializer.value, ReadFilter::kResultOnly);
+    if (!sources.is_captured) add_thunk_reads(*initializer.value, summary);
     // The REPL may compile the first `set!` of a top-level variable later.
     const bool has_unnamed_reads =
         summary.has_unknown_callee &&
@@ -554,6 +689,8 @@ class MessageRewriter {
       sources.cells.push_back(*cell);
     });
     if (!sources.names_cells || entry_clock_) return;
+    if (sources.overwrites_box && initializer.end && reads_boxes_in_loop(*initializer.value))
+      add_element_reads(initializer, scope, sources);
     for (const CellName& cell : summary.cells) {
       if (may_be_cell(cell) && !summary.callees.contains(cell.global))
         sources.unshared_reads.emplace_back(cell, initializer.end);
@@ -693,6 +830,10 @@ class MessageRewriter {
   Variable* entry_clock_ = nullptr;        ///< Null unless it exceeds kMaxSentOperandCount.
   bool is_in_task_ = false;  ///< Whether it is part of the procedure of a new process or task.
   std::vector<const Variable*> implicit_captures_;  ///< Each counts for the tasks in its scope.
+  std::vector<const Variable*> captured_tests_;     ///< Those of them that are tests.
+  std::vector<const Variable*> captured_bindings_;  ///< Those of them that bind parameter objects.
+  /// Holds the sources of the caller's parameter bindings, if the tasks of the procedure need them.
+  Variable* parameterization_reads_ = nullptr;
   VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
   std::unordered_map<const Variable*, Label> labels_;
   std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.

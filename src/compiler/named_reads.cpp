@@ -15,20 +15,6 @@ constexpr std::string_view kProcedureParameters[] = {
     "handler",  "less?",    "make-tail", "mapper",  "predicate", "procedure",
     "producer", "receiver", "same?",     "stop?",   "successor", "thunk"};
 
-/// Whether the library procedure that `call` calls takes a procedure as operand `index`.
-bool is_procedure_operand(const Expression& call, size_t index) {
-  Arena arena;
-  const auto is_procedure = [](const Syntax& formals, size_t position) {
-    return position < formals.items.size() &&
-           std::ranges::count(kProcedureParameters, formals.items[position]->text) > 0;
-  };
-  const SyntaxSpan definition = call.operands[0]->builtin->form->read_syntax(arena).items;
-  if (!definition.back()->has_head("case-lambda")) return is_procedure(*definition[1], index);
-  return std::ranges::any_of(definition.back()->items.subspan(1), [&](const Syntax* clause) {
-    return is_procedure(*clause->items[0], index - 1);
-  });
-}
-
 /// Each writes to the current output port if it has no more than that number of arguments.
 constexpr std::pair<std::string_view, size_t> kOutputProcedures[] = {
     {"display", 1},    {"write", 1},   {"write-string", 1},
@@ -152,6 +138,19 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
 }
 
 }  // namespace
+
+bool is_procedure_operand(const Expression& call, size_t index) {
+  Arena arena;
+  const auto is_procedure = [](const Syntax& formals, size_t position) {
+    return position < formals.items.size() &&
+           std::ranges::count(kProcedureParameters, formals.items[position]->text) > 0;
+  };
+  const SyntaxSpan definition = call.operands[0]->builtin->form->read_syntax(arena).items;
+  if (!definition.back()->has_head("case-lambda")) return is_procedure(*definition[1], index);
+  return std::ranges::any_of(definition.back()->items.subspan(1), [&](const Syntax* clause) {
+    return is_procedure(*clause->items[0], index - 1);
+  });
+}
 
 bool forces_promise(const Expression& expression) {
   return expression.kind == kBuiltin &&

@@ -21,6 +21,9 @@ enum class ReadFilter : uint8_t {
                     ///< that.
 };
 
+/// Whether the library procedure that `call` calls takes a procedure as operand `index`.
+bool is_procedure_operand(const Expression& call, size_t index);
+
 /// Whether `expression` is a built-in that calls the thunk of a promise.
 bool forces_promise(const Expression& expression);
 

@@ -15,16 +15,141 @@ Expression* find_result(Expression* expression) {
   return expression;
 }
 
-/// Returns the lambda that is the value of `expression`, or nullptr.
-Expression* find_result_lambda(Expression* expression) {
+/// Returns the kLambda or kCaseLambda that is the value of `expression`, or nullptr.
+Expression* find_result_procedure(Expression* expression) {
   Expression* result = find_result(expression);
-  return result->is_lambda() ? result : nullptr;
+  return is_procedure_kind(result->kind) ? result : nullptr;
 }
 
 bool calls_only_builtins(const Expression& lambda) {
   return !contains_expression(lambda, [](const Expression& part) {
     return part.kind == kCall && part.operands[0]->kind != kBuiltin;
   });
+}
+
+/// Returns the part of `summary` that describes a call with `argument_count`.
+ParameterSummary select_clause(ParameterSummary summary, size_t argument_count) {
+  for (ParameterSummary& clause : summary.clauses) {
+    if (clause.rest_index ? argument_count >= clause.required_count
+                          : argument_count == clause.required_count)
+      return std::move(clause);
+  }
+  return summary.clauses.empty() ? std::move(summary) : ParameterSummary{CalleeKind::kKnown};
+}
+
+/// A summary of a top-level variable outlives the local variables of its definition.
+void remove_local_names(ParameterSummary& summary) {
+  const auto remove_names = [](std::set<CellName>& cells) {
+    if (std::erase_if(cells, [](const CellName& cell) { return cell.variable; }) > 0)
+      cells.insert(kUnnamedBox);
+  };
+  for (auto& [index, use] : summary.uses) remove_names(use.stored_cells);
+  remove_names(summary.overwritten_cells);
+  for (ParameterSummary& clause : summary.clauses) remove_local_names(clause);
+}
+
+/// Whether `expression` uses `variable` other than by calling it before `expression` returns.
+bool may_escape(const Variable* variable, const Expression& expression) {
+  check_stack_depth(expression.position);
+  if (expression.variable == variable) return true;
+  if (is_procedure_kind(expression.kind)) {
+    return contains_expression(expression,
+                               [&](const Expression& part) { return part.variable == variable; });
+  }
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    const Expression& operand = *expression.operands[index];
+    if (!may_escape(variable, operand)) continue;
+    const bool is_called =
+        expression.kind == kCall && (index == 0 || (calls_arguments_synchronously(expression) &&
+                                                    is_procedure_operand(expression, index)));
+    if (!is_called) return true;
+    if (operand.kind != kLocalReference &&
+        (!operand.is_lambda() || may_escape(variable, *operand.operands.back())))
+      return true;
+  }
+  return false;
+}
+
+std::set<size_t> list_called_parameters(Expression& lambda) {
+  VariableSet callees;
+  visit_expressions(lambda, [&](const Expression& part) {
+    callees.insert(find_called_variable(part));
+    if (!calls_arguments_synchronously(part)) return;
+    for (const Expression* argument : part.get_arguments()) callees.insert(argument->variable);
+  });
+  std::set<size_t> indexes;
+  for (size_t index = 0; index + lambda.has_rest < lambda.variables.size(); ++index) {
+    const Variable* parameter = lambda.variables[index];
+    if (callees.contains(parameter) && !may_escape(parameter, *lambda.get_body()))
+      indexes.insert(index);
+  }
+  return indexes;
+}
+
+/// Returns the only store of `lambda` if it is an ExtremumUpdate.
+std::optional<ExtremumUpdate> find_extremum_update(Expression& lambda) {
+  std::vector<const Expression*> stores;
+  visit_expressions(lambda, [&](const Expression& part) {
+    if (is_non_atomic_store(part)) stores.push_back(&part);
+  });
+  if (stores.size() != 1 || lambda.has_rest) return std::nullopt;
+  const Expression& value = *stores[0]->operands.back();
+  const std::optional<CellName> cell = find_stored_cell(*stores[0]);
+  const std::string_view name = get_called_builtin_name(value);
+  if (!cell || (name != "min" && name != "max") || value.get_arguments().size() != 2)
+    return std::nullopt;
+  const auto find_index = [&](const Variable* variable) -> std::optional<size_t> {
+    const auto parameter = std::ranges::find(lambda.variables, variable);
+    if (parameter == lambda.variables.end() || variable->is_assigned) return std::nullopt;
+    return parameter - lambda.variables.begin();
+  };
+  const size_t cell_position = find_read_cell(*value.operands[1]) == cell ? 1 : 2;
+  const std::optional<size_t> index = find_index(value.operands[3 - cell_position]->variable);
+  const std::optional<size_t> box_index = find_index(cell->variable);
+  if (find_read_cell(*value.operands[cell_position]) != cell || !index ||
+      (!cell->global && !box_index))
+    return std::nullopt;
+  return ExtremumUpdate{*index, {nullptr, cell->global, cell->is_box}, box_index};
+}
+
+/// `form` defines a top-level variable as `procedure`.
+ParameterSummary summarize_definition(Expression& form, Expression& procedure,
+                                      SetterValues setter_values) {
+  ParameterSummary summary =
+      ParameterUseAnalysis(form, setter_values).summarize_procedure(procedure);
+  remove_local_names(summary);
+  if (!procedure.is_lambda()) return summary;
+  summary.called_parameters = list_called_parameters(procedure);
+  summary.task_parameter_objects = list_task_parameter_objects(procedure);
+  summary.is_leaf = is_leaf_procedure(procedure);
+  if (summary.is_leaf) summary.extremum_update = find_extremum_update(procedure);
+  return summary;
+}
+
+/// Whether `expression` is a literal that has the name of a store.
+bool quotes_store(const Expression& expression) {
+  if (expression.kind != kLiteral) return false;
+  std::unordered_set<const Syntax*> visited;
+  for (std::vector pending{expression.datum}; !pending.empty();) {
+    const Syntax* datum = pending.back();
+    pending.pop_back();
+    if (datum->is_identifier() && (datum->text == "set!" || datum->text == "set-box!")) return true;
+    if (!datum->items.empty() && visited.insert(datum).second)
+      std::ranges::copy(datum->items, std::back_inserter(pending));
+  }
+  return false;
+}
+
+/// Whether `forms` may create a setter with `eval`, after their own calls have been compiled.
+bool may_evaluate_store(const std::vector<Expression*>& forms) {
+  const auto contains = [&](const auto& predicate) {
+    return std::ranges::any_of(
+        forms, [&](const Expression* form) { return contains_expression(*form, predicate); });
+  };
+  return contains([](const Expression& part) {
+           return part.kind == kBuiltin && part.builtin->name == "eval";
+         }) &&
+         contains(quotes_store);
 }
 
 std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
@@ -64,7 +189,7 @@ Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
   return builder.make_if(
       has_reads,
       builder.make_builtin_call(
-          parameter_index == kGuardParameterIndex ? "%take-guard-reads" : "%take-argument-reads",
+          parameter_index >= kGuardParameterIndex ? "%take-guard-reads" : "%take-argument-reads",
           make_key_arguments(builder, *this)),
       builder.make_constant(kFalse));
 }
@@ -77,6 +202,39 @@ bool is_overwriting_store(const Expression& expression) {
   });
 }
 
+bool is_leaf_procedure(const Expression& lambda) {
+  return calls_only_builtins(lambda) && !contains_expression(lambda, starts_processes);
+}
+
+std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda) {
+  std::set<const GlobalVariable*> objects;
+  const auto add_object = [&](const Expression& call) {
+    if (call.kind != kCall || !call.get_arguments().empty()) return;
+    const Expression& callee = *call.operands[0];
+    if (callee.kind == kGlobalReference && !callee.global->is_assigned &&
+        callee.global->parameter_uses.callee_kind == CalleeKind::kValue)
+      objects.insert(callee.global);
+  };
+  visit_expressions(lambda, [&](Expression& call) {
+    if (!starts_processes(call)) return;
+    visit_expressions(*get_sent_operands(call)[0], [&](const Expression& store) {
+      if (is_overwriting_store(store)) visit_expressions(*store.operands.back(), add_object);
+    });
+  });
+  return objects;
+}
+
+std::vector<Expression*> list_called_arguments(const Expression& call) {
+  std::vector<Expression*> arguments;
+  if (call.kind != kCall) return arguments;
+  const Expression& callee = *call.operands[0];
+  if (callee.kind != kGlobalReference || callee.global->is_assigned) return arguments;
+  for (const size_t index : callee.global->parameter_uses.called_parameters) {
+    if (index < call.get_arguments().size()) arguments.push_back(call.get_arguments()[index]);
+  }
+  return arguments;
+}
+
 ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
     : setter_values_(setter_values) {
   visit_expressions(root, [&](Expression& part) { add_bindings(part); });
@@ -85,13 +243,14 @@ ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter
 }
 
 void ParameterUseAnalysis::add_bindings(Expression& expression) {
+  if (const auto cell = find_read_cell(expression); cell && cell->is_box) read_boxes_.insert(*cell);
   if (expression.kind == kGlobalDefinition || get_called_builtin_name(expression) == "%define!") {
-    for (Expression* operand : expression.operands) add_procedure(find_result_lambda(operand));
+    for (Expression* operand : expression.operands) add_procedure(find_result_procedure(operand));
   }
   if (setter_values_ == SetterValues::kPossible && expression.kind != kLabels &&
       expression.kind != kCaseLambda) {
     for (const Expression* operand : expression.operands) {
-      if (operand->is_lambda()) add_procedure(operand);
+      if (is_procedure_kind(operand->kind)) add_procedure(operand);
     }
   }
   for (size_t index = 0; !expression.is_lambda() && index < expression.variables.size(); ++index) {
@@ -99,7 +258,8 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
     Expression* value = values_[variable].emplace_back(expression.operands[index]);
     if (variable->is_assigned) continue;
     if (get_called_builtin_name(*value) == "box") new_boxes_.insert(variable);
-    if (value->kind == kGlobalReference) aliases_[variable] = value;
+    if (value->kind == kGlobalReference || value->kind == kCaseLambda) aliases_[variable] = value;
+    if (value->kind == kCaseLambda) add_procedure(value);
     if (!value->is_lambda()) continue;
     procedures_[variable] = value;
     if (expression.kind != kLabels) add_procedure(value);
@@ -107,7 +267,10 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
 }
 
 void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
-  if (lambda) parameters_.insert(lambda->variables.begin(), lambda->variables.end());
+  if (!lambda) return;
+  parameters_.insert(lambda->variables.begin(), lambda->variables.end());
+  if (lambda->kind != kCaseLambda) return;
+  for (const Expression* clause : lambda->operands) add_procedure(clause);
 }
 
 void ParameterUseAnalysis::add_flows(Expression& expression) {
@@ -169,7 +332,9 @@ const std::set<CellName>& ParameterUseAnalysis::list_overwritten_cells(Expressio
     if (is_overwriting_store(part)) {
       add_cell(find_stored_cell(part).value_or(kUnnamedBox));
     } else if (part.kind == kCall && part.operands[0]->operands.empty()) {
-      std::ranges::for_each(summarize_procedure(*part.operands[0]).overwritten_cells, add_cell);
+      const ParameterSummary summary =
+          select_clause(summarize_procedure(*part.operands[0]), part.get_arguments().size());
+      std::ranges::for_each(summary.overwritten_cells, add_cell);
     }
   });
   return overwritten_cells_[&lambda] = std::move(cells);
@@ -178,6 +343,7 @@ const std::set<CellName>& ParameterUseAnalysis::list_overwritten_cells(Expressio
 ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
   ParameterSummary summary{CalleeKind::kKnown, std::string(lambda.name)};
   if (lambda.has_rest) summary.rest_index = lambda.variables.size() - 1;
+  summary.required_count = lambda.variables.size() - lambda.has_rest;
   summary.overwritten_cells = list_overwritten_cells(lambda);
   std::optional<std::vector<const Variable*>> free_variables;
   const auto is_visible = [&](const Variable* variable) {
@@ -205,9 +371,23 @@ ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) cons
   return summary;
 }
 
+ParameterSummary ParameterUseAnalysis::summarize_case_lambda(Expression& procedure) const {
+  ParameterSummary summary{.callee_kind = CalleeKind::kKnown, .rest_index = 0};
+  bool takes_reads = false;
+  for (Expression* lambda : procedure.operands) {
+    const ParameterSummary& clause = summary.clauses.emplace_back(summarize_lambda(*lambda));
+    takes_reads |= !clause.uses.empty() || !clause.overwritten_cells.empty();
+    for (const auto& [index, use] : clause.uses) {
+      for (const CellName& cell : use.stored_cells) summary.uses[0].stored_cells.insert(cell);
+    }
+  }
+  return takes_reads ? summary : ParameterSummary{CalleeKind::kValue};
+}
+
 ParameterSummary ParameterUseAnalysis::summarize_procedure(Expression& procedure) const {
   Expression& result = *find_result(&procedure);
   if (result.is_lambda()) return summarize_lambda(result);
+  if (result.kind == kCaseLambda) return summarize_case_lambda(result);
   if (result.kind == kBuiltin) return {.callee_kind = CalleeKind::kKnown};
   if (result.kind == kGlobalReference && !result.global->is_assigned)
     return result.global->parameter_uses;
@@ -222,6 +402,7 @@ ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) co
   if (call.kind != kCall) return {};
   const size_t callee_index = find_callee_index(call);
   ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
+  if (callee_index == 0) summary = select_clause(std::move(summary), call.get_arguments().size());
   if (summary.callee_kind == CalleeKind::kUndefined ||
       (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
     summary.rest_index = 0;
@@ -260,7 +441,10 @@ void ParameterUseAnalysis::add_argument_cells(const Expression& call,
     summary.overwritten_cells.insert(boxes.begin(), boxes.end());
   for (auto& [index, use] : summary.uses) {
     std::set<CellName>& cells = use.stored_cells;
-    if (cells.contains(kAnyCell)) cells.insert(setter_cells.begin(), setter_cells.end());
+    if (cells.contains(kAnyCell)) {
+      cells.insert(setter_cells.begin(), setter_cells.end());
+      std::ranges::set_intersection(boxes, read_boxes_, std::inserter(cells, cells.end()));
+    }
     if (cells.contains(kUnnamedBox)) cells.insert(boxes.begin(), boxes.end());
   }
 }
@@ -279,11 +463,15 @@ bool ParameterUseAnalysis::has_setter_value(Expression& expression, bool is_esca
     Expression& operand = *expression.operands[index];
     bool escapes = true;
     if (is_binding && index < expression.variables.size()) {
-      escapes = !procedures_.contains(expression.variables[index]);
+      const Variable* variable = expression.variables[index];
+      escapes =
+          !procedures_.contains(variable) && (operand.kind != kCaseLambda || variable->is_assigned);
+    } else if (expression.kind == kCaseLambda) {
+      escapes = false;
     } else if (is_binding) {
       escapes = is_escaping;
     } else if (expression.kind == kGlobalDefinition) {
-      escapes = is_escaping || expression.global->is_assigned || !find_result_lambda(&operand);
+      escapes = is_escaping || expression.global->is_assigned || !find_result_procedure(&operand);
     } else if (expression.kind == kCall) {
       escapes = index > find_callee_index(expression) && !(calls_lambdas && operand.is_lambda());
     }
@@ -319,21 +507,19 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
                                       SetterValues setter_values) {
   const std::vector<Expression*> definitions = sort_definitions(forms);
   for (Expression* form : definitions) {
-    form->global->parameter_uses = {find_result_lambda(form->operands[0]) ? CalleeKind::kKnown
-                                                                          : CalleeKind::kValue};
+    Expression* value = form->operands[0];
+    form->global->parameter_uses = {
+        .callee_kind = find_result_procedure(value) ? CalleeKind::kKnown : CalleeKind::kValue,
+        .aliased_builtin = value->kind == kBuiltin ? value->builtin : nullptr};
   }
   for (Expression* form : definitions) {
-    Expression* lambda = find_result_lambda(form->operands[0]);
-    if (!lambda) continue;
-    ParameterSummary summary = ParameterUseAnalysis(*form, setter_values).summarize_lambda(*lambda);
-    // The summary outlives the local variables of `form`.
-    const auto remove_local_names = [](std::set<CellName>& cells) {
-      if (std::erase_if(cells, [](const CellName& cell) { return cell.variable; }) > 0)
-        cells.insert(kUnnamedBox);
-    };
-    for (auto& [index, use] : summary.uses) remove_local_names(use.stored_cells);
-    remove_local_names(summary.overwritten_cells);
-    form->global->parameter_uses = std::move(summary);
+    Expression* procedure = find_result_procedure(form->operands[0]);
+    if (!procedure) continue;
+    ParameterSummary& summary = form->global->parameter_uses;
+    summary = summarize_definition(*form, *procedure, setter_values);
+    // One clause of a `case-lambda` may pass its arguments to another.
+    for (size_t round = 1; round < summary.clauses.size(); ++round)
+      summary = summarize_definition(*form, *procedure, setter_values);
   }
   const auto has_setter_value = [&](Expression* form) {
     // At the REPL, a later input may pass the defined procedure to one that is compiled before it.
@@ -341,7 +527,8 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
     return ParameterUseAnalysis(*form, SetterValues::kPossible)
         .has_setter_value(*form, is_escaping);
   };
-  if (setter_values == SetterValues::kNone && std::ranges::any_of(forms, has_setter_value))
+  if (setter_values == SetterValues::kNone &&
+      (std::ranges::any_of(forms, has_setter_value) || may_evaluate_store(forms)))
     return summarize_parameter_uses(forms, SetterValues::kPossible);
   return setter_values;
 }

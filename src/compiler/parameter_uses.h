@@ -21,6 +21,9 @@ inline constexpr std::string_view kArgumentReadsName = "%argument-reads";
 /// The ArgumentReadKey::parameter_index of the guard reads.
 inline constexpr size_t kGuardParameterIndex = size_t{1} << 20;
 
+/// The same for the reads behind the bindings of an enclosing `parameterize`.
+inline constexpr size_t kParameterizationIndex = kGuardParameterIndex + 1;
+
 enum class ArgumentReadKind : uint8_t {
   kForStore,    ///< Read sets of node/cell_access_log.h.
   kForMessage,  ///< Sources of builtins/sharing/read_attachment.cpp.
@@ -42,8 +45,7 @@ struct ArgumentReadKey {
   ArgumentReadKind kind;
 };
 
-/// A flow-insensitive analysis of one top-level form. It does not follow a parameter of a
-/// `case-lambda`.
+/// A flow-insensitive analysis of one top-level form.
 class ParameterUseAnalysis {
  public:
   /// Finds no use.
@@ -71,6 +73,7 @@ class ParameterUseAnalysis {
   std::unordered_set<const Variable*> find_parameters(Expression& expression) const;
 
  private:
+  ParameterSummary summarize_case_lambda(Expression& procedure) const;
   /// Adds the cells that the arguments of `call` name, for a callee that does not name its cell.
   void add_argument_cells(const Expression& call, ParameterSummary& summary) const;
   const std::set<CellName>& list_overwritten_cells(Expression& lambda) const;
@@ -82,9 +85,10 @@ class ParameterUseAnalysis {
 
   SetterValues setter_values_ = SetterValues::kNone;
   std::unordered_map<const Variable*, Expression*> procedures_;
-  std::unordered_map<const Variable*, Expression*> aliases_;  ///< Of top-level variables.
+  std::unordered_map<const Variable*, Expression*> aliases_;  ///< Also of a `case-lambda`.
   std::unordered_set<const Variable*> parameters_;
   std::unordered_set<const Variable*> new_boxes_;
+  std::set<CellName> read_boxes_;  ///< Those that `root` passes to `unbox`.
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
   std::unordered_map<const Variable*, ParameterUse> uses_;
   mutable std::unordered_map<const Expression*, std::set<CellName>> overwritten_cells_;
@@ -92,6 +96,15 @@ class ParameterUseAnalysis {
 
 /// Whether `expression` is a store, other than an atomic form, whose value does not name its cell.
 bool is_overwriting_store(const Expression& expression);
+
+/// Whether `lambda` calls only built-ins, and starts no process.
+bool is_leaf_procedure(const Expression& lambda);
+
+/// Returns ParameterSummary::task_parameter_objects for `lambda`.
+std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda);
+
+/// Returns the arguments of `call` that its top-level callee uses only by calling them.
+std::vector<Expression*> list_called_arguments(const Expression& call);
 
 /// Returns the index of the operand of `call` that is the called procedure: 1 for `apply`, else 0.
 size_t find_callee_index(const Expression& call);

@@ -72,6 +72,13 @@ enum class CalleeKind : uint8_t {
   kKnown,
 };
 
+/// An atomic `min` or `max` of a cell and a parameter.
+struct ExtremumUpdate {
+  size_t operand_index;
+  CellName cell;                    ///< A top-level one, unless there is a `box_index`.
+  std::optional<size_t> box_index;  ///< Of the parameter that is the cell.
+};
+
 struct ParameterSummary {
   CalleeKind callee_kind = CalleeKind::kUndefined;
   std::string procedure_name;
@@ -79,6 +86,18 @@ struct ParameterSummary {
   std::map<size_t, ParameterUse> uses;  ///< By the index of the parameter.
   /// The cells that a call may overwrite, also in the procedures that it calls by name.
   std::set<CellName> overwritten_cells;
+  size_t required_count = 0;
+  /// Those of a `case-lambda`, for which the other fields describe a call of any clause.
+  std::vector<ParameterSummary> clauses;
+
+  // The remaining fields are set only for a top-level variable.
+  std::set<size_t> called_parameters;  ///< The indexes of those that it uses only by calling them.
+  /// The parameter objects whose values the tasks that it starts store in cells.
+  std::set<const GlobalVariable*> task_parameter_objects;
+  std::optional<ExtremumUpdate> extremum_update;
+  bool is_leaf = false;  ///< Whether it calls only built-ins, and starts no process.
+  /// The built-in that it is another name for, if it is one.
+  const BuiltinDefinition* aliased_builtin = nullptr;
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.

@@ -32,6 +32,18 @@ Value get_inherited_reads_key() {
   return key;
 }
 
+Value get_guard_reads_key() {
+  static const Value key = intern_permanent_symbol("%inherited-guard-reads");
+  return key;
+}
+
+TaskReads decode_local_reads(const CallContext& call, Value key) {
+  TaskReads reads;
+  const Value trailer = call.get_process_local(key);
+  if (!trailer.is_false()) parse_read_trailer(get_raw_bytes(trailer), reads);
+  return reads;
+}
+
 /// `hashes` is a ring buffer with the cell of each recent last read, by its `time`.
 uint64_t& get_recent_hash(std::span<uint64_t> hashes, int64_t time) {
   return hashes[time / 2 & (hashes.size() - 1)];
@@ -405,10 +417,19 @@ void CellAccessLog::inherit_reads(CallContext& call, Value trailer) {
 }
 
 TaskReads CellAccessLog::list_inherited_reads(const CallContext& call) {
-  TaskReads reads;
-  const Value trailer = call.get_process_local(get_inherited_reads_key());
-  if (!trailer.is_false()) parse_read_trailer(get_raw_bytes(trailer), reads);
-  return reads;
+  return decode_local_reads(call, get_inherited_reads_key());
+}
+
+void CellAccessLog::inherit_guard_reads(CallContext& call, Value trailer) {
+  call.set_process_local(get_guard_reads_key(), trailer);
+}
+
+std::optional<int64_t> CellAccessLog::find_inherited_guard_version() const {
+  if (entry_->has_stored_literal) return std::nullopt;
+  const TaskReads reads = decode_local_reads(call_, get_guard_reads_key());
+  const auto read = reads.find(entry_->cell_hash);
+  if (read == reads.end()) return std::nullopt;
+  return read->second < 0 ? -1 : read->second + entry_->own_write_count;
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {

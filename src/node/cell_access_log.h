@@ -82,6 +82,10 @@ class CellAccessLog {
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
   static void inherit_reads(CallContext& call, Value trailer);
   static TaskReads list_inherited_reads(const CallContext& call);
+  /// `trailer` is a bytevector with the reads of the tests around the start of this task.
+  static void inherit_guard_reads(CallContext& call, Value trailer);
+  /// As find_expected_version, for those reads, until the task has stored a literal.
+  std::optional<int64_t> find_inherited_guard_version() const;
   /// Returns the reads of the running process, which is a task. Those of the cells that `result`
   /// reaches include reads from before the cells were shared.
   static TaskReads export_reads(const CallContext& call, Value result = kFalse);

@@ -143,25 +143,56 @@ void visit_taken_indexes(const CodeDefinition& code, const Visitor& visit) {
   }
 }
 
+using IndexBuffer = boost::container::small_vector<int64_t, 4>;
+
+/// Returns the indexes of the entries that `code` takes for the stores of an argument.
+IndexBuffer list_store_indexes(const CodeDefinition& code, size_t argument_index, bool is_spread) {
+  const int64_t first_index =
+      2 * static_cast<int64_t>(std::min<size_t>(argument_index, code.required_count));
+  IndexBuffer indexes;
+  visit_taken_indexes(code, [&](int64_t index) {
+    if (index % 2 == 0 && (index == first_index || (index > first_index && is_spread)))
+      indexes.push_back(index);
+  });
+  return indexes;
+}
+
+/// Returns a clause of the `case-lambda` `callee` that can receive the argument, if all such
+/// clauses take the same entries. An entry that the called clause left would reach a later call.
+const CodeDefinition* find_common_clause(ClosureRef callee, size_t argument_index, bool is_spread) {
+  const CodeDefinition* result = nullptr;
+  for (size_t index = 0; index < callee.get_free_count(); ++index) {
+    const Value clause = callee.get_free_variable(index);
+    if (!clause.is_closure()) return nullptr;
+    const CodeDefinition& code = ClosureRef(clause).get_code().get_definition();
+    if (!code.has_rest && code.required_count < argument_index + (is_spread ? 0 : 1)) continue;
+    if (result && list_store_indexes(code, argument_index, is_spread) !=
+                      list_store_indexes(*result, argument_index, is_spread))
+      return nullptr;
+    result = &code;
+  }
+  return result;
+}
+
 /// Adds only entries that `callee` takes, since another procedure may have the same name.
-void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Value is_spread,
+void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Value spread_flag,
                       RestArguments parts) {
   if (!callee.is_closure()) return;
-  const CodeDefinition& code = ClosureRef(callee).get_code().get_definition();
+  const bool is_spread = !spread_flag.is_false();
+  const CodeDefinition* code = &ClosureRef(callee).get_code().get_definition();
+  if (code->is_dispatcher) code = find_common_clause(ClosureRef(callee), argument_index, is_spread);
+  if (!code) return;
   static const Value kEmptyName = intern_permanent_symbol("");
-  const Value name = code.name.is_false() ? kEmptyName : code.name;
-  const int64_t rest_index = 2 * int64_t{code.required_count};
-  const int64_t first_index = std::min(2 * static_cast<int64_t>(argument_index), rest_index);
-  visit_taken_indexes(code, [&](int64_t index) {
-    if (index % 2 != 0 || index < first_index || (index > first_index && is_spread.is_false()))
-      return;
+  const Value name = code->name.is_false() ? kEmptyName : code->name;
+  const int64_t rest_index = 2 * int64_t{code->required_count};
+  for (const int64_t index : list_store_indexes(*code, argument_index, is_spread)) {
     const UnlimitedAllocation allocation(call.get_heap());  // A retry would lose `other_chains`.
     const Value key = Value::from_fixnum(index);
     ValueBuffer chains = list_chains(parts);
     const Value other_chains = index == rest_index ? take_argument_reads(call, name, key) : kFalse;
     if (!other_chains.is_false()) append_chains(kFalse, other_chains, chains);
     put_entry(call, name, key, chains);
-  });
+  }
 }
 
 Value merge_sources(Heap& heap, RestArguments sources) {
@@ -185,8 +216,8 @@ constexpr Builtin kArgumentReadBuiltins[] = {
      invoke_builtin<merge_sources>},
     {kTakeSignature, "Returns a vector of the reads that the caller has passed, or #f.",
      invoke_builtin<take_argument_reads>},
-    {"(%take-guard-reads procedure-name index)", "The same for the tests around the call.",
-     invoke_builtin<take_argument_reads>},
+    {"(%take-guard-reads procedure-name index)",
+     "The same for the tests or bindings around the call.", invoke_builtin<take_argument_reads>},
 };
 
 const BuiltinTopic kTopic("Boxes", kArgumentReadBuiltins, BuiltinEffect::kComputes);

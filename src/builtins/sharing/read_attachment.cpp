@@ -46,6 +46,25 @@ Value find_earlier_read(CallContext& call, Value cell, Value end) {
   return source.is_false() ? cell : source;
 }
 
+/// Returns a vector of the results of find_unshared_read for the first boxes of `sequence`, or #f.
+Value find_element_reads(CallContext& call, Value sequence, Value end) {
+  std::vector<Value> sources;
+  const auto add_element = [&](Value element) {
+    if (!is_shared_cell(element) && !has_read_flag(element)) return;
+    const Value source = find_unshared_read(call, element, end);
+    if (!source.is_false()) sources.push_back(source);
+  };
+  if (VectorRef::matches(sequence)) {
+    const auto slots = VectorRef(sequence).get_slots();
+    std::ranges::for_each(slots.first(std::min(slots.size(), kMaxCapturedReadCount)), add_element);
+  }
+  for (size_t count = 0; sequence.is_pair() && count < kMaxCapturedReadCount; ++count) {
+    add_element(get_car(sequence));
+    sequence = get_cdr(sequence);
+  }
+  return sources.empty() ? kFalse : call.get_heap().make_object(ObjectType::kVector, sources);
+}
+
 Value filter_cell(Value value) {
   return is_shared_cell(value) || has_read_flag(value) ? value : kFalse;
 }
@@ -112,6 +131,10 @@ void inherit_reads(CallContext& call, BytevectorRef reads) {
   CellAccessLog::inherit_reads(call, reads);
 }
 
+void inherit_guard_reads(CallContext& call, BytevectorRef reads) {
+  CellAccessLog::inherit_guard_reads(call, reads);
+}
+
 Value attach_result_reads(CallContext& call, Value value) {
   share_reached_cells(call.get_heap(), value);
   return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call, value));
@@ -130,6 +153,9 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
     {"(%find-unshared-read cell end)",
      "As `%find-earlier-read`, but returns #f for a shared `cell` without such a read.",
      invoke_builtin<find_unshared_read>},
+    {"(%find-element-reads sequence end)",
+     "As `%find-unshared-read`, for the first elements of a list or vector.",
+     invoke_builtin<find_element_reads>},
     {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
      invoke_builtin<filter_cell>},
     {"(%peek-global thunk)", "As `%filter-cell`, for the only top-level variable of `thunk`.",
@@ -143,6 +169,8 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<encode_captured_reads>},
     {"(%inherit-reads! reads)", "Makes `reads` the last reads of the cells that are not used yet.",
      invoke_builtin<inherit_reads>},
+    {"(%inherit-guard-reads! reads)", "Makes this task's stores of literals depend on `reads`.",
+     invoke_builtin<inherit_guard_reads>},
     {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
      invoke_builtin<attach_result_reads>},
 };

@@ -1,5 +1,5 @@
 ;; CELL7, docs/shared-cells.md: a store that depends on a read of its cell is atomic, or raises.
-;; Code that was compiled before any setter existed passes no reads to a procedure value.
+;; The setter is a value that `eval` creates after its caller has been compiled.
 ;; case: severity=1 nodes=3
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define total (box 0))
