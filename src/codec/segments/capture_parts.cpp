@@ -18,6 +18,10 @@ constexpr size_t kMaxContentSize = size_t{64} << 20;
 /// GraphCopy::get_cell_segment_count counts paths. It grows exponentially if the elements of a
 /// rebuilt list or tree each keep an earlier version alive, which splitting them off prevents.
 constexpr uint32_t kMinSplitPathCount = uint32_t{1} << 24;
+/// A store that extends an earlier content is split from this size on. Most of it may be replaced
+/// by the next store, and a reader gets each segment whole.
+constexpr size_t kMinSplitChainSize = 1024;
+constexpr size_t kMaxPartSize = 4096;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
@@ -55,6 +59,11 @@ bool points_to_large_segment(Value value) {
                                 segment->get_kind() >= SegmentKind::kCopyOnWrite);
 }
 
+bool points_into_cell_chain(Value value) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(value);
+  return segment != nullptr && is_in_cell_chain(*segment);
+}
+
 class CaptureSplitter {
  public:
   CaptureSplitter(const FlatGraph& graph, std::vector<Value>& storage)
@@ -74,23 +83,14 @@ class CaptureSplitter {
   }
 
   FlatGraph split_content(std::string_view subject, uint32_t cell_segment_count) {
-    constexpr size_t kMaxCandidateCount = 64;
-    std::vector<Value> candidates{graph_.root};
-    for (size_t index = 0; index < std::min(candidates.size(), kMaxCandidateCount); ++index) {
-      if (index > 0 && try_append_small_part(candidates[index])) continue;
-      const std::span<const Value> words = get_object_words(candidates[index]);
-      if (words.size() > kMaxCandidateCount || candidates[index].is_closure()) continue;
-      scan_slots(words, [&](Value slot) {
-        if (is_offset(slot)) candidates.push_back(slot);
-      });
-    }
-    if (words_.empty()) return graph_;
-    SegmentInstance& segment = SegmentInstance::create(words_, SegmentKind::kCellContent, subject);
-    segment.has_identity = true;
-    segment.reached_cell_segment_count = cell_segment_count;
-    for (const size_t index : copied_indexes_)
-      replacements_[index] = resolve_offset(replacements_[index], segment.get_base());
-    return copy_remainder();
+    // The parts that extend an earlier content, such as a history, usually outlive the others.
+    const bool is_in_chain = cell_segment_count != 0;
+    const bool has_links =
+        is_in_chain && try_freeze_small_parts(subject, cell_segment_count, PartSelection::kLinks);
+    const bool has_parts =
+        try_freeze_small_parts(subject, cell_segment_count + has_links,
+                               is_in_chain ? PartSelection::kAll : PartSelection::kData);
+    return has_links || has_parts ? copy_remainder() : graph_;
   }
 
  private:
@@ -99,12 +99,23 @@ class CaptureSplitter {
     Value variable_name;
   };
 
+  enum class PartSelection : uint8_t {
+    kLinks,  ///< Those of less than kMinSplitChainSize that point to an earlier content.
+    kData,   ///< Those without procedures.
+    kAll,
+  };
+
   static bool is_offset(Value value) { return value.is_pointer() && !is_in_shared_space(value); }
   static size_t get_unit_index(Value offset) { return offset.get_bits() / (2 * sizeof(Value)); }
 
   std::span<const Value> get_object_words(Value offset) const {
     const size_t index = 2 * get_unit_index(offset);
     return graph_.words.subspan(index, get_object_word_count(graph_.words[index]));
+  }
+
+  /// contains_frames examines only the segment of the root.
+  bool is_frames(Value slot) const {
+    return has_type(resolve_offset(slot, graph_.words.data()), ObjectType::kFrames);
   }
 
   std::vector<CapturedValue> list_captured_data() const {
@@ -134,27 +145,60 @@ class CaptureSplitter {
     return {root, words_};
   }
 
-  /// Appends to `words_` what `root` reaches, unless that is large or points to a large segment.
-  bool try_append_small_part(Value root) {
-    constexpr size_t kMaxWordCount = 512;
+  /// Puts the selected small parts near the root in one segment. Returns false if there are none.
+  bool try_freeze_small_parts(std::string_view subject, uint32_t cell_segment_count,
+                              PartSelection selection) {
+    constexpr size_t kMaxCandidateCount = 64;
+    constexpr size_t kMaxLinkSearchWordCount = 512;
+    words_.clear();
+    copied_indexes_.clear();
+    std::vector<Value> candidates{graph_.root};
+    for (size_t index = 0; index < std::min(candidates.size(), kMaxCandidateCount); ++index) {
+      if (selection == PartSelection::kLinks && rejected_word_count_ > kMaxLinkSearchWordCount)
+        break;
+      if (index > 0 && try_append_small_part(candidates[index], selection)) continue;
+      const std::span<const Value> words = get_object_words(candidates[index]);
+      if (words.size() > kMaxCandidateCount || candidates[index].is_closure()) continue;
+      scan_slots(words, [&](Value slot) {
+        if (is_offset(slot) && replacements_[get_unit_index(slot)] == kAbsent)
+          candidates.push_back(slot);
+      });
+    }
+    if (words_.empty()) return false;
+    SegmentInstance& segment = SegmentInstance::create(words_, SegmentKind::kCellContent, subject);
+    segment.has_identity = true;
+    segment.reached_cell_segment_count = cell_segment_count;
+    for (const size_t index : copied_indexes_)
+      replacements_[index] = resolve_offset(replacements_[index], segment.get_base());
+    return true;
+  }
+
+  /// Appends to `words_` what `root` reaches, if that is in `selection`, is small and points to no
+  /// large segment.
+  bool try_append_small_part(Value root, PartSelection selection) {
+    const size_t max_word_count =
+        (selection == PartSelection::kLinks ? kMinSplitChainSize : kMaxPartSize) / sizeof(Value);
     const size_t start = words_.size();
     const size_t copied_count = copied_indexes_.size();
     bool is_small = true;
+    bool is_selected = selection != PartSelection::kLinks;
     const auto translate_slot = [&](Value& slot) {
       is_small = is_small && (is_offset(slot) ? words_.size() + get_object_words(slot).size() <=
-                                                    start + kMaxWordCount
+                                                    start + max_word_count
                                               : !points_to_large_segment(slot));
-      // A search for stored procedures and continuations examines only the segment of the root.
-      is_small = is_small && !slot.is_closure();
+      is_small =
+          is_small && !is_frames(slot) && (selection != PartSelection::kData || !slot.is_closure());
+      is_selected = is_selected || points_into_cell_chain(slot);
       if (is_small) slot = translate_value(slot);
     };
-    words_.reserve(start + kMaxWordCount);
+    words_.reserve(start + max_word_count);
     translate_slot(root);
     for (size_t index = start; is_small && index < words_.size();)
       scan_slots(std::span(words_).subspan(std::exchange(index, words_.size())), translate_slot);
-    if (is_small) return true;
+    if (is_small && is_selected) return true;
     for (; copied_indexes_.size() > copied_count; copied_indexes_.pop_back())
       replacements_[copied_indexes_.back()] = kAbsent;
+    rejected_word_count_ += words_.size() - start;
     words_.resize(start);
     return false;
   }
@@ -220,6 +264,7 @@ class CaptureSplitter {
   std::vector<std::vector<Value>> segments_;  ///< The flat words of each frozen part.
   bool is_self_contained_ = true;
   size_t attempt_count_ = 0;
+  size_t rejected_word_count_ = 0;
 };
 
 }  // namespace
@@ -234,8 +279,9 @@ FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& ide
 FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
                         uint32_t cell_segment_count, std::vector<Value>& storage) {
   if (graph.words.empty()) return graph;
+  const size_t min_size = cell_segment_count != 0 ? kMinSplitChainSize : kMinReferencedSize;
   bool needs_split =
-      graph.words.size_bytes() >= kMinReferencedSize || cell_segment_count >= kMinSplitPathCount;
+      graph.words.size_bytes() >= min_size || cell_segment_count >= kMinSplitPathCount;
   if (!needs_split)
     scan_slots(graph.words, [&](Value slot) { needs_split |= points_to_large_segment(slot); });
   if (!needs_split || graph.words.size_bytes() > kMaxContentSize) return graph;

@@ -1,8 +1,6 @@
 ;; A cell holds 20 callbacks. Each step conses one, and a remote `box-update!` deletes the oldest by
-;; `eq?`. The 1,820 stores are below the 2,000 of docs/sending.md#limits, and 21 are reachable.
-;; Hash tables and promises fail too. The control stores vectors.
-;; Probable cause: split_content does not split these elements off, so each keeps a replaced version
-;; of the list alive, until the documented limit on references between stores applies.
+;; `eq?`. The 1,820 stores leave 21 reachable, so no element may keep a replaced list alive.
+;; The control stores vectors.
 ;; case: severity=1 nodes=1
 (define make-element
   (if (get-environment-variable "CASE_CONTROL") vector (lambda (id) (lambda () id))))
