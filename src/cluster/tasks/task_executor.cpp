@@ -352,6 +352,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     }
   }
   for (const AttemptId& id : abandoned) abandon_attempt({id, ResultKind::kAbandoned});
+  resend_results_to_reachable_clients();
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));
   if (drain_guard_.use_count() > 1) remaining.emplace_back("unacknowledged task results");

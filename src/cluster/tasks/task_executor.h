@@ -114,6 +114,9 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   bool may_be_client(NodeId peer) const;
   void keep_unacknowledged_results(NodeId client);
   void keep_result(Result result);
+  /// Returns whether the result of attempt `id` was kept.
+  bool resend_kept_result(const AttemptId& id);
+  void resend_results_to_reachable_clients();
   void handle_resume(NodeId client, ByteReader& reader);
 
   ClusterServices services_;

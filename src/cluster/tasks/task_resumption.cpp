@@ -82,17 +82,32 @@ void TaskExecutor::keep_result(Result result) {
   kept_results_.emplace(id, KeptResult{std::move(result), expiry_timer});
 }
 
+bool TaskExecutor::resend_kept_result(const AttemptId& id) {
+  auto kept = kept_results_.extract(id);
+  if (!kept) return false;
+  services_.endpoint.cancel_timer(kept.mapped().expiry_timer);
+  queue_result(std::move(kept.mapped().result));
+  return true;
+}
+
+// A client that has given an attempt up never asks for its result, and ignores it.
+void TaskExecutor::resend_results_to_reachable_clients() {
+  std::vector<AttemptId> ids;
+  for (const auto& [id, kept] : kept_results_) {
+    if (!services_.endpoint.is_unreachable(id.task.node)) ids.push_back(id);
+  }
+  for (const AttemptId& id : ids) resend_kept_result(id);
+}
+
 // A result that was sent in this epoch arrives first, and the client then ignores the answer.
 void TaskExecutor::handle_resume(NodeId client, ByteReader& reader) {
   std::set<AttemptId> queued_ids;
   for (const Result& result : unsent_results_[client]) queued_ids.insert(result.id);
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, client);
-    if (auto kept = kept_results_.extract(id)) {
-      services_.endpoint.cancel_timer(kept.mapped().expiry_timer);
-      queue_result(std::move(kept.mapped().result));
-    } else if (const auto entry = attempts_.find(id);
-               (entry == attempts_.end() || !entry->second.batch) && !queued_ids.contains(id)) {
+    if (resend_kept_result(id)) continue;
+    if (const auto entry = attempts_.find(id);
+        (entry == attempts_.end() || !entry->second.batch) && !queued_ids.contains(id)) {
       // A process of a killed attempt may have arrived here since, and may get the permit.
       const bool is_lost =
           entry != attempts_.end() || clients_with_expired_results_.contains(client);
