@@ -137,12 +137,14 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   }
 
   void fail_write() {
-    NodeId suspected_node = kNoNode;  // This one, if another writer may reach more stores.
+    bool has_unreachable_store = has_lost_target_;
     for (const auto& [id, store] : store_.stores_.get_stores()) {
       if (store.is_decommissioned || std::ranges::count(targets_, id, &Target::store) > 0) continue;
       reasons_ += "; machine " + store.machine + ": unreachable";
-      suspected_node = context_.endpoint.get_node_id();
+      has_unreachable_store = true;
     }
+    // Another writer may reach more stores.
+    const NodeId suspected_node = has_unreachable_store ? context_.endpoint.get_node_id() : kNoNode;
     finish_write(
         Failure{has_full_disk_ ? FailureKind::kMemoryLimit : FailureKind::kNodeDownNotApplied,
                 fmt::format("cannot write {} bytes to disk on {}{}", record_.size,
@@ -215,6 +217,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     if (failure) {
       reasons_ += "; machine " + target.machine + ": " + failure->message;
       has_full_disk_ |= failure->kind == TransferFailure::Kind::kNoSpace;
+      has_lost_target_ |= failure->kind == TransferFailure::Kind::kNodeDown;
     } else {
       record_.replicas.push_back({target.store, record_.id});
     }
@@ -248,6 +251,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   TimerId grace_timer_;
   std::string reasons_;
   bool has_full_disk_ = false;
+  bool has_lost_target_ = false;  // A store became unreachable during its copy.
 };
 
 UploadId FileStore::generate_upload_id() {

@@ -243,6 +243,17 @@ TEST(Durability, APutUsesOtherMachinesInsteadOfFullOnes) {
   EXPECT_THAT(cluster.list_replicas(), testing::ElementsAre("m2", "m3", "m4"));
 }
 
+TEST(Durability, APutBesideAFullDiskLeavesACoordinatorThatHasJustLostAMachine) {
+  for (size_t source = 1; source < 4; ++source) {
+    DurableCluster cluster(4);
+    cluster.storage.drives.at("m0").capacity_bytes = 0;
+    // A server that is one of the first holders coordinates its own put.
+    TaskNode& caller = *cluster.servers[source];
+    cluster.network.partition_pair(caller.get_id(), cluster.servers[source % 3 + 1]->get_id());
+    EXPECT_EQ(cluster.put_dataset(caller, "a", cluster.value).value_or(Failure()).message, "");
+  }
+}
+
 TEST(Durability, ALeaderCorrectsTheCapacityThatAFormerLeaderPublished) {
   DurableCluster cluster(3);
   const std::string key = make_store_key(kCapacityPrefix, get_simulated_store_id("m0"));
