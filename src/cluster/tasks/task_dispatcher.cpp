@@ -27,6 +27,8 @@ constexpr uint8_t kMaxMisplacedCount = kMisplacedCountBeforeFetch + 3;
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr Duration kPlacementRetryInterval = 50ms;
 constexpr Duration kReconnectionTimeout = 30s;
+// Includes one whole epoch after the return of the network.
+constexpr Duration kClientAnswerTimeout = 2 * kFailureTimeout;
 // Of one map. A brief silence of its entry must not cause a lookup for each task.
 constexpr size_t kMaxEarlyLookupCount = 16;
 constexpr Duration kFailedLookupLifetime = 2s;
@@ -545,12 +547,18 @@ bool TaskDispatcher::is_reconnecting() const {
 bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
   const Endpoint& endpoint = services_.endpoint;
   if (!services_.membership.get_self().is_client || endpoint.has_exited(executor)) return false;
+  if (!endpoint.is_unreachable(executor)) return true;
   const Member* member = services_.membership.find_member(executor);
-  return !endpoint.is_unreachable(executor) ||
-         (is_reconnecting() && member != nullptr && member->is_live());
+  if (!is_reconnecting() || member == nullptr || !member->is_live()) return false;
+  // Gossip reports the failure of a server, but not that of another client.
+  return !member->is_client || endpoint.has_resumed_within(kClientAnswerTimeout) ||
+         endpoint.get_now() < disconnection_time_ + kClientAnswerTimeout;
 }
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
+  if (services_.membership.get_self().is_client &&
+      services_.servers.list_reachable_servers().empty())
+    disconnection_time_ = services_.endpoint.get_now();
   const bool may_resume = may_resume_attempts(peer);
   report_process_losses(peer);
   Bytes resumed_ids;

@@ -142,6 +142,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   /// By the serial of their first task. One that has failed stays until its tasks are cancelled.
   std::map<uint64_t, TaskGroupPtr> groups_;
   uint64_t next_serial_ = 1;
+  Instant disconnection_time_;  ///< Of the last end of an epoch with no reachable server.
   PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
   std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.
   std::map<AttemptId, Dependents> dependents_;

@@ -96,6 +96,29 @@ TEST(TaskOutcomes, ACrashDuringASleepIsReportedWithinFiveSecondsOfItsEnd) {
   EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
 }
 
+TEST(TaskOutcomes, ATaskOnACrashedClientFailsSoonAfterASleep) {
+  TaskCluster cluster(3);
+  TaskNode& executor = cluster.add_client();
+  const auto group = std::make_shared<TaskGroup>();
+  group->pinned_node = executor.get_id();
+  cluster.submit_tasks({1min}, 1, "", group);
+  cluster.network.schedule_event(5s, [&] { cluster.network.crash_node(executor.node); });
+  suspend_client(cluster, {1s, 8s});
+  ASSERT_TRUE(cluster.wait_for_group(group, 12s));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
+}
+
+TEST(TaskOutcomes, ATaskOnAnotherClientSurvivesALateReturnOfTheNetwork) {
+  for (Duration delay = 0s; delay < 25s; delay += 700ms) {
+    TaskCluster cluster(3);
+    const auto group = std::make_shared<TaskGroup>();
+    group->pinned_node = cluster.add_client().get_id();
+    cluster.submit_tasks({.has_effect = 1, .time_after_effect = 5s}, 1, "", group);
+    suspend_client(cluster, {1s, 8s, delay});
+    expect_one_effect_per_task(cluster, group);
+  }
+}
+
 TEST(TaskOutcomes, ACancellationThatIsLostWithItsEpochIsRepeated) {
   TaskCluster cluster(3);
   const TaskGroupPtr group =
