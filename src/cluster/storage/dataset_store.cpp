@@ -304,8 +304,9 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
   const FileRecord& file = record->file;
   CatalogTransaction transaction{{{get_dataset_key(name), file.revision}}};
   add_file_removal(transaction, kDatasetFilePrefix + name);
-  const Tombstone tombstone{record->metadata.digest, file.first_revision, file.user,
-                            record->metadata.has_tombstone};
+  const Tombstone tombstone{
+      record->metadata.digest, file.first_revision, file.user, record->metadata.has_tombstone,
+      std::max(context_.host.get_unix_milliseconds(), record->metadata.put_time)};
   transaction.writes.push_back({get_tombstone_key(name), tombstone.encode()});
   const CompletionCallback finish = [=](std::optional<Failure> failure) {
     // An earlier attempt may have been applied.

@@ -314,10 +314,15 @@ bool FileIndex::needs_adoption(const std::string& key) const {
 bool FileIndex::allows_dataset(const std::string& key, const CatalogEntry& entry) const {
   const DatasetRecordPtr record = DatasetRecord::decode_file(key, find_record(key).value());
   if (!record || !record->metadata.has_tombstone) return false;
+  if (!entry.exists()) return true;
+  if (!entry.key.starts_with(kTombstoneKeyPrefix)) return false;
+  const uint64_t cluster_id = entries_.at(key).marker_cluster_id;
+  // No revision orders the drop and a put in a cluster that was recovered independently.
+  const uint64_t drop_time = Tombstone::decode(entry.value).value_or(Tombstone()).drop_time;
+  if (!history_.has_former_cluster(cluster_id) && record->metadata.put_time != drop_time)
+    return record->metadata.put_time > drop_time;
   // The revision of a tombstone of a later cluster is not comparable with that of a marker.
-  const Revision end_revision = history_.get_end_revision(entries_.at(key).marker_cluster_id);
-  return !entry.exists() || (entry.key.starts_with(kTombstoneKeyPrefix) &&
-                             entry.revision < std::min(record->file.revision, end_revision));
+  return entry.revision < std::min(record->file.revision, history_.get_end_revision(cluster_id));
 }
 
 void FileIndex::adopt_file(const std::string& key,

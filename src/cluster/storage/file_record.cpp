@@ -82,7 +82,8 @@ Bytes Tombstone::encode() const {
   ByteWriter writer(bytes);
   writer.write_varint(first_revision);
   writer.write_bytes(user);
-  if (is_replacement) writer.write_byte(1);
+  if (is_replacement || drop_time != 0) writer.write_byte(is_replacement);
+  if (drop_time != 0) writer.write_varint(drop_time);
   return bytes;
 }
 
@@ -90,7 +91,9 @@ std::optional<Tombstone> Tombstone::decode(ByteView bytes) {
   try {
     ByteReader reader(bytes);
     return Tombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
-                     std::string(reader.read_bytes()), reader.get_remaining() == "\1"};
+                     std::string(reader.read_bytes()),
+                     !reader.is_at_end() && reader.read_byte() == 1,
+                     reader.is_at_end() ? 0 : reader.read_varint()};
   } catch (const DecodeError&) {
     return std::nullopt;
   }

@@ -75,6 +75,8 @@ struct Tombstone {
   Revision first_revision = kAbsentRevision;
   std::string user;
   bool is_replacement = false;  ///< Of an earlier tombstone.
+  /// In Unix milliseconds, and at least the DatasetMetadata::put_time of the dropped record.
+  uint64_t drop_time = 0;
 
   Bytes encode() const;
   static std::optional<Tombstone> decode(ByteView bytes);
