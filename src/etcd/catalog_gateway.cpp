@@ -147,7 +147,10 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
       const PeerRecord& record = own_status.records.at(member.store_id);
       entry.machine = record.machine;
       entry.is_inactive = record.is_inactive;
-      if (peers_.is_refusing(record.address)) entry.contact = CatalogStatus::Contact::kRefused;
+      if (peers_.is_refusing(record.address)) {
+        entry.contact = peers_.may_be_running(record.address) ? CatalogStatus::Contact::kRejected
+                                                              : CatalogStatus::Contact::kRefused;
+      }
     }
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
     const SupervisorStatus& store =

@@ -69,8 +69,12 @@ void PeerNetwork::accept_stream(ReleasedStream stream) {
 void PeerNetwork::handle_stream_header(const StreamConnectionPtr& connection, ByteView header) {
   if (connection->is_closed()) return;
   ByteReader reader(header);
-  const StreamKind kind = read_enum(reader, StreamKind::kClientTunnel);
+  const StreamKind kind = read_enum(reader, StreamKind::kSentinel);
   if (kind == StreamKind::kLink) return add_link(connection, "");
+  if (kind == StreamKind::kSentinel) {
+    connection->send_message({});
+    return connection->receive_messages([](ByteView) {});
+  }
   const auto cluster_id = reader.read_fixed<ClusterId>();
   const auto source = reader.read_fixed<StoreId>();
   const auto target_key = reader.read_fixed<MemberKey>();
@@ -156,6 +160,7 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
   connection->receive_messages([this, link](ByteView message) {
     const auto status = decode_checked_json<SupervisorStatus>(message);
     link->input_time = Clock::now();
+    if (!link->dialed_address.empty()) maintain_sentinel(link->dialed_address, link->store_id == 0);
     link->store_id = status.identity.store_id;
     refusing_addresses_.erase(link->dialed_address);
     member_.handle_peer_status(status, link->dialed_address, link->input_time);
@@ -168,6 +173,24 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
     member_.handle_peer_disconnected(store_id);
     on_change_();
   };
+}
+
+void PeerNetwork::maintain_sentinel(const std::string& address, bool is_new_link) {
+  Sentinel& sentinel = sentinels_[address];
+  if (sentinel.connection != nullptr) {
+    // After a power loss of the peer, the sentinel of its former supervisor is still open.
+    if (!is_new_link && !sentinel.connection->is_closed()) return;
+    sentinel.connection->close();
+  }
+  sentinel = {std::make_shared<StreamConnection>(reactor_)};
+  sentinel.connection->receive_messages([&sentinel](ByteView) { sentinel.is_answered = true; });
+  dial_stream(sentinel.connection, address, StreamKind::kSentinel, 0);
+}
+
+bool PeerNetwork::may_be_running(const std::string& address) const {
+  const auto sentinel = sentinels_.find(address);
+  return sentinel != sentinels_.end() && sentinel->second.is_answered &&
+         !sentinel->second.connection->was_closed_by_peer();
 }
 
 void PeerNetwork::broadcast_status(const SupervisorStatus& status) {

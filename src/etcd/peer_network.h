@@ -14,7 +14,8 @@ namespace alate {
 
 /// A supervisor's TLS connections to those of other stores, which arrive through their routers'
 /// ports. A link carries SupervisorStatus both ways. A tunnel carries one connection of etcd, and
-/// its receiver checks the cluster id and that it runs the member that the dialer means.
+/// its receiver checks the cluster id and that it runs the member that the dialer means. A
+/// sentinel is idle, so the exit of its peer closes it without a reset, which a firewall does not.
 class PeerNetwork {
  public:
   /// Passes statuses to `member`, and then calls `on_change`.
@@ -31,6 +32,8 @@ class PeerNetwork {
   bool is_refusing(const std::string& address) const {
     return refusing_addresses_.contains(address);
   }
+  /// Whether a supervisor at `address` has answered a sentinel, and its host has not closed that.
+  bool may_be_running(const std::string& address) const;
 
   /// Tunnels the local etcd's connections to each other member in `member_list`.
   void listen_for_members(const MemberList& member_list);
@@ -39,18 +42,24 @@ class PeerNetwork {
                                 const SupervisorStatus& voter);
 
  private:
-  enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel };
+  enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel, kSentinel };
   struct Link {
     StreamConnectionPtr connection;
     std::string dialed_address;
     Instant input_time;
     StoreId store_id = 0;
   };
+  struct Sentinel {
+    StreamConnectionPtr connection;
+    bool is_answered = false;
+  };
 
   void dial_stream(const StreamConnectionPtr& connection, const std::string& address,
                    StreamKind kind, MemberKey target_key);
   void handle_stream_header(const StreamConnectionPtr& connection, ByteView header);
   void add_link(const StreamConnectionPtr& connection, const std::string& dialed_address);
+  /// Dials a sentinel, unless `address` has an open one and `is_new_link` is false.
+  void maintain_sentinel(const std::string& address, bool is_new_link);
   /// Splices `connection` with one that `connect` attaches.
   void splice_connection(const StreamConnectionPtr& connection, const ConnectFunction& connect);
   /// Does so once replication with `peer` is allowed.
@@ -65,6 +74,7 @@ class PeerNetwork {
   Bytes status_message_;
   std::list<Link> links_;
   std::map<std::string, Instant> next_dial_times_;
+  std::map<std::string, Sentinel> sentinels_;
   std::set<std::string> refusing_addresses_;
   std::set<std::string> incompatible_addresses_;  // Another secret, wire version or cluster id.
   std::map<std::string, int> listeners_;          // Descriptors by socket name.

@@ -19,7 +19,7 @@ ByteView Stream::receive_bytes() {
   // One buffer per thread, not per stream, keeps an idle connection small.
   thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kReceiveBufferSize);
   const ssize_t size = ::recv(socket_.get(), buffer.get(), kReceiveBufferSize, 0);
-  if (size == 0) throw NetworkError("the peer closed the connection");
+  if (size == 0) throw EndOfStreamError("the peer closed the connection");
   return {buffer.get(), check_transfer_size(size)};
 }
 

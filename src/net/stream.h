@@ -14,6 +14,12 @@ class IncompatiblePeerError : public NetworkError {
   using NetworkError::NetworkError;
 };
 
+/// The peer's host has closed its socket. A reset or a timeout is another NetworkError.
+class EndOfStreamError : public NetworkError {
+ public:
+  using NetworkError::NetworkError;
+};
+
 /// A non-blocking byte stream over a socket; subclasses add TLS or shared memory.
 /// Every method throws NetworkError when the stream has ended.
 class Stream {

@@ -17,6 +17,9 @@ void StreamConnection::close_on_error(const Operation& operation) {
   if (is_closed_) return;
   try {
     operation();
+  } catch (const EndOfStreamError&) {
+    was_closed_by_peer_ = true;
+    close();
   } catch (const NetworkError&) {
     close();
   } catch (const DecodeError&) {

@@ -37,6 +37,8 @@ class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
   void close();
 
   bool is_closed() const { return is_closed_; }
+  /// False after a reset or a timeout.
+  bool was_closed_by_peer() const { return was_closed_by_peer_; }
   /// If false, no byte has left this process.
   bool was_attached() const { return was_attached_; }
   size_t get_unsent_size() const { return output_.get_size(); }
@@ -62,6 +64,7 @@ class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
   bool is_flush_scheduled_ = false;
   bool closes_after_flush_ = false;
   bool is_closed_ = false;
+  bool was_closed_by_peer_ = false;
 };
 
 using StreamConnectionPtr = std::shared_ptr<StreamConnection>;

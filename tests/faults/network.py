@@ -51,6 +51,9 @@ class NamespaceNetwork:
     def _run_script(prefix, script):
         return subprocess.check_output([*prefix, *SHELL_COMMAND, script], text=True)
 
+    def _get_index(self, name):
+        return list(self._addresses).index(name)
+
     def add_host(self, name):
         """Returns the IP address of the new host, and a command prefix that runs on it."""
         index = len(self._addresses)
@@ -75,6 +78,29 @@ class NamespaceNetwork:
         script = "\n".join(
             f"ip rule $action priority {priority} from {self._addresses[source]} "
             f"to {self._addresses[destination]} blackhole" for source, destination in host_pairs)
+        self._run_script(self._gateway_prefix, f"action=add\n{script}")
+        yield
+        self._run_script(self._gateway_prefix, f"action=delete\n{script}")
+
+    @contextmanager
+    def reject_packets(self, host_pairs):
+        """Answers the packets of each (source, destination) in `host_pairs` with TCP resets."""
+        priority = next(self._rule_priorities)
+        commands = []
+        for source, destination in host_pairs:
+            # The firewall is a host that also has the destination's address, and no socket.
+            firewall = f"firewall-{destination}"
+            if firewall not in self._addresses:
+                self._run_script(self.add_host(firewall)[1],
+                                 f"ip address add {self._addresses[destination]}/32 dev lo")
+                self._run_script(self._gateway_prefix, f"""
+                    ip route add default via {self._addresses[firewall]} \
+                        table {1000 + self._get_index(destination)}
+                    for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $path; done""")
+            commands.append(f"ip rule $action priority {priority} iif host{self._get_index(source)}"
+                            f" to {self._addresses[destination]}"
+                            f" lookup {1000 + self._get_index(destination)}")
+        script = "\n".join(commands)
         self._run_script(self._gateway_prefix, f"action=add\n{script}")
         yield
         self._run_script(self._gateway_prefix, f"action=delete\n{script}")

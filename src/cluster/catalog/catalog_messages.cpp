@@ -145,7 +145,7 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     status.members.push_back({reader.read_varint(), read_string(reader),
                               read_enum(reader, CatalogStatus::Role::kLeader), read_flag(reader),
-                              read_enum(reader, CatalogStatus::Contact::kLive),
+                              read_enum(reader, CatalogStatus::Contact::kRejected),
                               reader.read_varint(), read_flag(reader)});
   }
   status.usage = read_store_usage(reader);

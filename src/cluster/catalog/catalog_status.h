@@ -39,6 +39,8 @@ struct CatalogStatus {
     kSilent,   ///< It may be running behind a partition.
     kRefused,  ///< Its machine answers that nothing listens on its port.
     kLive,
+    /// As kRefused, but the supervisor was not seen to exit, so a firewall may be answering.
+    kRejected,
   };
   struct Member {
     StoreId store_id = 0;
