@@ -9,5 +9,6 @@
 - **Limits:** A reused part still keeps its content alive if the part exceeds 4 KB or has a procedure, is not among the 64 objects nearest
   to the root, or if the store copies over 64 MB. Copying the reused part at each store was rejected: a growing list
   would be quadratic, and its elements would lose their identity.
-  `cell_retains_contents_with_large_reused_part` is an expected failure.
+  [A later fix](bug-replaced-parts-break-identity-in-remote-reads.md) splits off a part of any size that extends an earlier content;
+  its case is `cell_retains_contents_with_large_reused_part`.
 - **Test:** `tests/cases/cells/cell_retains_replaced_contents.py`, and `cell_retains_replaced_messages.py`.

@@ -85,12 +85,16 @@ class CaptureSplitter {
   FlatGraph split_content(std::string_view subject, uint32_t cell_segment_count) {
     // The parts that extend an earlier content, such as a history, usually outlive the others.
     const bool is_in_chain = cell_segment_count != 0;
+    splits_all_children_ = cell_segment_count >= kMinSplitPathCount && has_direct_link(graph_.root);
     const bool has_links =
-        is_in_chain && try_freeze_small_parts(subject, cell_segment_count, PartSelection::kLinks);
+        is_in_chain && try_freeze_parts(subject, cell_segment_count, PartSelection::kLinks);
     const bool has_parts =
-        try_freeze_small_parts(subject, cell_segment_count + has_links,
-                               is_in_chain ? PartSelection::kAll : PartSelection::kData);
-    return has_links || has_parts ? copy_remainder() : graph_;
+        try_freeze_parts(subject, cell_segment_count + has_links,
+                         is_in_chain ? PartSelection::kAll : PartSelection::kData);
+    const bool has_large_links =
+        is_in_chain && !has_links &&
+        try_freeze_parts(subject, cell_segment_count + has_parts, PartSelection::kDirectLinks);
+    return has_links || has_parts || has_large_links ? copy_remainder() : graph_;
   }
 
  private:
@@ -100,8 +104,9 @@ class CaptureSplitter {
   };
 
   enum class PartSelection : uint8_t {
-    kLinks,  ///< Those of less than kMinSplitChainSize that point to an earlier content.
-    kData,   ///< Those without procedures.
+    kLinks,        ///< Those of less than kMinSplitChainSize that point to an earlier content.
+    kDirectLinks,  ///< Those of any size whose root points to one.
+    kData,         ///< Those without procedures.
     kAll,
   };
 
@@ -111,6 +116,18 @@ class CaptureSplitter {
   std::span<const Value> get_object_words(Value offset) const {
     const size_t index = 2 * get_unit_index(offset);
     return graph_.words.subspan(index, get_object_word_count(graph_.words[index]));
+  }
+
+  size_t get_max_part_size(PartSelection selection) const {
+    if (selection == PartSelection::kDirectLinks) return 2 * graph_.words.size_bytes();
+    return selection == PartSelection::kLinks ? kMinSplitChainSize : kMaxPartSize;
+  }
+
+  bool has_direct_link(Value offset) const {
+    bool is_found = false;
+    scan_slots(get_object_words(offset),
+               [&](Value slot) { is_found = is_found || points_into_cell_chain(slot); });
+    return is_found;
   }
 
   /// contains_frames examines only the segment of the root.
@@ -145,18 +162,20 @@ class CaptureSplitter {
     return {root, words_};
   }
 
-  /// Puts the selected small parts near the root in one segment. Returns false if there are none.
-  bool try_freeze_small_parts(std::string_view subject, uint32_t cell_segment_count,
-                              PartSelection selection) {
+  /// Puts the selected parts near the root in one segment. Returns false if there are none.
+  bool try_freeze_parts(std::string_view subject, uint32_t cell_segment_count,
+                        PartSelection selection) {
     constexpr size_t kMaxCandidateCount = 64;
     constexpr size_t kMaxLinkSearchWordCount = 512;
     words_.clear();
     copied_indexes_.clear();
+    rejected_word_count_ = 0;
     std::vector<Value> candidates{graph_.root};
     for (size_t index = 0; index < std::min(candidates.size(), kMaxCandidateCount); ++index) {
-      if (selection == PartSelection::kLinks && rejected_word_count_ > kMaxLinkSearchWordCount)
+      if (selection <= PartSelection::kDirectLinks &&
+          rejected_word_count_ > kMaxLinkSearchWordCount)
         break;
-      if (index > 0 && try_append_small_part(candidates[index], selection)) continue;
+      if (index > 0 && try_append_part(candidates[index], selection)) continue;
       const std::span<const Value> words = get_object_words(candidates[index]);
       if (words.size() > kMaxCandidateCount || candidates[index].is_closure()) continue;
       scan_slots(words, [&](Value slot) {
@@ -173,29 +192,32 @@ class CaptureSplitter {
     return true;
   }
 
-  /// Appends to `words_` what `root` reaches, if that is in `selection`, is small and points to no
-  /// large segment.
-  bool try_append_small_part(Value root, PartSelection selection) {
-    const size_t max_word_count =
-        (selection == PartSelection::kLinks ? kMinSplitChainSize : kMaxPartSize) / sizeof(Value);
+  /// Appends to `words_` what `root` reaches, if that is in `selection`. Only a direct link may be
+  /// large, or point to a large segment, which must be in a chain.
+  bool try_append_part(Value root, PartSelection selection) {
+    const bool is_direct_link = selection == PartSelection::kDirectLinks;
+    if (is_direct_link && !splits_all_children_ && !has_direct_link(root)) return false;
+    const size_t max_word_count = get_max_part_size(selection) / sizeof(Value);
     const size_t start = words_.size();
     const size_t copied_count = copied_indexes_.size();
-    bool is_small = true;
+    bool is_allowed = true;
     bool is_selected = selection != PartSelection::kLinks;
     const auto translate_slot = [&](Value& slot) {
-      is_small = is_small && (is_offset(slot) ? words_.size() + get_object_words(slot).size() <=
-                                                    start + max_word_count
-                                              : !points_to_large_segment(slot));
-      is_small =
-          is_small && !is_frames(slot) && (selection != PartSelection::kData || !slot.is_closure());
+      is_allowed =
+          is_allowed &&
+          (is_offset(slot) ? words_.size() + get_object_words(slot).size() <= start + max_word_count
+                           : !points_to_large_segment(slot) ||
+                                 (is_direct_link && points_into_cell_chain(slot)));
+      is_allowed = is_allowed && !is_frames(slot) &&
+                   (selection != PartSelection::kData || !slot.is_closure());
       is_selected = is_selected || points_into_cell_chain(slot);
-      if (is_small) slot = translate_value(slot);
+      if (is_allowed) slot = translate_value(slot);
     };
     words_.reserve(start + max_word_count);
     translate_slot(root);
-    for (size_t index = start; is_small && index < words_.size();)
+    for (size_t index = start; is_allowed && index < words_.size();)
       scan_slots(std::span(words_).subspan(std::exchange(index, words_.size())), translate_slot);
-    if (is_small && is_selected) return true;
+    if (is_allowed && is_selected) return true;
     for (; copied_indexes_.size() > copied_count; copied_indexes_.pop_back())
       replacements_[copied_indexes_.back()] = kAbsent;
     rejected_word_count_ += words_.size() - start;
@@ -265,6 +287,8 @@ class CaptureSplitter {
   bool is_self_contained_ = true;
   size_t attempt_count_ = 0;
   size_t rejected_word_count_ = 0;
+  /// Makes kDirectLinks select any part; see kMinSplitPathCount.
+  bool splits_all_children_ = false;
 };
 
 }  // namespace
