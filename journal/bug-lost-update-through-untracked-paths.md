@@ -22,6 +22,7 @@
   - A message carries the reads of a thunk that a callee only calls.
   - `lost_update_through_later_setter_value`: a file that has `eval` and quotes a store instruments its calls of procedure values. Such a call also did not
     pass a read from before the first send of a box that is one of its arguments.
+  - `lost_update_through_later_repl_setter`: a REPL input of one form that reads a cell instruments its calls of procedure values, also before a setter exists.
 - **Cost of those:** The code, and so the digest, of a procedure with one of these shapes changes. A checked call of a `min` or `max` setter takes two round trips.
 - **Open,** in the expected failure `lost_update_through_untracked_paths`. Each attempt was coded, run and undone:
   - A `box-cas!` test. The attempt logged a successful `box-cas!` as a read. A worker that claims a state with `box-cas!`, sees another process cancel it, and
@@ -32,4 +33,6 @@
 - **Also not followed:**
   - An operand of `+` or `-` that is a parameter. With the rule of `min` and `max`, a single consumer's `(add-pending! (- (min pending 10)))` raised.
     The result of such a form includes the other process's update.
-  - A setter that a later REPL input or loaded file defines. No attempt was coded: it needs the earlier code to be compiled again.
+  - A setter value that is created after a file with its caller was loaded, or whose caller at the REPL reads only through a getter. No attempt was coded: instrumenting
+    every call of a procedure value would change the digests of most higher-order procedures.
+  - A read before the first send, followed by a second read, if neither the cell nor the setter is named in the call of the setter value.

@@ -238,6 +238,12 @@ std::vector<Expression*> list_called_arguments(const Expression& call) {
 ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
     : setter_values_(setter_values) {
   visit_expressions(root, [&](Expression& part) { add_bindings(part); });
+  const auto reads_variable = [](const Expression& part) {
+    return part.kind == kGlobalReference && part.global->is_assigned;
+  };
+  may_call_setter_value_ = setter_values == SetterValues::kPossible ||
+                           (setter_values == SetterValues::kInLaterInput &&
+                            (!read_boxes_.empty() || contains_expression(root, reads_variable)));
   visit_expressions(root, [&](Expression& part) { add_flows(part); });
   visit_expressions(root, [&](Expression& part) { add_uses(part); });
 }
@@ -404,7 +410,7 @@ ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) co
   ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
   if (callee_index == 0) summary = select_clause(std::move(summary), call.get_arguments().size());
   if (summary.callee_kind == CalleeKind::kUndefined ||
-      (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
+      (summary.callee_kind == CalleeKind::kValue && may_call_setter_value_)) {
     summary.rest_index = 0;
     summary.uses[0].stored_cells = {kAnyCell};
   }
@@ -505,6 +511,8 @@ size_t find_callee_index(const Expression& call) {
 
 SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
                                       SetterValues setter_values) {
+  if (setter_values != SetterValues::kPossible)
+    setter_values = forms.size() == 1 ? SetterValues::kInLaterInput : SetterValues::kNone;
   const std::vector<Expression*> definitions = sort_definitions(forms);
   for (Expression* form : definitions) {
     Expression* value = form->operands[0];
@@ -527,7 +535,7 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
     return ParameterUseAnalysis(*form, SetterValues::kPossible)
         .has_setter_value(*form, is_escaping);
   };
-  if (setter_values == SetterValues::kNone &&
+  if (setter_values != SetterValues::kPossible &&
       (std::ranges::any_of(forms, has_setter_value) || may_evaluate_store(forms)))
     return summarize_parameter_uses(forms, SetterValues::kPossible);
   return setter_values;
