@@ -14,9 +14,10 @@
   5. A migration does not wait for a quorum. The member moves within one side of a split, and the former node then exits (689275)
      or servers join the other side (642274).
   6. The member was on a client during the lookup, [after every server had restarted](bug-cluster-restart-omits-client-group-members.md) (606560).
-- **Attempt:** For cause 2, count the caller only if its own hosts have answered. For 3, start the lookup again once it needs a quorum.
-  For 4, count a departed member until the destination has published it. Each passed a scenario test that failed before.
-  The change is commit 2601920d. It is reverted, because the integration and fault tests have not run with it.
-- **Still open:** All six. Counting a machine only with most of its servers would remove cause 1, but one paused server of a
+- **Fix:** For cause 2, count the caller only if its own hosts have answered. For 3, start the lookup again once it needs a quorum.
+  For 4, count a departed member until the destination has published it.
+- **Cost:** While a server is unreachable, a lookup asks every server directly, and can raise on a server that has missed a leave.
+- **Still open:** Causes 1, 5 and 6. Counting a machine only with most of its servers would remove cause 1, but one paused server of a
   machine with two would then cost that machine's vote.
-- **Test:** `build/simulator SEED 1`
+- **Tests:** `JoinKnownOnlyToTheCallerFailsItsLookup`, `CachedRecordsDoNotCountTowardsAQuorum` and
+  `MemberInTransitFromAnUnreachableServerFailsLookups`. Seeds 629354, 639096, 640547, 651262 and 701934 show cause 1.

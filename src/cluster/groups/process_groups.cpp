@@ -183,12 +183,18 @@ void ProcessGroups::record_departure(const std::string& name, const Location& lo
     endpoint_.send_frame(location.route.node, ServiceId::kGroups,
                          encode_fields(FrameType::kConfirmArrival, location), Lane::kNormal, name);
   });
+  // Lookups need this node's route until the destination lists the member, so it is still counted.
+  const GroupBucket bucket = compute_group_bucket(name);
+  update_member_count(bucket, /*is_join=*/true);
   publish_tombstone(name, location, arrive);
-  relay_empty_bucket(compute_group_bucket(name), [] {});
   arrival_table_.call_when_confirmed(name, location.pid, location.route.version, arrive);
   ++unpublished_departure_count_;
   requests_.send_request(location.route.node, kPublishArrivalMethod, encode_fields(location) + name,
-                         [this](std::optional<ByteView>) { --unpublished_departure_count_; });
+                         [this, bucket](std::optional<ByteView>) {
+                           --unpublished_departure_count_;
+                           update_member_count(bucket, /*is_join=*/false);
+                           relay_empty_bucket(bucket, [] {});
+                         });
 }
 
 void ProcessGroups::publish_arrival(ReplyAddress address, ByteView request) {
@@ -403,6 +409,10 @@ void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
 
 void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   if (endpoint_.get_now() > lookup->deadline) return lookup->on_done(std::nullopt);
+  // A quorum needs each server's hosts, which cached records and earlier replies do not include.
+  const bool needs_quorum = !presence_.list_unreachable_servers().empty();
+  lookup->needs_restart |= needs_quorum && !lookup->has_unreachable_server;
+  lookup->has_unreachable_server = needs_quorum;
   if (std::exchange(lookup->needs_restart, false)) {
     lookup->answered_nodes.clear();
     lookup->observations.clear();
@@ -410,7 +420,6 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   const NodeId self = endpoint_.get_node_id();
   lookup->merge_records(self, *cache_.find_records(self, lookup->name));
   for (const NodeId node : list_sources()) lookup->sources.insert(node);
-  lookup->has_unreachable_server = !presence_.list_unreachable_servers().empty();
 
   auto arrivals = lookup->take_missed_arrivals();
   for (const auto& [node, locations] : arrivals) lookup->hosts[node] = kUnknownPresenceVersion;
@@ -425,14 +434,17 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   if (lookup->pending_count > 0) return;
   for (const auto& [node, version] : presence_.list_empty_nodes(lookup->name))
     merge_version(lookup->empty_nodes, node, version);
-  const bool has_all_hosts = std::ranges::all_of(lookup->hosts, [&](const auto& entry) {
-    const auto& [host, version] = entry;
-    return lookup->answered_nodes.contains(host) || !presence_.may_be_alive(host) ||
-           (lookup->empty_nodes.contains(host) && lookup->empty_nodes.at(host) >= version);
-  });
-  lookup->on_done(has_all_hosts && has_enough_servers(*lookup)
+  lookup->on_done(has_all_hosts(*lookup, lookup->hosts) && has_enough_servers(*lookup)
                       ? std::optional(lookup->list_members())
                       : std::nullopt);
+}
+
+bool ProcessGroups::has_all_hosts(const Lookup& lookup, const PresenceVersions& hosts) const {
+  return std::ranges::all_of(hosts, [&](const auto& entry) {
+    const auto& [host, version] = entry;
+    return lookup.answered_nodes.contains(host) || !presence_.may_be_alive(host) ||
+           (lookup.empty_nodes.contains(host) && lookup.empty_nodes.at(host) >= version);
+  });
 }
 
 bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
@@ -444,9 +456,13 @@ bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
     answer_count += lookup.answered_nodes.count(server->id);
   }
   if (answer_count == 0 || 2 * answer_count < live_count) return false;
-  const auto has_answered = [&](NodeId server) { return lookup.answered_nodes.contains(server); };
-  return !lookup.has_unreachable_server ||
-         std::is_gt(presence_.compare_machine_counts(has_answered));
+  if (!lookup.has_unreachable_server) return true;
+  // This node may not have sent itself a request. It is in the quorum only if its hosts answered.
+  const auto has_answered = [&](NodeId server) {
+    if (server != endpoint_.get_node_id()) return lookup.answered_nodes.contains(server);
+    return has_all_hosts(lookup, presence_.list_hosts(lookup.name));
+  };
+  return std::is_gt(presence_.compare_machine_counts(has_answered));
 }
 
 bool ProcessGroups::has_heard_from_clients() const {

@@ -95,6 +95,7 @@ class ProcessGroups final : public Service {
                        const std::vector<Location>& arrivals);
   void merge_reply(Lookup& lookup, ByteView reply);
   void continue_lookup(const LookupPtr& lookup);
+  bool has_all_hosts(const Lookup& lookup, const PresenceVersions& hosts) const;
   bool has_enough_servers(const Lookup& lookup) const;
 
   Endpoint& endpoint_;

@@ -308,6 +308,51 @@ TEST_F(GroupScenario, ServerThatMissedASecondJoinHidesNoMember) {
   network_.heal_partitions();
 }
 
+TEST_F(GroupScenario, JoinKnownOnlyToTheCallerFailsItsLookup) {
+  const NodeId caller = get_server(1);  // Not the registrar.
+  const NodeId host = get_server(3);
+  for (const NodeId node : {get_server(0), get_server(2), first_client_, second_client_}) {
+    network_.partition_pair(caller, node);
+    network_.partition_pair(host, node);
+  }
+  create_member(host);
+  network_.heal_partitions();
+  network_.isolate_node(host);
+  network_.run_for(20s);
+  EXPECT_EQ(list_members(caller), std::nullopt);
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, CachedRecordsDoNotCountTowardsAQuorum) {
+  const NodeId registrar = get_server(2);
+  network_.run_for(5s);
+  fill_cache();
+  network_.partition_pair(registrar, get_server(3));
+  network_.partition_pair(first_client_, get_server(3));
+  // The join makes the client detect the partition.
+  set_membership(create_member(first_client_), false);
+  simulation_.run_process(create_process(get_server(3)), [](ModelNode& node, auto& process) {
+    node.set_membership(process, kGroupName, true, [](bool) {});
+  });
+  network_.run_for(50ms);
+  // Only the servers whose records the registrar has cached know of the member.
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, MemberInTransitFromAnUnreachableServerFailsLookups) {
+  network_.partition_pair(get_server(1), get_server(3));
+  const GlobalId pid = create_member(get_server(3));
+  EXPECT_EQ(list_members(get_server(1)), std::nullopt);
+  prepare_migration(pid, second_client_);
+  network_.stall_link(get_server(3), second_client_, 200ms);
+  network_.run_for(50ms);
+  EXPECT_EQ(list_members(get_server(1)), std::nullopt);
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(get_server(1)), Members{pid});
+  network_.heal_partitions();
+}
+
 TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   const GlobalId pid = create_member(second_client_);
   create_member(first_client_);
