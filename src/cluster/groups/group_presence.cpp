@@ -121,16 +121,22 @@ std::strong_ordering GroupPresence::compare_machine_counts(
     const std::function<bool(NodeId)>& is_reached) const {
   std::set<std::string_view> machines;
   std::set<std::string_view> reached_machines;
+  std::set<std::string_view> incomplete_machines;
+  ptrdiff_t reached_margin = 0;  // The reached servers less the others.
   const auto count_server = [&](const Member& server) {
     if (!may_be_alive(server.id)) return;
+    const bool is_server_reached = is_reached(server.id);
     machines.insert(server.machine);
-    if (is_reached(server.id)) reached_machines.insert(server.machine);
+    (is_server_reached ? reached_machines : incomplete_machines).insert(server.machine);
+    reached_margin += is_server_reached ? 1 : -1;
   };
   for (const Member* server : membership_.get_servers()) count_server(*server);
   for (const auto& [node, time] : get_down_times()) {
     if (const Member* server = membership_.find_member(node)) count_server(*server);
   }
-  return 2 * reached_machines.size() <=> machines.size();
+  const size_t machine_count =
+      reached_margin >= 0 ? reached_machines.size() : machines.size() - incomplete_machines.size();
+  return 2 * machine_count <=> machines.size();
 }
 
 }  // namespace alate

@@ -59,7 +59,8 @@ class GroupPresence {
   /// Those servers, and the live ones that this node does not reach.
   std::vector<NodeId> list_unreachable_servers() const;
   /// Compares the number of machines with a server that satisfies `is_reached` with the number of
-  /// other machines with a server that may be alive.
+  /// other machines with a server that may be alive. A partition can divide a machine, so if under
+  /// half of the servers satisfy `is_reached`, a machine counts only if all of its servers do.
   std::strong_ordering compare_machine_counts(const std::function<bool(NodeId)>& is_reached) const;
 
  private:
