@@ -7,6 +7,12 @@
 #include "cluster/groups/group_table.h"
 
 namespace alate {
+namespace {
+
+/// The failures that one partition causes are detected within this time of each other.
+constexpr Duration kMaxDetectionSkew = 2 * kFailureTimeout;
+
+}  // namespace
 
 GroupBucket compute_group_bucket(std::string_view name) { return hash_group_name(name); }
 
@@ -31,6 +37,37 @@ void GroupPresence::clear_presence(NodeId node) {
   announced_versions_.erase(node);
   relayed_changes_.erase(node);
   imported_silence_times_.erase(node);
+}
+
+void GroupPresence::record_server_state(const Member& server) {
+  const Instant now = endpoint_.get_now();
+  std::erase_if(failed_hosts_, [&](const auto& entry) {
+    return entry.first == server.id ||
+           now - entry.second.failure_time > kAbandonmentTimeout + kMaxDetectionSkew;
+  });
+  const auto buckets = buckets_by_node_.find(server.id);
+  if (!server.is_live() && buckets != buckets_by_node_.end())
+    failed_hosts_[server.id] = {now, buckets->second};
+}
+
+std::vector<NodeId> GroupPresence::list_possible_destinations(GroupBucket bucket) const {
+  std::vector<Instant> failure_times;
+  for (const auto& [node, host] : failed_hosts_) {
+    if (host.buckets.contains(bucket) && !may_be_alive(node))
+      failure_times.push_back(host.failure_time);
+  }
+  if (failure_times.empty()) return {};
+  std::vector<NodeId> servers = list_unreachable_servers();
+  std::erase_if(servers, [&](NodeId server) {
+    const auto failure = get_down_times().find(server);
+    const Instant down_time = failure != get_down_times().end()
+                                  ? failure->second
+                                  : endpoint_.get_now() - get_silence_duration(server);
+    return std::ranges::none_of(failure_times, [&](Instant time) {
+      return std::chrono::abs(time - down_time) <= kMaxDetectionSkew;
+    });
+  });
+  return servers;
 }
 
 void GroupPresence::import_silence_duration(NodeId client, Duration duration) {
@@ -62,6 +99,8 @@ PresenceVersions GroupPresence::list_hosts(std::string_view name) const {
     if (change != changes.end() && change->second.has_members && may_be_alive(node))
       hosts[node] = kUnknownPresenceVersion;
   }
+  for (const NodeId server : list_possible_destinations(bucket))
+    hosts[server] = kUnknownPresenceVersion;
   return hosts;
 }
 

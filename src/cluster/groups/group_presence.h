@@ -41,6 +41,8 @@ class GroupPresence {
   /// highest `version` counts, and none removes a bucket that `node` has announced itself.
   void set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members, uint64_t version);
   void clear_presence(NodeId node);
+  /// Call it when a server becomes live or ceases to be, before clear_presence().
+  void record_server_state(const Member& server);
   /// Another server has not reached `client` for `duration`. clear_presence() discards that.
   void import_silence_duration(NodeId client, Duration duration);
   /// Includes an imported duration. Zero if `client` is not known to be unreachable.
@@ -69,12 +71,23 @@ class GroupPresence {
     bool has_members = false;
   };
 
+  using BucketVersions = boost::unordered_flat_map<GroupBucket, PresenceVersion>;
+  /// A server that had members when it ceased to be live.
+  struct FailedHost {
+    Instant failure_time;
+    BucketVersions buckets;
+  };
+
+  /// The unreachable servers that failed together with a host of `bucket` that is now gone. They
+  /// may have been on one side of a partition, and its members may have migrated to them.
+  std::vector<NodeId> list_possible_destinations(GroupBucket bucket) const;
   /// Of the servers that gossip reports as down.
   const std::map<NodeId, Instant>& get_down_times() const;
 
   const Endpoint& endpoint_;
   const Membership& membership_;
-  std::map<NodeId, boost::unordered_flat_map<GroupBucket, PresenceVersion>> buckets_by_node_;
+  std::map<NodeId, BucketVersions> buckets_by_node_;
+  std::map<NodeId, FailedHost> failed_hosts_;
   PresenceVersions announced_versions_;
   std::map<NodeId, std::map<GroupBucket, RelayedChange>> relayed_changes_;
   std::map<NodeId, Instant> imported_silence_times_;

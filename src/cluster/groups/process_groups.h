@@ -38,6 +38,8 @@ namespace alate {
 ///    needs answers from more than half, so the two sets intersect.
 /// 9. A server may miss a leave. A lookup does not need a node that another server knows to have
 ///    had no members since.
+/// 10. A migration needs no quorum. So once a server with members is gone, a lookup needs the
+///     servers that became unreachable together with it.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.

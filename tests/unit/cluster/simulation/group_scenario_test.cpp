@@ -12,6 +12,21 @@ constexpr char kGroupName[] = "workers";
 
 class GroupScenario : public ScriptedScenario {
  protected:
+  using ScriptedScenario::ScriptedScenario;
+
+  /// Cuts `side` off from every other node.
+  void partition_nodes(const std::set<NodeId>& side) {
+    for (const auto& peer : network_.get_nodes()) {
+      if (side.contains(peer->get_id())) continue;
+      for (const NodeId node : side) network_.partition_pair(node, peer->get_id());
+    }
+  }
+
+  NodeId add_server() {
+    simulation_.add_server();
+    return simulation_.get_nodes().back()->get_node().get_id();
+  }
+
   /// Returns whether the change was confirmed.
   bool try_set_membership(GlobalId pid, bool is_member) {
     std::optional<bool> result;
@@ -350,6 +365,113 @@ TEST_F(GroupScenario, MemberInTransitFromAnUnreachableServerFailsLookups) {
   EXPECT_EQ(list_members(get_server(1)), std::nullopt);
   network_.run_for(10s);
   EXPECT_EQ(list_members(get_server(1)), Members{pid});
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedInAPartition) {
+  const NodeId destination = add_server();
+  network_.run_for(5s);
+  const GlobalId pid = create_member(get_server(3));
+  partition_nodes({get_server(3), destination});
+  network_.run_for(10s);
+  migrate_process(pid, destination);
+  network_.crash_node(get_node(get_server(3)).get_node());
+  simulation_.restart_node(get_node(get_server(3)).get_node());
+  network_.isolate_node(destination);
+  network_.run_for(10s);
+  for (const NodeId caller : {get_server(0), first_client_})
+    EXPECT_EQ(list_members(caller), std::nullopt);
+  network_.heal_partitions();
+  network_.run_for(20s);
+  EXPECT_EQ(list_members(first_client_), Members{pid});
+}
+
+TEST_F(GroupScenario, ExitOfAHostAfterAnotherFailureFailsNoLookup) {
+  const Members expected{create_member(get_server(0))};
+  create_member(get_server(3));
+  network_.crash_node(get_node(get_server(2)).get_node());
+  network_.run_for(20s);
+  network_.stop_node(get_node(get_server(3)).get_node());
+  network_.run_for(1s);
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+// An expected failure: the other side does not know that the client could be a destination.
+TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedToAClient) {
+  const GlobalId pid = create_member(get_server(3));
+  partition_nodes({get_server(3), second_client_});
+  network_.run_for(10s);
+  migrate_process(pid, second_client_);
+  network_.crash_node(get_node(get_server(3)).get_node());
+  simulation_.restart_node(get_node(get_server(3)).get_node());
+  network_.isolate_node(second_client_);
+  network_.run_for(10s);
+  const std::optional<Members> members = list_members(first_client_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  network_.heal_partitions();
+}
+
+// An expected failure: the new server gives a majority to the half that missed the join.
+TEST_F(GroupScenario, NewServerInAnEvenSplitHidesNoMember) {
+  const std::set<NodeId> side{get_server(2), get_server(3)};
+  partition_nodes(side);
+  network_.run_for(10s);
+  create_member(get_server(3));
+  add_server();
+  partition_nodes(side);
+  network_.run_for(10s);
+  const std::optional<Members> members = list_members(first_client_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  network_.heal_partitions();
+}
+
+// An expected failure: the partition cannot be told from a power loss.
+TEST_F(GroupScenario, LongPartitionHidesNoMember) {
+  create_member(get_server(3));
+  network_.isolate_node(get_server(3));
+  network_.run_for(kAbandonmentTimeout + 20s);
+  const std::optional<Members> members = list_members(first_client_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  network_.heal_partitions();
+}
+
+/// Server `index` is on machine `index % 3`.
+class DividedMachineScenario : public GroupScenario {
+ protected:
+  DividedMachineScenario() : GroupScenario(/*machine_count=*/3) {}
+};
+
+TEST_F(DividedMachineScenario, SideWithFewerServersConfirmsNoJoinAndFailsLookups) {
+  add_server();
+  network_.run_for(5s);
+  partition_nodes({get_server(2), get_server(3)});
+  network_.run_for(10s);
+  EXPECT_FALSE(try_set_membership(create_process(get_server(3)), true));
+  const Members expected{create_member(get_server(0))};
+  EXPECT_EQ(list_members(get_server(1)), expected);
+  EXPECT_EQ(list_members(get_server(2)), std::nullopt);
+  network_.heal_partitions();
+}
+
+TEST_F(DividedMachineScenario, CrashOfAMachineWithMostServersFailsNoJoinOrLookup) {
+  const Member& first_server = get_node(get_server(0)).get_member();
+  simulation_.add_server(/*machine_count=*/4);  // The third on that machine.
+  network_.run_for(5s);
+  for (const auto& node : network_.get_nodes()) {
+    if (node->membership.get_self().machine == first_server.machine) network_.crash_node(*node);
+  }
+  network_.run_for(10s);
+  const Members expected{create_member(get_server(1))};
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+// An expected failure: each side has half of the servers, on most of the machines.
+TEST_F(DividedMachineScenario, EvenSplitHidesNoMember) {
+  partition_nodes({get_server(2), get_server(3)});
+  network_.run_for(10s);
+  create_member(get_server(3));
+  const std::optional<Members> members = list_members(first_client_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
   network_.heal_partitions();
 }
 

@@ -29,7 +29,9 @@ class Simulation {
   /// Each of its delays is at most `max_delay`.
   TaskScript draw_script(Duration max_delay);
 
-  void add_server() { add_node(*get_network().add_servers(1)[0]); }
+  void add_server(size_t machine_count = 0) {
+    add_node(*get_network().add_servers(1, machine_count)[0]);
+  }
   NodeId add_client();
   /// Each client that reaches no server contacts the initial servers again, as Joiner does.
   void reconnect_clients();
