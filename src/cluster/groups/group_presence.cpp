@@ -24,18 +24,19 @@ void GroupPresence::set_presence(NodeId node, GroupBucket bucket, bool has_membe
   } else if (buckets.erase(bucket); buckets.empty()) {
     buckets_by_node_.erase(node);
   }
+  on_change_(node);
 }
 
 void GroupPresence::set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members,
                                          uint64_t version) {
   RelayedChange& change = relayed_changes_[node][bucket];
   if (version > change.version) change = {version, has_members};
+  on_change_(node);
 }
 
 void GroupPresence::clear_presence(NodeId node) {
-  buckets_by_node_.erase(node);
+  if (buckets_by_node_.erase(node) + relayed_changes_.erase(node) > 0) on_change_(node);
   announced_versions_.erase(node);
-  relayed_changes_.erase(node);
   imported_silence_times_.erase(node);
 }
 
@@ -114,12 +115,15 @@ PresenceVersions GroupPresence::list_empty_nodes(std::string_view name) const {
   return nodes;
 }
 
-std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
+std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries(
+    const std::function<bool(NodeId)>& is_selected) const {
   std::map<NodeId, std::vector<GroupBucket>> entries;
   for (const auto& [node, buckets] : buckets_by_node_) {
+    if (!is_selected(node)) continue;
     for (const auto& [bucket, version] : buckets) entries[node].push_back(bucket);
   }
   for (const auto& [node, changes] : relayed_changes_) {
+    if (!is_selected(node)) continue;
     for (const auto& [bucket, change] : changes) {
       if (change.has_members) entries[node].push_back(bucket);
     }
@@ -129,7 +133,8 @@ std::map<NodeId, std::vector<GroupBucket>> GroupPresence::list_entries() const {
 }
 
 bool GroupPresence::may_be_alive(NodeId node) const {
-  if (membership_.may_answer(node)) return true;
+  // This node may never have contacted a client whose silence it has imported.
+  if (membership_.may_answer(node) && !imported_silence_times_.contains(node)) return true;
   if (endpoint_.has_exited(node) || get_silence_duration(node) >= kAbandonmentTimeout) return false;
   const Member* member = membership_.find_member(node);
   if (member != nullptr && !member->is_client &&

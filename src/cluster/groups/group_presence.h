@@ -31,6 +31,11 @@ class GroupPresence {
   GroupPresence(const Endpoint& endpoint, const Membership& membership)
       : endpoint_(endpoint), membership_(membership) {}
 
+  /// `listener` gets each node whose entries may have changed.
+  void set_change_listener(std::function<void(NodeId)> listener) {
+    on_change_ = std::move(listener);
+  }
+
   void set_presence(NodeId node, GroupBucket bucket, bool has_members,
                     PresenceVersion version = kUnknownPresenceVersion);
   /// This node has every bucket that `node` has announced up to `version`.
@@ -52,8 +57,9 @@ class GroupPresence {
   PresenceVersions list_hosts(std::string_view name) const;
   /// The unreachable nodes that had no members of the group `name` at their announced version.
   PresenceVersions list_empty_nodes(std::string_view name) const;
-  /// The buckets of each node that may be alive.
-  std::map<NodeId, std::vector<GroupBucket>> list_entries() const;
+  /// The buckets of each node that may be alive and satisfies `is_selected`.
+  std::map<NodeId, std::vector<GroupBucket>> list_entries(
+      const std::function<bool(NodeId)>& is_selected) const;
   /// False if `node` has exited, left, been replaced, or been down for kAbandonmentTimeout.
   bool may_be_alive(NodeId node) const;
   /// Whether a server is down that may be alive.
@@ -86,6 +92,7 @@ class GroupPresence {
 
   const Endpoint& endpoint_;
   const Membership& membership_;
+  std::function<void(NodeId)> on_change_ = [](NodeId) {};
   std::map<NodeId, BucketVersions> buckets_by_node_;
   std::map<NodeId, FailedHost> failed_hosts_;
   PresenceVersions announced_versions_;

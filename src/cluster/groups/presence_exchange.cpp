@@ -1,5 +1,8 @@
 #include "cluster/groups/presence_exchange.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/completion_barrier.h"
 #include "cluster/routing/undelivered_messages.h"
 #include "cluster/wire_format.h"
@@ -28,7 +31,7 @@ PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& members
       presence_(presence),
       on_client_(std::move(on_client)) {
   requests.register_method(Bytes(kExportMethod), [this](ReplyAddress address, ByteView) {
-    requests_.send_reply(address, export_table());
+    requests_.send_reply(address, export_table(/*has_servers=*/true));
   });
   requests.register_method(Bytes(kRelayMethod),
                            std::bind_front(&PresenceExchange::handle_relay_request, this));
@@ -38,10 +41,13 @@ PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& members
   });
 }
 
-Bytes PresenceExchange::export_table() const {
+Bytes PresenceExchange::export_table(bool has_servers) const {
   Bytes table;
   ByteWriter writer(table);
-  for (const auto& [node, buckets] : presence_.list_entries()) {
+  const auto is_selected = [&](NodeId node) {
+    return has_servers || is_client_node(membership_, node);
+  };
+  for (const auto& [node, buckets] : presence_.list_entries(is_selected)) {
     const auto silence_seconds =
         static_cast<uint32_t>(presence_.get_silence_duration(node) / std::chrono::seconds(1));
     writer.write_raw(encode_fields(node, is_client_node(membership_, node), silence_seconds));
@@ -50,7 +56,8 @@ Bytes PresenceExchange::export_table() const {
   return table;
 }
 
-void PresenceExchange::merge_table(ByteView table) {
+std::vector<NodeId> PresenceExchange::merge_table(ByteView table, Duration age) {
+  std::vector<NodeId> clients;
   for (ByteReader reader(table); !reader.is_at_end();) {
     const auto node = reader.read_fixed<NodeId>();
     const bool is_client = reader.read_byte() != 0;
@@ -59,8 +66,40 @@ void PresenceExchange::merge_table(ByteView table) {
     if (node == endpoint_.get_node_id() || endpoint_.has_exited(node)) continue;
     for (const GroupBucket bucket : buckets) presence_.set_presence(node, bucket, true);
     if (!is_client) continue;
-    presence_.import_silence_duration(node, silence_duration);
-    on_client_(node);
+    presence_.import_silence_duration(node, silence_duration + age);
+    clients.push_back(node);
+  }
+  return clients;
+}
+
+Bytes PresenceExchange::export_clients() const {
+  const Bytes table = export_table(/*has_servers=*/false);
+  if (table.empty()) return {};
+  std::vector<NodeId> servers;
+  for (const Member* server : membership_.get_servers()) servers.push_back(server->id);
+  Bytes snapshot;
+  ByteWriter writer(snapshot);
+  write_fixed_list(writer, servers);
+  return snapshot + table;
+}
+
+void PresenceExchange::restore_clients(ByteView snapshot, Duration age) {
+  ByteReader reader(snapshot);
+  former_servers_ = read_fixed_list<NodeId>(reader);
+  restored_clients_ = merge_table(reader.get_remaining(), age);
+}
+
+void PresenceExchange::handle_live_server(NodeId server) {
+  if (membership_.get_join_state() == JoinState::kJoined && !is_importing_ &&
+      std::ranges::count(former_servers_, server) > 0)
+    import_table();
+}
+
+/// They may have left their groups or exited while this server's machine was down.
+void PresenceExchange::discard_restored_clients() {
+  former_servers_.clear();
+  for (const NodeId client : std::exchange(restored_clients_, {})) {
+    if (!endpoint_.has_received_from(client)) presence_.clear_presence(client);
   }
 }
 
@@ -84,11 +123,13 @@ void PresenceExchange::import_table() {
   }
   is_importing_ = oldest != nullptr;
   if (!is_importing_) return;
-  requests_.send_request(oldest->id, kExportMethod, {}, [this](std::optional<ByteView> reply) {
+  const auto handle_reply = [this, source = oldest->id](std::optional<ByteView> reply) {
     if (!reply) return import_table();
     is_importing_ = false;
-    merge_table(*reply);
-  });
+    if (std::ranges::count(former_servers_, source) > 0) discard_restored_clients();
+    for (const NodeId client : merge_table(*reply, {})) on_client_(client);
+  };
+  requests_.send_request(oldest->id, kExportMethod, {}, handle_reply);
 }
 
 void PresenceExchange::relay_presence(GroupBucket bucket, bool has_members, RelayCallback on_done) {

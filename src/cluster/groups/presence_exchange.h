@@ -23,6 +23,13 @@ class PresenceExchange {
   void import_table();
   bool is_importing() const { return is_importing_; }
 
+  /// What restore_clients() needs after a restart of every server. Empty if no client has members.
+  Bytes export_clients() const;
+  /// Before the join: merges the result of an export_clients() that was `age` ago. If a server of
+  /// that time is still running, its table replaces those entries. Throws DecodeError.
+  void restore_clients(ByteView snapshot, Duration age);
+  void handle_live_server(NodeId server);
+
   /// Asks every reachable peer to tell the unreachable servers whether this node has members in
   /// `bucket`. Calls `on_done` when each has done so or failed, or at once if there is nothing to
   /// tell.
@@ -32,8 +39,10 @@ class PresenceExchange {
   TimerId schedule_client_probes();
 
  private:
-  Bytes export_table() const;
-  void merge_table(ByteView table);
+  Bytes export_table(bool has_servers) const;
+  /// Returns the clients in `table`, which was exported `age` ago.
+  std::vector<NodeId> merge_table(ByteView table, Duration age);
+  void discard_restored_clients();
   void apply_change(ByteView change);
   void send_requests(const std::vector<NodeId>& nodes, std::string_view method, ByteView request,
                      RelayCallback on_done);
@@ -45,6 +54,8 @@ class PresenceExchange {
   GroupPresence& presence_;
   std::function<void(NodeId)> on_client_;
   std::set<GroupBucket> relayed_buckets_;  // Those whose last relayed change was a join.
+  std::vector<NodeId> restored_clients_;
+  std::vector<NodeId> former_servers_;  // Those that were live when they were exported.
   Instant next_probe_time_;
   uint64_t last_version_ = 0;
   bool is_importing_ = false;

@@ -514,6 +514,7 @@ void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
 void ProcessGroups::handle_member_change(const Member& member) {
   has_seen_server_ |= !member.is_client;
   presence_.record_server_state(member);
+  if (member.is_live()) exchange_.handle_live_server(member.id);
   if (member.id == endpoint_.get_node_id()) {
     last_change_time_ = endpoint_.get_now();
     if (!member.is_draining) exchange_.import_table();

@@ -59,6 +59,10 @@ class ProcessGroups final : public Service {
 
   void list_members(const std::string& name, MembersCallback on_done);
 
+  // For a server that saves which clients have members.
+  GroupPresence& get_presence() { return presence_; }
+  PresenceExchange& get_exchange() { return exchange_; }
+
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "etcd/store_directory.h"
 #include "node/components/signal_component.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -19,7 +20,11 @@ size_t estimate_membership_bytes(const std::string& name) {
 
 GroupComponent::GroupComponent(Node& node)
     : groups_(node.get_endpoint(), node.get_membership(), node.get_requests(),
-              node.get_component<SignalComponent>().get_signal_service()) {}
+              node.get_component<SignalComponent>().get_signal_service()) {
+  const std::string& state_directory = node.get_options().state_directory;
+  if (!state_directory.empty())
+    client_file_.emplace(node, groups_, StoreDirectory(state_directory).get_group_clients_path());
+}
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid,
                                 ProcessGroups::JoinCallback on_done) {

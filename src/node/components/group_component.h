@@ -2,10 +2,12 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/groups/process_groups.h"
+#include "node/components/group_client_file.h"
 #include "node/node.h"
 #include "process/accounting/memory_charge.h"
 
@@ -48,6 +50,7 @@ class GroupComponent {
   void leave_all_groups(GlobalId pid);
 
   ProcessGroups groups_;
+  std::optional<GroupClientFile> client_file_;  // On a server with a state directory.
   std::map<GlobalId, ChargesByName> memberships_;  // Each of these processes has an exit handler.
   size_t membership_bytes_ = 0;
   std::map<std::string, LookupQueue> lookup_queues_;
