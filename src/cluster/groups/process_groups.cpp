@@ -34,6 +34,8 @@ enum class ReplyEntry : uint8_t {
 constexpr std::string_view kLookupMethod = "groups.lookup";
 constexpr std::string_view kPublishArrivalMethod = "groups.publish_arrival";
 constexpr Duration kLookupTimeout = 20s;
+/// The time in which the destination of a member announces it to the servers that it reaches.
+constexpr Duration kMaxAnnouncementDelay = 500ms;
 constexpr Duration kTombstoneLifetime = kLookupTimeout + 10s;
 
 void merge_version(PresenceVersions& versions, NodeId node, PresenceVersion version) {
@@ -188,13 +190,21 @@ void ProcessGroups::record_departure(const std::string& name, const Location& lo
   update_member_count(bucket, /*is_join=*/true);
   publish_tombstone(name, location, arrive);
   arrival_table_.call_when_confirmed(name, location.pid, location.route.version, arrive);
+  const auto end_count = [this, bucket, is_counted = std::make_shared<bool>(true)] {
+    if (!std::exchange(*is_counted, false)) return;
+    update_member_count(bucket, /*is_join=*/false);
+    relay_empty_bucket(bucket, [] {});
+  };
   ++unpublished_departure_count_;
   requests_.send_request(location.route.node, kPublishArrivalMethod, encode_fields(location) + name,
-                         [this, bucket](std::optional<ByteView>) {
+                         [this, end_count](std::optional<ByteView>) {
                            --unpublished_departure_count_;
-                           update_member_count(bucket, /*is_join=*/false);
-                           relay_empty_bucket(bucket, [] {});
+                           end_count();
                          });
+  // The reply may wait for a failed server. A crash of this node would then fail the lookups.
+  endpoint_.call_when_acknowledged(location.route.node, [this, end_count](bool) {
+    endpoint_.start_timer(kMaxAnnouncementDelay, end_count);
+  });
 }
 
 void ProcessGroups::publish_arrival(ReplyAddress address, ByteView request) {

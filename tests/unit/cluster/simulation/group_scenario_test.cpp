@@ -368,6 +368,18 @@ TEST_F(GroupScenario, MemberInTransitFromAnUnreachableServerFailsLookups) {
   network_.heal_partitions();
 }
 
+TEST_F(GroupScenario, CrashOfAFormerHostDuringAPauseFailsNoLookup) {
+  const GlobalId pid = create_member(second_client_);
+  SimulatedNode& server = get_node(get_server(3)).get_node();
+  network_.pause_node(server);
+  migrate_process(pid, get_server(0));
+  network_.run_for(1s);
+  network_.crash_node(get_node(second_client_).get_node());
+  network_.resume_node(server);
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(first_client_), Members{pid});
+}
+
 TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedInAPartition) {
   const NodeId destination = add_server();
   network_.run_for(5s);
