@@ -26,7 +26,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X18 | Node-down for a live process after its former node crashes | Limit. |
 | X19 | What cannot migrate | Limit. |
 | X20 | A migrating or overloaded watcher sees a report late | Limit. |
-| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes and in `cluster_restart_omits_client_group_members`. |
+| X21 | `group-members` omits unreachable members | Bug. It now raises, except after 5 minutes and in [a few overlapping faults](bug-group-lookup-omits-member-in-rare-seeds.md). |
 | X22 | Some large structures are copied per send | Limit. |
 | X23 | Read-only closures keep a redefined built-in | Limit. A frozen closure still does. |
 | X24 | Many separate `alate node` processes fail at scale | Bug, without a test. |

@@ -50,7 +50,8 @@ class GroupComponent {
   void leave_all_groups(GlobalId pid);
 
   ProcessGroups groups_;
-  std::optional<GroupClientFile> client_file_;  // On a server with a state directory.
+  /// On a server with a state directory.
+  std::optional<GroupClientFile> client_file_;
   std::map<GlobalId, ChargesByName> memberships_;  // Each of these processes has an exit handler.
   size_t membership_bytes_ = 0;
   std::map<std::string, LookupQueue> lookup_queues_;

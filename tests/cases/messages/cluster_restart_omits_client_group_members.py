@@ -1,5 +1,5 @@
 # `group-members` raises while "a node with members of the group is unreachable". After a restart of
-# every server, it omits the members on a sleeping client. The control keeps one server running.
+# every server, that includes a sleeping client. The control keeps one server running.
 # case: severity=1
 from harness import IS_CONTROL, Cluster, check_equal, pause_processes
 

@@ -22,6 +22,25 @@ class GroupScenario : public ScriptedScenario {
     }
   }
 
+  /// Replaces every server while `second_client_` is paused. Each restores `saved_clients`, if any.
+  void restart_servers(const Bytes& saved_clients, Duration age) {
+    network_.pause_node(get_node(second_client_).get_node());
+    for (size_t index = 0; index < 4; ++index)
+      network_.crash_node(get_node(get_server(index)).get_node());
+    for (size_t index = 0; index < 4; ++index) {
+      simulation_.restart_node(get_node(get_server(index)).get_node());
+      if (saved_clients.empty()) continue;
+      simulation_.get_nodes().back()->get_groups().get_exchange().restore_clients(saved_clients,
+                                                                                  age);
+    }
+    network_.run_for(5s);
+  }
+
+  void restart_server(NodeId server) {
+    network_.crash_node(get_node(server).get_node());
+    simulation_.restart_node(get_node(server).get_node());
+  }
+
   NodeId add_server() {
     simulation_.add_server();
     return simulation_.get_nodes().back()->get_node().get_id();
@@ -387,8 +406,7 @@ TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedInAPartition)
   partition_nodes({get_server(3), destination});
   network_.run_for(10s);
   migrate_process(pid, destination);
-  network_.crash_node(get_node(get_server(3)).get_node());
-  simulation_.restart_node(get_node(get_server(3)).get_node());
+  restart_server(get_server(3));
   network_.isolate_node(destination);
   network_.run_for(10s);
   for (const NodeId caller : {get_server(0), first_client_})
@@ -398,14 +416,25 @@ TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedInAPartition)
   EXPECT_EQ(list_members(first_client_), Members{pid});
 }
 
-TEST_F(GroupScenario, ExitOfAHostAfterAnotherFailureFailsNoLookup) {
+TEST_F(GroupScenario, RestartOfAHostAfterAnotherFailureFailsNoLookup) {
   const Members expected{create_member(get_server(0))};
   create_member(get_server(3));
   network_.crash_node(get_node(get_server(2)).get_node());
   network_.run_for(20s);
-  network_.stop_node(get_node(get_server(3)).get_node());
-  network_.run_for(1s);
+  restart_server(get_server(3));
+  network_.run_for(10s);
   EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, RestartOfAHostWhileAClientSleepsFailsNoLookup) {
+  create_member(get_server(3));
+  list_members(second_client_);
+  SimulatedNode& client = get_node(second_client_).get_node();
+  network_.pause_node(client);
+  restart_server(get_server(3));
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(first_client_), Members());
+  network_.resume_node(client);
 }
 
 // An expected failure: the other side does not know that the client could be a destination.
@@ -414,8 +443,7 @@ TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedToAClient) {
   partition_nodes({get_server(3), second_client_});
   network_.run_for(10s);
   migrate_process(pid, second_client_);
-  network_.crash_node(get_node(get_server(3)).get_node());
-  simulation_.restart_node(get_node(get_server(3)).get_node());
+  restart_server(get_server(3));
   network_.isolate_node(second_client_);
   network_.run_for(10s);
   const std::optional<Members> members = list_members(first_client_);
@@ -445,6 +473,27 @@ TEST_F(GroupScenario, LongPartitionHidesNoMember) {
   const std::optional<Members> members = list_members(first_client_);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
   network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, RestoredClientFailsLookupsUntilItIsAbandoned) {
+  create_member(second_client_);
+  restart_servers(get_node(get_server(0)).get_groups().get_exchange().export_clients(),
+                  kAbandonmentTimeout - 30s);
+  const NodeId caller = simulation_.get_late_client().get_member().id;
+  EXPECT_EQ(list_members(caller), std::nullopt);
+  network_.run_for(30s);
+  EXPECT_EQ(list_members(caller), Members());
+  network_.resume_node(get_node(second_client_).get_node());
+}
+
+// An expected failure: no server has any record of the client.
+TEST_F(GroupScenario, LossOfTheSavedClientsHidesNoMember) {
+  create_member(second_client_);
+  restart_servers({}, {});
+  const std::optional<Members> members =
+      list_members(simulation_.get_late_client().get_member().id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  network_.resume_node(get_node(second_client_).get_node());
 }
 
 /// Server `index` is on machine `index % 3`.

@@ -92,7 +92,7 @@ class GroupWorkload final : public Workload {
            });
   }
 
-  /// The known issue `cluster_restart_omits_client_group_members`.
+  /// The known issue `LossOfTheSavedClientsHidesNoMember`. Simulated servers save no clients.
   bool may_be_unannounced(GlobalId pid, const ModelNode& caller, Instant start) const {
     const Member& host = world_.nodes.at(world_.last_nodes.at(pid))->get_member();
     return host.is_client && faults_.has_lost_all_servers() &&
