@@ -24,10 +24,18 @@ void suspend_client(TaskCluster& cluster, const Sleep& sleep) {
   network.heal_partitions();
 }
 
-TaskGroupPtr submit_pinned_task(TaskCluster& cluster, const TaskScript& script) {
+TaskGroupPtr submit_pinned_task(TaskCluster& cluster, const TaskScript& script,
+                                NodeId node = kNoNode) {
   const auto group = std::make_shared<TaskGroup>();
-  group->pinned_node = cluster.servers[0]->get_id();
+  group->pinned_node = node != kNoNode ? node : cluster.servers[0]->get_id();
   return cluster.submit_tasks(script, 1, "", group);
+}
+
+/// A client has another as a member once it has received a frame from it.
+TaskNode& add_known_client(TaskCluster& cluster) {
+  TaskNode& executor = cluster.add_client();
+  expect_success(cluster, submit_pinned_task(cluster, {}, executor.get_id()));
+  return executor;
 }
 
 void expect_one_effect_per_task(TaskCluster& cluster, const TaskGroupPtr& group) {
@@ -98,10 +106,8 @@ TEST(TaskOutcomes, ACrashDuringASleepIsReportedWithinFiveSecondsOfItsEnd) {
 
 TEST(TaskOutcomes, ATaskOnACrashedClientFailsSoonAfterASleep) {
   TaskCluster cluster(3);
-  TaskNode& executor = cluster.add_client();
-  const auto group = std::make_shared<TaskGroup>();
-  group->pinned_node = executor.get_id();
-  cluster.submit_tasks({1min}, 1, "", group);
+  TaskNode& executor = add_known_client(cluster);
+  const TaskGroupPtr group = submit_pinned_task(cluster, {1min}, executor.get_id());
   cluster.network.schedule_event(5s, [&] { cluster.network.crash_node(executor.node); });
   suspend_client(cluster, {1s, 8s});
   ASSERT_TRUE(cluster.wait_for_group(group, 12s));
@@ -111,9 +117,8 @@ TEST(TaskOutcomes, ATaskOnACrashedClientFailsSoonAfterASleep) {
 TEST(TaskOutcomes, ATaskOnAnotherClientSurvivesALateReturnOfTheNetwork) {
   for (Duration delay = 0s; delay < 25s; delay += 700ms) {
     TaskCluster cluster(3);
-    const auto group = std::make_shared<TaskGroup>();
-    group->pinned_node = cluster.add_client().get_id();
-    cluster.submit_tasks({.has_effect = 1, .time_after_effect = 5s}, 1, "", group);
+    const TaskGroupPtr group = submit_pinned_task(
+        cluster, {.has_effect = 1, .time_after_effect = 5s}, add_known_client(cluster).get_id());
     suspend_client(cluster, {1s, 8s, delay});
     expect_one_effect_per_task(cluster, group);
   }
