@@ -1,9 +1,8 @@
-# A reimport misses a helper that became private (open)
+# A reimport missed a helper that became private
 
-Found by a tester (a model). An existing procedure keeps calling the old helper that an unchanged macro names.
-
-Cause: `record_macros` skips exported variables, and the new version has no export of that name.
-
-No fix was attempted, for lack of time.
-
-Test: `reimport_misses_helper_that_became_private`.
+- **Found by:** A model tester.
+- **Symptom:** An existing procedure kept calling the old helper that an unchanged macro names.
+- **Cause:** `record_macros` skipped exported variables, and the new version had no export of that name.
+- **Fix:** It records them too. If the export name remains, the variable follows that export, as before.
+- **Cost:** The program's imported name follows the helper too, although the library no longer exports it.
+- **Test:** The case `reimport_misses_helper_that_became_private`.

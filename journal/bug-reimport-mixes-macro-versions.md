@@ -6,4 +6,6 @@
 - **Fix:** A helper follows, or is restored, if the rules of a macro that names it are unchanged. A failed import also restores the names of macros.
 - **Cost:** An old expansion of a changed macro keeps the old private variables.
 - **Tests:** The cases `reimport_mixes_old_expansion_with_new_helper`, `failed_reimport_keeps_new_macro` and `failed_reimport_keeps_new_template`.
-- **Still open:** `failed_reimport_keeps_new_expansion`. Restoring the names does not undo the new expansion of an existing procedure, which precedes the body.
+- **Later fix:** An import expands the users of its replaced variables again before the body runs, and restoring the names did not undo that.
+  Once a macro has been restored, the next compilation expands those users once more. One that no longer expands is skipped.
+  The tests are `failed_reimport_keeps_new_expansion` and `failed_reimport_expands_other_procedures`.

@@ -255,7 +255,6 @@ void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMa
   std::map<std::string, MacroVariable>& variables = version.macro_variables;
   std::set<Denotation> visited;
   for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
-  const std::set<Denotation> exported = visited;
   for (std::vector<Denotation> pending(visited.begin(), visited.end()); !pending.empty();) {
     const auto* macro = get_denoted<const SyntaxRules>(pending.back());
     pending.pop_back();
@@ -263,7 +262,6 @@ void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMa
     const std::string rules = macro->format_rules();
     version.macro_rules.insert(rules);
     for (const Denotation& denotation : macro->list_template_denotations()) {
-      if (exported.contains(denotation)) continue;
       if (visited.insert(denotation).second) pending.push_back(denotation);
       auto* variable = get_denoted<GlobalVariable>(denotation);
       if (!variable || variable != &scope.get_variable(make_identifier(variable->name))) continue;
@@ -370,8 +368,9 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
     for (const auto& [name, previous] : earlier.macro_variables) {
       if (!previous.has_unchanged_macro(version.macro_rules)) continue;
       const Denotation source = scope.find_denotation(make_identifier(name));
+      // A variable whose export name remains follows that export.
       if (is_bound(source) && !is_keyword_denotation(source))
-        new_sources[previous.variable] = source;
+        new_sources.emplace(previous.variable, source);
     }
   }
   add_alias_definitions(context, builder, new_sources);

@@ -31,7 +31,7 @@ struct MacroVariable {
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
-  /// Its private variables that the expansions of its exported macros may refer to, by name.
+  /// Its own variables that the expansions of its exported macros may refer to, by name.
   std::map<std::string, MacroVariable> macro_variables;
   std::set<std::string> macro_rules;  ///< The text of each macro that its exports reach.
   ExportMap exports;

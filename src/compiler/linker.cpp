@@ -11,6 +11,7 @@
 #include "compiler/parameter_uses.h"
 #include "compiler/top_level_context.h"
 #include "data/equality.h"
+#include "value/error.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -120,18 +121,36 @@ class Namespace::Linker {
                                                                : kFalse;
   }
 
+  /// Returns null after a syntax error if `is_optional`: a form of the file whose import failed may
+  /// match only the rules of the failed macro.
+  static Expression* expand_source(const RedefinitionTracker::FormSource& source,
+                                   bool is_optional) {
+    try {
+      return (*source.expand_form)();
+    } catch (const SchemeError&) {
+      if (!is_optional) throw;
+      return nullptr;
+    }
+  }
+
   void recompile_dependents(const std::vector<Denotation>& replaced,
                             const std::vector<Denotation>& resummarized, Value programs) {
+    std::vector<Denotation> reexpanded = replaced;
+    std::ranges::copy(std::exchange(names_.stale_expansion_variables_, {}),
+                      std::back_inserter(reexpanded));
     Value replacements = kNull;
     for (auto* source :
-         names_.redefinitions_.list_dependents(bindings_, programs, replaced, resummarized)) {
+         names_.redefinitions_.list_dependents(bindings_, programs, reexpanded, resummarized)) {
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
+      const bool is_optional = !source->uses_any(replaced);
+      if (!source->expand_form && is_optional) continue;
       if (source->expand_form) {
-        const bool has_replaced_name = source->uses_any(replaced);
+        const bool has_replaced_name = source->uses_any(reexpanded);
         Arena scratch_arena;  // The new definition would keep `arena_` alive.
-        Expression* form = has_replaced_name ? (*source->expand_form)()
+        Expression* form = has_replaced_name ? expand_source(*source, is_optional)
                                              : clone_expression(scratch_arena, *source->expansion);
+        if (form == nullptr) continue;
         if (has_replaced_name) {
           RedefinitionTracker::add_references(*form, source->references);
           source->record_expansion(*form);

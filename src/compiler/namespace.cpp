@@ -11,8 +11,10 @@ namespace alate {
 namespace {
 
 /// Binds each name that `scope` has for a macro of `failed` to the same export of `previous`.
-void restore_macros(TopLevelScope& scope, const LibraryVersion& failed,
+/// Returns whether it has any.
+bool restore_macros(TopLevelScope& scope, const LibraryVersion& failed,
                     const LibraryVersion& previous) {
+  bool has_macro = false;
   for (const auto& [export_name, entry] : failed.exports) {
     const auto previous_entry = previous.exports.find(export_name);
     if (!is_keyword_denotation(entry.denotation) || previous_entry == previous.exports.end() ||
@@ -20,10 +22,12 @@ void restore_macros(TopLevelScope& scope, const LibraryVersion& failed,
       continue;
     for (const std::string& name : scope.list_bound_names()) {
       const Syntax identifier = make_identifier(name);
-      if (scope.find_denotation(identifier) == entry.denotation)
-        scope.bind_identifier(identifier, previous_entry->second.denotation);
+      if (scope.find_denotation(identifier) != entry.denotation) continue;
+      scope.bind_identifier(identifier, previous_entry->second.denotation);
+      has_macro = true;
     }
   }
+  return has_macro;
 }
 
 }  // namespace
@@ -130,6 +134,10 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
       !must_replay && !std::ranges::all_of(compiled.tracked_codes, &Value::is_false);
   if (must_replay || compiled.has_only_procedures) compiled.replay_index = first_index;
   compiled.has_library = libraries_.scopes.size() != old_scope_count;
+  if (compiled.has_library) {
+    const std::vector<Denotation>& replaced = context.get_replaced_variables();
+    import_replaced_variables_.insert(replaced.begin(), replaced.end());
+  }
   return compiled;
 }
 
@@ -196,21 +204,23 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
     const LibraryVersion* complete_version = nullptr;
     for (const LibraryVersion& earlier : std::span(versions).first(versions.size() - 1)) {
       if (!earlier.has_same_origin(latest.path)) continue;
-      for (const auto& [name, variable] : latest.exported_variables) {
-        const auto entry = earlier.exported_variables.find(name);
-        if (entry != earlier.exported_variables.end()) restore_variable(*variable, *entry->second);
-      }
       for (const auto& [name, current] : latest.macro_variables) {
         const auto entry = earlier.macro_variables.find(name);
         if (entry != earlier.macro_variables.end() &&
             current.has_unchanged_macro(earlier.macro_rules))
           restore_variable(*current.variable, *entry->second.variable);
       }
+      for (const auto& [name, variable] : latest.exported_variables) {
+        const auto entry = earlier.exported_variables.find(name);
+        if (entry != earlier.exported_variables.end()) restore_variable(*variable, *entry->second);
+      }
       if (get_content(*earlier.completion_flag) != kUnbound) complete_version = &earlier;
     }
-    if (complete_version != nullptr) restore_macros(main_scope_, latest, *complete_version);
+    if (complete_version != nullptr && restore_macros(main_scope_, latest, *complete_version))
+      stale_expansion_variables_.merge(import_replaced_variables_);
     latest.has_restored_exports = true;
   }
+  import_replaced_variables_.clear();
   for (const auto& [previous, imported] : std::exchange(libraries_.replaced_variables, {})) {
     if (imported->binding_index && get_content(*imported) == kUnbound)
       define_variable(heap, bindings, *imported->binding_index, get_content(*previous), false);

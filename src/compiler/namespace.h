@@ -68,6 +68,7 @@ class Namespace {
   std::string_view get_variable_name(size_t binding_index) const;
 
   /// Gives the exports of each library version whose body did not finish their previous values.
+  /// The next compilation expands the procedures again that have used its macros.
   /// No library body may be running.
   void restore_failed_exports(Heap& heap, BindingTable bindings);
 
@@ -93,6 +94,11 @@ class Namespace {
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
   RedefinitionTracker redefinitions_;
+  /// What the compilations that loaded a library have replaced since restore_failed_exports. They
+  /// expanded the users of these variables again.
+  std::set<Denotation> import_replaced_variables_;
+  /// Those whose users may have the expansion of a macro that has since been restored.
+  std::set<Denotation> stale_expansion_variables_;
   /// By binding index. After a migration, one with no name in the main scope is null until the
   /// compilation that made it is replayed.
   std::vector<const GlobalVariable*> variables_;

@@ -1,7 +1,6 @@
 # docs/language.md: after a reimport, existing procedures use the variables that the library's
-# unchanged macros name. They keep the old helper if it was exported and is now private. The control
-# still exports it.
-# Cause: record_macros skips exported variables, and the new version has no export of that name.
+# unchanged macros name, also a helper that was exported and is now private. The control still
+# exports it.
 # case: severity=1
 from harness import IS_CONTROL, check_equal, run_alate, write_file
 
