@@ -6,6 +6,6 @@
 - **Fix:** A send that has copied a literal lists the constants of the code that it reaches, and repeats the copy with
   those left in place. A large segment that points to one is sent with its literals.
 - **Cost:** Such a literal arrives read-only. A send with both literals and closures traverses its code.
-- **Limits:** Code that is reached only through two nested frozen values is not searched.
-  `literal_sharing_lost_in_nested_frozen_value` is an expected failure. No fix was attempted.
-- **Test:** `tests/cases/values/literal_sharing_lost.scm`.
+- **Later fix:** The search stopped at a segment that had no closure of its own. It now follows that segment's cached pointers into
+  segments that reach one. A first version traversed the objects instead, which took 65 ms per send for 500,000 elements.
+- **Tests:** The cases `literal_sharing_lost` and `literal_sharing_lost_in_nested_frozen_value`.

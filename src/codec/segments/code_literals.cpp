@@ -15,7 +15,8 @@ bool is_literal(Value value) {
 bool may_reach_code(Value value) {
   if (!is_shared_pointer(value)) return false;
   const SegmentInstance* segment = SegmentInstance::find_containing(value);
-  return segment != nullptr ? segment->has_closure() : Code::matches(value);
+  if (segment == nullptr) return Code::matches(value);
+  return segment->has_closure() || segment->get_primary().get_reach().has_closure;
 }
 
 }  // namespace
@@ -25,15 +26,21 @@ std::vector<Value> list_code_literals(const FlatGraph& graph) {
   std::vector<Value> pending;
   boost::unordered_flat_set<Value> visited;
   const auto add_pending = [&](Value value) {
-    if (may_reach_code(value) && visited.insert(value).second) pending.push_back(value);
+    if (!may_reach_code(value)) return;
+    // A segment that has no closure of its own stands for all of its objects.
+    const SegmentInstance* segment = SegmentInstance::find_containing(value);
+    if (segment != nullptr && !segment->has_closure()) value = segment->get_first_object();
+    if (visited.insert(value).second) pending.push_back(value);
   };
   add_pending(graph.root);
   scan_slots(graph.words, add_pending);
   while (!pending.empty()) {
     const Value object = pending.back();
     pending.pop_back();
-    if (!Code::matches(object)) {
-      std::ranges::for_each(get_sent_slots(object), add_pending);
+    if (const SegmentInstance* segment = SegmentInstance::find_containing(object)) {
+      std::ranges::for_each(
+          segment->has_closure() ? get_sent_slots(object) : segment->get_closure_exits(),
+          add_pending);
       continue;
     }
     const CodeDefinition& definition = Code::from_value(object).get_definition();

@@ -36,6 +36,25 @@ SecondaryTable& get_secondary_table() {
   return *table;
 }
 
+/// Returns the slots of `primary` that satisfy `is_target`, or point into another segment whose
+/// Reach has `reach_flag`. `cache` owns the result.
+const std::vector<Value>& obtain_exits(const SegmentInstance& primary,
+                                       std::atomic<const std::vector<Value>*>& cache,
+                                       bool (*is_target)(Value),
+                                       bool SegmentInstance::Reach::*reach_flag) {
+  const std::vector<Value>* existing = cache;
+  if (existing != nullptr) return *existing;
+  boost::unordered_flat_set<Value> objects;
+  scan_slots(primary.get_words(), [&](Value slot) {
+    const SegmentInstance* other = SegmentInstance::find_containing(slot);
+    if (is_target(slot) ||
+        (other != nullptr && other != &primary && other->get_reach().*reach_flag))
+      objects.insert(slot);
+  });
+  auto exits = std::make_unique<const std::vector<Value>>(objects.begin(), objects.end());
+  return cache.compare_exchange_strong(existing, exits.get()) ? *exits.release() : *existing;
+}
+
 }  // namespace
 
 uint64_t SegmentInstance::generate_id() {
@@ -112,6 +131,7 @@ const SegmentInstance* SegmentInstance::get_original() const {
 
 SegmentInstance::~SegmentInstance() {
   if (get_original() != nullptr) unregister_receipt_copy(*this);
+  if (const Extension* extension = extension_) delete extension->closure_exits.load();
   delete extension_.load();
   delete blob_.load();
   delete closed_.load();
@@ -159,7 +179,7 @@ bool SegmentInstance::has_closure() const {
 }
 
 SegmentInstance::Reach SegmentInstance::get_reach() const {
-  if (is_writable_) return {true, true, true};
+  if (is_writable_) return {true, true, true, true};
   if (const Reach reach = primary_->reach_; reach.is_known) return reach;
   // Segments form an acyclic graph. One stays pending until those that it points to are known.
   for (std::vector<const SegmentInstance*> pending = {primary_}; !pending.empty();) {
@@ -171,11 +191,13 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
         if (!slot.is_pointer()) return;
         reach.has_environment |= EnvironmentRef::matches(slot);
         reach.has_shared_cell |= is_shared_cell(slot);
+        reach.has_closure |= slot.is_closure();
         const SegmentInstance* other = find_containing(slot);
         if (other == nullptr || other == &segment) return;
         const Reach other_reach = other->primary_->reach_;
         reach.has_environment |= other_reach.has_environment;
         reach.has_shared_cell |= other_reach.has_shared_cell;
+        reach.has_closure |= other_reach.has_closure;
         if (!other_reach.is_known && other->primary_ != pending.back())
           pending.push_back(other->primary_);
       });
@@ -189,18 +211,13 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
 }
 
 const std::vector<Value>& SegmentInstance::get_cell_exits() const {
-  const std::vector<Value>* existing = primary_->cell_exits_;
-  if (existing != nullptr) return *existing;
-  boost::unordered_flat_set<Value> objects;
-  scan_slots(primary_->get_words(), [&](Value slot) {
-    const SegmentInstance* other = find_containing(slot);
-    if (is_shared_cell(slot) ||
-        (other != nullptr && other != primary_ && other->get_reach().has_shared_cell))
-      objects.insert(slot);
-  });
-  auto exits = std::make_unique<const std::vector<Value>>(objects.begin(), objects.end());
-  return primary_->cell_exits_.compare_exchange_strong(existing, exits.get()) ? *exits.release()
-                                                                              : *existing;
+  return obtain_exits(*primary_, primary_->cell_exits_, is_shared_cell, &Reach::has_shared_cell);
+}
+
+const std::vector<Value>& SegmentInstance::get_closure_exits() const {
+  return obtain_exits(
+      *primary_, primary_->obtain_extension().closure_exits, [](Value) { return false; },
+      &Reach::has_closure);
 }
 
 std::string_view SegmentInstance::get_subject() const {

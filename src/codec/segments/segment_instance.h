@@ -78,6 +78,7 @@ class alignas(16) SegmentInstance final : public Segment {
     bool is_known = false;
     bool has_environment = false;
     bool has_shared_cell = false;
+    bool has_closure = false;
   };
   /// What it may reach, also through other segments. The first call scans them.
   Reach get_reach() const;
@@ -88,6 +89,8 @@ class alignas(16) SegmentInstance final : public Segment {
   /// The shared cells that it points to, and the objects of other segments that may reach one. The
   /// first call scans it. Not for a writable instance.
   const std::vector<Value>& get_cell_exits() const;
+  /// Likewise, the objects of other segments that may reach a closure.
+  const std::vector<Value>& get_closure_exits() const;
 
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
   /// For the primary: whether any instance of this content has had the kind kCellContent.
@@ -138,6 +141,7 @@ class alignas(16) SegmentInstance final : public Segment {
     // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
     std::atomic<const SegmentInstance*> spare = nullptr;  // Dangles after the deadline.
     std::atomic<Instant> spare_deadline = Instant();
+    std::atomic<const std::vector<Value>*> closure_exits = nullptr;
   };
   Extension& obtain_extension() const;
   const SegmentInstance* get_original() const;
@@ -173,7 +177,7 @@ class alignas(16) SegmentInstance final : public Segment {
   bool is_writable_ = false;
   mutable std::atomic<bool> has_cell_instance_ = false;
   mutable std::atomic<std::optional<bool>> has_closure_;
-  mutable std::atomic<Reach> reach_ = Reach{false, false, false};
+  mutable std::atomic<Reach> reach_ = Reach{false, false, false, false};
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
