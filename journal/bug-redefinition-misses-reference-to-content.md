@@ -12,8 +12,8 @@
   owner has another reference to data with a procedure in it, defining equal mutable data makes the cell raise.
 - **Limits:** Definitions of 32 KB or more, and those of a process that can migrate, still lose `eq?`. Continuations keep their definitions.
 - **Tests:** The cases `redefinition_misses_reference_to_content`, `sent_cell_changes_repl_procedures` and `redefinition_warns_without_cause`,
-  and `tests/scheme/cluster/bound_copies_test.scm`. `redefinition_misses_content_after_migration` and `sent_cell_changes_large_procedures` are
-  expected failures.
+  and `tests/scheme/cluster/bound_copies_test.scm`. Later fixes cover [migration](bug-redefinition-misses-content-after-migration.md) and
+  [large data](bug-sent-cell-changes-owner-procedures.md).
 - **Still open:** A model tester found both. `equal_define_of_data_blocks_cell` is an error that this fix introduced. Treating equal mutable data as
   unchanged passed it, but the owner's procedures then missed later writes with no error, which is worse. `first_define_misses_reference_to_content`:
   requesting the detachment of data at a first definition had no effect, because the planner excludes unbound variables so that the cell stays readable.

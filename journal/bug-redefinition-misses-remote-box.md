@@ -9,7 +9,7 @@
   variable reaches it other than through another process's closure, so a stateful closure that a task returns keeps working.
 - **Cost:** After such a definition, the first use of a box that another process shared searches the heap once. A process with a top level traverses
   each value that it stores in a remote cell once more. A task's payload has an optional field.
-- **Limits:** The receiver of a message is not stopped if a task stored the procedure. A fingerprint covers about 1,000 elements
+- **Limits:** A fingerprint covers about 1,000 elements
   of a list or vector, and misses data that was written between a task's store and the `define`.
 - **Tests:** The cases `redefinition_misses_sent_remote_box` and `redefinition_misses_sent_mutable_data`, and
-  `tests/scheme/cluster/outdated_procedures_test.scm`. `redefinition_misses_spawn_with_remote_box` is an expected failure.
+  `tests/scheme/cluster/outdated_procedures_test.scm`. Messages and spawns were [fixed later](bug-redefinition-misses-spawn-with-remote-box.md).

@@ -5,5 +5,12 @@
 - **Cause:** Only tasks got the fingerprints of the replaced definitions.
 - **First attempt, reverted:** The child got them too, and read each such box before its thunk. A model tester showed that after an unrelated `define` it fetched 200 MB that it never used and waited for a paused node, and that it raised forever once the first definition was restored.
 - **Second attempt:** The child checked at its first read. That removed the fetch, but raised for current content that was stored after a replaced definition had been restored. A sound check needs the box's version at the time of the spawn, which only its home has.
-- **Tests:** `redefinition_misses_spawn_with_remote_box` is an expected failure. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
-- **Also open:** `redefinition_misses_message_with_remote_box`. A message has no field for the fingerprints; no fix was attempted.
+- **Third attempt, replaced:** The sender asked the home, and raised. That failed `reverted_define_blocks_spawned_process`, which spawns while the box is outdated.
+- **Fix:** After a redefinition, the first message or spawn that reaches a top-level box of another node sends the fingerprints to that home,
+  which returns the version of each outdated box and no content. A message raises. A new process, and its descendants, raise if they read that version.
+- **Cost:** One round trip per home and redefinition, of at most 1 s, and a search of the heap: 12 ms with 15,000 boxes. A message with an outdated
+  box asks each time. The request is an existing kind.
+- **Tests:** `redefinition_misses_spawn_with_remote_box`, `redefinition_misses_message_with_remote_box` and
+  `tests/scheme/cluster/outdated_procedures_test.scm`. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
+- **Still open:** `redefinition_misses_box_on_paused_node`. After the timeout the box counts as current, because waiting or raising would fail
+  `spawn_after_define_waits_for_paused_home`. A send in a `box-update!`, and `job-submit`, do not ask.

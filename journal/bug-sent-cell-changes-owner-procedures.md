@@ -11,4 +11,9 @@
   the variable of another. So definitions of 32 KB or more are not redirected; see the case `sent_cell_blocks_unrelated_daemon`.
 - **Cost:** A first send traverses the content twice. Later sends copy the redirected procedures instead of using a snapshot.
 - **Later fix:** [The REPL and the other programs](bug-redefinition-misses-reference-to-content.md).
+- **Large data:** If the definitions take 32 KB or more, the values of their variables that reach no closure get a third segment, and do not count.
+  That first send takes 0.85 s instead of 0.6 s for a million rows. The test is `sent_cell_changes_large_procedures`.
+- **Processes that can migrate:** Their closures are redirected too, since their bindings now list the copies. 450 random programs with
+  migrations gave the same results with and without it. The test is `sent_cell_changes_evaluated_procedures`.
+- **Still open:** `sent_cell_changes_many_procedures`, for which the failed attempt above applies, and a send between a migration and the next use of the top level.
 - **Test:** The case `sent_cell_changes_owner_procedures`, and `tests/scheme/cluster/cell_procedures_test.scm`.

@@ -78,7 +78,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | `group-members` raises after the failure of one of two machines | Upgrade step | Cost of a fix, and listed as a bug: `group_lookup_fails_after_power_loss_of_second_machine` |
 | Parts of a cell's content lose their identity, or stay in memory, beyond limits | Listed, no step | Describes bugs: `remote_reads_break_identity_beyond_bundle_limit` |
 | After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. The README lists where it does not raise. |
-| A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_large_procedures` |
+| A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_many_procedures` |
 | An inconsistent comparison can evade a sort's check | Not listed | Describes a bug: `sort_inconsistent_comparison_long_input` |
 | A title above a table of text needs `skip-rows` | Not listed | Describes a bug: `csv_title_above_unusual_text_columns` |
 | Short tasks that grow in several steps can get a limit error | Not listed | Describes the rest of [a bug](bug-short-tasks-exceed-memory-share.md): `doubling_tasks_exceed_memory_share` |

@@ -73,6 +73,11 @@
                      thunk)))
     ((node thunk) (%spawn-checked-daemon node thunk))))
 
+;;; Starts a process that reaches outdated boxes on other nodes; see remote_box_checks.h.
+(define (%call-checked checks seed thunk)
+  (%install-cell-checks! checks)
+  (if seed (%call-seeded seed thunk) (thunk)))
+
 (define (%spawn-checked-daemon node thunk)
   (%check-nested-cells "spawn-daemon" thunk)
   (%spawn-daemon node thunk))

@@ -10,7 +10,7 @@
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
 #include "codec/segments/large_graph.h"
-#include "codec/wire/node_blob.h"
+#include "codec/wire/segment_blob.h"
 #include "data/hash_table.h"
 #include "value/symbol.h"
 
@@ -26,9 +26,7 @@ constexpr CopyPolicy kFingerprintPolicy{.references_large_parts = false,
 
 /// Changes when a write moves objects out of `segment`.
 uint64_t get_write_generation(const SegmentInstance& segment) {
-  if (segment.get_kind() != SegmentKind::kCopyOnWrite) return 0;
-  const SegmentInstance& primary = segment.get_primary();
-  return primary.has_identity ? primary.id : obtain_blob(primary).read_origin_id();
+  return segment.get_kind() == SegmentKind::kCopyOnWrite ? obtain_origin_id(segment) : 0;
 }
 
 /// An environment counts by itself, because it may have been private when it was listed.

@@ -52,8 +52,13 @@ class DetachPlanner {
     if (!heap_.get_segment_use().segments_to_copy.empty()) return plan_;
     for (const auto& [object, name] : objects) {
       copy_object(object);
-      if (ContentOrigin* origin = find_own_origin(object); origin != nullptr && is_data(object))
+      if (!is_data(object)) continue;
+      if (ContentOrigin* origin = find_own_origin(object))
         origin->detaching_names.emplace(object, name);
+      if (std::ranges::any_of(get_sent_slots(object), [&](Value slot) {
+            return slot.is_closure() && objects.contains(slot);
+          }))
+        plan_.detached_data.emplace_back(object, name);
     }
     for (const auto& [object, copy] : plan_.replacements) link_copy(object, copy);
     // The data that stays attached needs the record at a later definition.

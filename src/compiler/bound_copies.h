@@ -22,6 +22,8 @@ struct DetachRequest {
 
 struct DetachPlan {
   Redirections replacements;
+  /// Each detached data object that points to a detached closure, and the redefined name.
+  std::vector<std::pair<Value, Value>> detached_data;
   bool has_bound_copy = false;     ///< Whether the process refers to any, detached or not.
   bool has_attached_data = false;  ///< Whether `includes_data` would have detached more.
 };

@@ -120,14 +120,16 @@ void schedule_detachment(CallContext& call, const DetachRequest& request, Value 
   Heap& heap = call.get_heap();
   const ProcessTopLevel top_level(call);
   heap.schedule_replacement(
-      heap.make_pair(top_level.get_bindings(), storing_cell),
+      heap.make_list({top_level.get_bindings(), storing_cell, find_detached_data_table(call)}),
       [&heap, &names = top_level.get_namespace(), request](Value argument, auto roots) {
-        const BindingTable bindings(get_car(argument));
+        const std::vector<Value> fields = get_list_elements(argument);
+        const BindingTable bindings(fields[0]);
         DetachPlan plan = plan_detachment(heap, bindings, roots, request);
         names.may_have_bound_copy = plan.has_bound_copy;
         if (request.binding_index)
           bindings.get_binding(heap, *request.binding_index)
-              .set_attached_cell(heap, plan.has_attached_data ? get_cdr(argument) : kFalse);
+              .set_attached_cell(heap, plan.has_attached_data ? fields[1] : kFalse);
+        record_detached_data(heap, fields[2], plan.detached_data);
         return std::move(plan.replacements);
       });
 }
@@ -191,7 +193,8 @@ const BuiltinTopic kTopic("Evaluation", kTopLevelBuiltins);
 void record_bound_copies(Heap& heap, std::span<const std::pair<Value, Value>> copies) {
   std::vector<Value> originals;
   for (const auto& [original, copy] : copies) originals.push_back(original);
-  if (!ProcessTopLevel::may_update_environments(heap, originals)) return;
+  if (ProcessTopLevel::predict_updates(heap, originals) == EnvironmentUpdates::kBeforeMigration)
+    return;
   const UnlimitedAllocation allocation(heap);
   for (const auto& [original, copy] : copies) {
     for (const Value binding : EnvironmentRef(original).get_bindings())
@@ -199,10 +202,14 @@ void record_bound_copies(Heap& heap, std::span<const std::pair<Value, Value>> co
   }
 }
 
+bool must_keep_closures(Heap& heap, std::span<const Value> environments) {
+  return ProcessTopLevel::predict_updates(heap, environments) == EnvironmentUpdates::kUnknown;
+}
+
 [[gnu::constructor]] void install_compiler_hooks() {
   install_library_resolver();
   set_datum_parser(parse_port_datum);
-  set_redefinition_hooks(ProcessTopLevel::may_update_environments, record_bound_copies);
+  set_redefinition_hooks(must_keep_closures, record_bound_copies);
 }
 
 }  // namespace
@@ -216,19 +223,23 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
 
-bool ProcessTopLevel::may_update_environments(Heap& heap, std::span<const Value> environments) {
+EnvironmentUpdates ProcessTopLevel::predict_updates(Heap& heap,
+                                                    std::span<const Value> environments) {
+  using enum EnvironmentUpdates;
   Worker* worker = Worker::find_current();
-  if (worker == nullptr) return true;
+  if (worker == nullptr) return kUnknown;
   const Value state = worker->get_machine().get_process_local(get_top_level_key());
-  if (state.is_false()) return false;
+  if (state.is_false()) return kBeforeMigration;
   Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
-  if (names == nullptr) return true;
+  if (names == nullptr) return kUnknown;
   names->may_have_bound_copy = true;
   const BindingTable bindings(load_slot(state, kBindings));
   const UnlimitedAllocation allocation(heap);
   for (const Value object : environments) names->restore_listings(heap, bindings, object);
   return worker->get_process().can_migrate() &&
-         names->may_update_environments(bindings, environments);
+                 names->may_update_environments(bindings, environments)
+             ? kAfterMigration
+             : kBeforeMigration;
 }
 
 bool ProcessTopLevel::exists(CallContext& call) {

@@ -7,6 +7,13 @@ namespace alate {
 
 enum class ProgramOrigin : uint8_t { kEvaluation, kLoadedFile };
 
+/// When a later definition may update some environments.
+enum class EnvironmentUpdates : uint8_t {
+  kBeforeMigration,  ///< Or never.
+  kAfterMigration,
+  kUnknown,  ///< The process has not used its top level since it migrated.
+};
+
 /// The arguments of `eval` or `load`.
 struct ProgramSource {
   Value datum = kFalse;
@@ -21,8 +28,9 @@ class ProcessTopLevel {
  public:
   explicit ProcessTopLevel(CallContext& call);
 
-  /// Implements RedefinitionTest for the running process.
-  static bool may_update_environments(Heap& heap, std::span<const Value> environments);
+  /// For the running process. Also completes the lists of bindings of `environments`, unless the
+  /// result is kUnknown.
+  static EnvironmentUpdates predict_updates(Heap& heap, std::span<const Value> environments);
 
   /// Whether the running process has a top level.
   static bool exists(CallContext& call);

@@ -95,13 +95,13 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 }
 
 [[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
-  check_sent_cells(call, value);
+  if (!await_sent_cells(call, value)) return call.suspend();
   return try_send_locally(call, target, value) ? kUnspecified
                                                : send_by_any_route(call, target, value);
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {
-  check_sent_cells(call, message);
+  if (!await_sent_cells(call, message)) return call.suspend();
   if (try_send_locally(call, target, message)) return kTrue;
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
@@ -129,6 +129,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
                        std::optional<Duration> timeout = std::nullopt) {
   Process& process = get_process(call);
   if (has_sent_request(process)) return await_reply(call, target);
+  if (!await_sent_cells(call, payload, timeout)) return call.suspend();
   if (const auto deadline = process.request ? process.request->deadline : std::nullopt) {
     timeout = *deadline - Clock::now();
     if (*timeout <= Duration::zero()) return await_reply(call, target);
@@ -136,7 +137,6 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   }
   if (kind != SignalKind::kInspect && !acquire_signal_permission(call, target))
     return call.suspend();
-  check_sent_cells(call, payload);
   const RequestToken token = begin_signal_request(target, timeout);
   SendStatus status = SendStatus::kNodeDown;
   try {
@@ -192,9 +192,9 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .target = get_car(from),
                       .ref = get_cdr(from),
                       .may_block = true};
-  if (!acquire_signal_permission(call, signal.target)) return call.suspend();
   const Value carrier = is_carrier(value) ? std::exchange(value, get_carried_value(value)) : kFalse;
-  check_sent_cells(call, value);
+  if (!await_sent_cells(call, value) || !acquire_signal_permission(call, signal.target))
+    return call.suspend();
   TaskReads reads = CellAccessLog::export_reply_reads(call, value);
   if (!carrier.is_false()) merge_carried_reads(carrier, reads);
   const Value payload = attach_reads(call.get_heap(), value, reads);

@@ -5,18 +5,21 @@
 #include "builtins/language/top_level.h"
 #include "builtins/sharing/outdated_remote_cells.h"
 #include "builtins/sharing/outdated_support.h"
+#include "builtins/sharing/remote_box_checks.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
 #include "codec/variable_names.h"
+#include "codec/wire/segment_blob.h"
 #include "compiler/bound_copies.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
 #include "data/lists.h"
 #include "objects/shared_cell.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
@@ -39,6 +42,8 @@ enum Slot : uint8_t {
   /// From the key of a cell to list_top_keys of its latest valid content, and from that of a large
   /// segment to the SharedCell::get_link_store_count at which all of its cells were valid.
   kCurrentContents,
+  /// From make_portable_key of a detached object to the name of the redefined variable.
+  kDetachedData,
 };
 
 enum RecordSlot : uint8_t {
@@ -74,6 +79,23 @@ Value get_clock_key() { return make_hash_key(get_local_node_id(), 0); }
 Value hash_definition(Value value) { return make_hash_key(compute_equal_hash(value), 0); }
 
 Value make_index_key(size_t index) { return Value::from_fixnum(static_cast<int64_t>(index)); }
+
+/// As make_content_key, but the same on every node.
+Value make_portable_key(Value object) {
+  const SegmentInstance& segment = *SegmentInstance::find_containing(object);
+  return make_hash_key(obtain_origin_id(segment), segment.get_offset(object));
+}
+
+/// As find_detaching_name, also after a migration.
+Value find_detaching_variable(CallContext& call, Value state, Value object) {
+  const Value name = find_detaching_name(object);
+  const HashTableRef table(load_slot(state, kDetachedData));
+  if (!name.is_false() || table.get_size() == 0 ||
+      std::ranges::none_of(get_sent_slots(object), &Value::is_closure))
+    return name;
+  const Value recorded_name = table.find_value(call.get_heap(), make_portable_key(object));
+  return recorded_name == kAbsent ? kFalse : recorded_name;
+}
 
 /// Whether slot `index` of `environment` may be a copy of a definition that `record` has replaced.
 /// Otherwise a difference from `binding` is attributed to writes to the data.
@@ -150,7 +172,7 @@ void check_content(CallContext& call, Value state, BoundObject& cell, CellState 
     const Value name =
         EnvironmentRef::matches(object)
             ? find_replaced_name(call, EnvironmentRef(object), state, cell, cell_state.version)
-            : find_detaching_name(object);
+            : find_detaching_variable(call, state, object);
     if (name.is_false()) return true;
     throw_outdated_error(cell, name, content);
   });
@@ -219,6 +241,16 @@ std::vector<BoundObject*> check_cells(CallContext& call, Value value, bool check
   }
 }
 
+/// As check_sent_cells. Another process may outdate a cell while the caller awaits the box checks.
+std::vector<BoundObject*> list_sent_proxies(CallContext& call, Value value) {
+  try {
+    return check_cells(call, value, /*checks_remote_stores=*/true);
+  } catch (const SchemeError&) {
+    if (is_checking_boxes(call)) cancel_request();
+    throw;
+  }
+}
+
 }  // namespace
 
 void record_redefinition(CallContext& call, size_t binding_index, Value value) {
@@ -231,13 +263,15 @@ void record_redefinition(CallContext& call, size_t binding_index, Value value) {
   if (!is_sent && call.get_process_local(get_state_key()).is_false()) return;
   const auto create_table = [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); };
   const Value state = call.ensure_process_local(get_state_key(), [&] {
-    return heap.make_object(ObjectType::kVector, {create_table(), create_table(), create_table()});
+    return heap.make_object(ObjectType::kVector,
+                            {create_table(), create_table(), create_table(), create_table()});
   });
   const Value key = make_index_key(binding_index);
   const bool was_sent =
       binding.is_sent() ||
       HashTableRef(load_slot(state, kSentDefinitions)).find_value(heap, key) != kAbsent;
   record_replaced_definition(call, binding_index, value, was_sent);
+  if (was_sent) discard_box_checks(call);
   for (const auto& [slot, has_copy] :
        {std::pair(kSentDefinitions, is_sent), std::pair(kStoredDefinitions, is_stored)}) {
     const HashTableRef records(load_slot(state, slot));
@@ -259,10 +293,23 @@ void record_redefinition(CallContext& call, size_t binding_index, Value value) {
   }
 }
 
+Value find_detached_data_table(CallContext& call) {
+  const Value state = call.get_process_local(get_state_key());
+  return state.is_false() || !Worker::get_current().get_process().can_migrate()
+             ? kFalse
+             : load_slot(state, kDetachedData);
+}
+
+void record_detached_data(Heap& heap, Value table, std::span<const std::pair<Value, Value>> data) {
+  if (table.is_false()) return;
+  for (const auto& [object, name] : data)
+    store_cache_entry(heap, HashTableRef(table), make_portable_key(object), name);
+}
+
 Value require_current_procedures(CallContext& call, BoundObject& cell, CellState cell_state) {
   const Value content = cell_state.content;
   if (content == kSignal) return content;
-  if (cell_state.version > 0) apply_task_checks(call, cell, content);
+  if (cell_state.version > 0) apply_task_checks(call, cell, cell_state);
   const Value state = call.get_process_local(get_state_key());
   if (state.is_false()) return content;
   if (may_reach_outdated_procedure(content)) check_content(call, state, cell, cell_state);
@@ -272,6 +319,21 @@ Value require_current_procedures(CallContext& call, BoundObject& cell, CellState
 
 void check_sent_cells(CallContext& call, Value value) {
   check_cells(call, value, /*checks_remote_stores=*/true);
+}
+
+bool await_sent_cells(CallContext& call, Value value, std::optional<Duration> timeout) {
+  if (call.get_process_local(get_state_key()).is_false()) return true;
+  // A later request of the same call shows that `value` has passed.
+  if (has_started_request() && !is_checking_boxes(call)) return true;
+  return await_box_checks(call, list_sent_proxies(call, value), timeout);
+}
+
+std::optional<Value> await_spawn_checks(CallContext& call, Value start) {
+  const std::optional<Value> checks =
+      call.get_process_local(get_state_key()).is_false()
+          ? kNull
+          : await_outdated_versions(call, list_sent_proxies(call, start));
+  return checks ? std::optional(add_inherited_versions(call, *checks)) : std::nullopt;
 }
 
 Value check_task_cells(CallContext& call, Value value) {

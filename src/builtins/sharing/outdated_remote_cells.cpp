@@ -33,6 +33,9 @@ Value get_checks_key() {
   return key;
 }
 
+/// Whether `entry` of that table is from await_outdated_versions, and no list of fingerprints.
+bool is_version_check(Value entry) { return entry.is_pair() && is_symbol(get_cdr(entry)); }
+
 HashTableRef create_table(Heap& heap) { return HashTableRef::create(heap, KeyEquivalence::kEqv); }
 
 Value obtain_state(CallContext& call) {
@@ -100,29 +103,6 @@ bool follows_definitions(Value environment) {
           is_bound_copy(environment));
 }
 
-HashTableRef find_top_level_boxes(CallContext& call) {
-  Heap& heap = call.get_heap();
-  const HashTableRef boxes = create_table(heap);
-  boost::unordered_flat_set<Value> visited_cells;
-  std::vector<Value> roots;
-  for (const Value binding : ProcessTopLevel(call).get_bindings().get_elements()) {
-    if (!binding.is_false()) roots.push_back(BindingRef(binding).get_content());
-  }
-  while (!roots.empty()) {
-    visit_with_variable_names(heap.make_list(std::exchange(roots, {})), [&](Value object, Value) {
-      if (object.is_closure()) return follows_definitions(ClosureRef(object).get_environment());
-      if (!is_shared_cell(object)) return may_reach_cell(object);
-      BoundObject& cell = BoundObject::from_value(object).resolve_moves();
-      if (has_type(object, ObjectType::kSharedBox))
-        boxes.store_value(heap, make_cell_key(cell), kTrue);
-      if (!cell.is_proxy() && visited_cells.insert(object).second)
-        roots.push_back(static_cast<SharedCell&>(cell).get_content());
-      return false;
-    });
-  }
-  return boxes;
-}
-
 /// Returns kAbsent, or the entry of `cell` in kRemoteStores.
 Value find_remote_store(CallContext& call, BoundObject& cell) {
   if (call.get_process_local(get_state_key()).is_false()) return kAbsent;
@@ -150,7 +130,8 @@ void add_stored_definitions(CallContext& call, BoundObject& cell, EnvironmentRef
   }
 }
 
-/// Returns the name of a definition in `content` that the list `checked_keys` rejects, or #f.
+}  // namespace
+
 Value find_outdated_name(Value content, Value checked_keys) {
   const std::vector<Value> keys = get_list_elements(checked_keys);
   Value outdated_name = kFalse;
@@ -170,7 +151,27 @@ Value find_outdated_name(Value content, Value checked_keys) {
   return outdated_name;
 }
 
-}  // namespace
+std::vector<BoundObject*> list_top_level_boxes(CallContext& call) {
+  Heap& heap = call.get_heap();
+  std::vector<BoundObject*> boxes;
+  boost::unordered_flat_set<Value> visited_cells;
+  std::vector<Value> roots;
+  for (const Value binding : ProcessTopLevel(call).get_bindings().get_elements()) {
+    if (!binding.is_false()) roots.push_back(BindingRef(binding).get_content());
+  }
+  while (!roots.empty()) {
+    visit_with_variable_names(heap.make_list(std::exchange(roots, {})), [&](Value object, Value) {
+      if (object.is_closure()) return follows_definitions(ClosureRef(object).get_environment());
+      if (!is_shared_cell(object)) return may_reach_cell(object);
+      BoundObject& cell = BoundObject::from_value(object).resolve_moves();
+      if (has_type(object, ObjectType::kSharedBox)) boxes.push_back(&cell);
+      if (!cell.is_proxy() && visited_cells.insert(object).second)
+        roots.push_back(static_cast<SharedCell&>(cell).get_content());
+      return false;
+    });
+  }
+  return boxes;
+}
 
 void record_replaced_definition(CallContext& call, size_t binding_index, Value value,
                                 bool was_sent) {
@@ -202,8 +203,13 @@ bool is_replaced_definition(CallContext& call, Value name, Value copy) {
 
 bool is_top_level_box(CallContext& call, BoundObject& cell) {
   if (cell.get_type() != ObjectType::kSharedBox) return false;
-  if (const Value state = obtain_state(call); load_slot(state, kTopLevelBoxes).is_false())
-    call.get_heap().store_slot(state, kTopLevelBoxes, find_top_level_boxes(call));
+  if (const Value state = obtain_state(call); load_slot(state, kTopLevelBoxes).is_false()) {
+    Heap& heap = call.get_heap();
+    const HashTableRef boxes = create_table(heap);
+    for (BoundObject* box : list_top_level_boxes(call))
+      boxes.store_value(heap, make_cell_key(*box), kTrue);
+    heap.store_slot(state, kTopLevelBoxes, boxes);
+  }
   return obtain_table(call, kTopLevelBoxes).find_value(call.get_heap(), make_cell_key(cell)) !=
          kAbsent;
 }
@@ -252,8 +258,7 @@ void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxie
   }
 }
 
-Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies) {
-  if (proxies.empty()) return kFalse;
+Value list_checked_keys(CallContext& call) {
   Heap& heap = call.get_heap();
   Value fingerprints = kNull;
   std::multimap<std::string_view, Value> fingerprints_by_name;
@@ -263,8 +268,13 @@ Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies)
     fingerprints = heap.make_pair(fingerprint, fingerprints);
     fingerprints_by_name.emplace(get_symbol_name(get_car(variable)), fingerprint);
   }
+  return fingerprints.is_null() ? kNull : add_exemptions(call, fingerprints, fingerprints_by_name);
+}
+
+Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies) {
+  const Value fingerprints = proxies.empty() ? kNull : list_checked_keys(call);
   if (fingerprints.is_null()) return kFalse;
-  fingerprints = add_exemptions(call, fingerprints, fingerprints_by_name);
+  Heap& heap = call.get_heap();
   Value checks = kNull;
   for (BoundObject* cell : proxies)
     checks = heap.make_pair(heap.make_pair(make_cell_key(*cell), fingerprints), checks);
@@ -280,6 +290,14 @@ Value add_inherited_checks(CallContext& call, Value checks) {
   return checks;
 }
 
+Value add_inherited_versions(CallContext& call, Value checks) {
+  Heap& heap = call.get_heap();
+  for (const auto& [cell_key, entry] : list_entries(call.get_process_local(get_checks_key()))) {
+    if (is_version_check(entry)) checks = heap.make_pair(heap.make_pair(cell_key, entry), checks);
+  }
+  return checks;
+}
+
 void install_task_checks(CallContext& call, Value checks) {
   Heap& heap = call.get_heap();
   const HashTableRef table(
@@ -290,13 +308,18 @@ void install_task_checks(CallContext& call, Value checks) {
   }
 }
 
-void apply_task_checks(CallContext& call, BoundObject& cell, Value content) {
+void apply_task_checks(CallContext& call, BoundObject& cell, CellState cell_state) {
+  const auto [content, version] = cell_state;
   const Value table = call.get_process_local(get_checks_key());
   if (table.is_false() || !may_reach_outdated_procedure(content)) return;
   const Value entry = HashTableRef(table).find_value(call.get_heap(), make_cell_key(cell));
   if (entry == kAbsent) return;
-  if (const Value name = find_outdated_name(content, entry); !name.is_false())
+  if (is_version_check(entry)) {
+    if (get_car(entry) == Value::from_fixnum(version))
+      throw_outdated_error(cell, get_cdr(entry), content);
+  } else if (const Value name = find_outdated_name(content, entry); !name.is_false()) {
     throw_outdated_error(cell, name, content);
+  }
   // A later content was stored while the task was running, perhaps after a further definition.
   HashTableRef(table).delete_key(call.get_heap(), make_cell_key(cell));
 }

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "objects/bound_object.h"
+#include "objects/shared_cell.h"
 #include "vm/call_context.h"
 
-// Extends outdated_procedures.h to the cells that the defining process did not share. A send must
-// not wait for another node, so it cannot read such a cell. A task gets the fingerprints of the
-// replaced definitions, and checks its own reads. Any other send is checked against what the
-// defining process last stored or read. Each function may throw a request to retry.
+// Extends outdated_procedures.h to the cells that the defining process did not share. A task gets
+// the fingerprints of the replaced definitions, and checks its own reads. Any other send is checked
+// against what the defining process last stored or read, and by remote_box_checks.h. Each function
+// may throw a request to retry.
 
 namespace alate {
 
@@ -20,6 +20,8 @@ bool is_replaced_definition(CallContext& call, Value name, Value copy);
 /// Whether `cell` is a box that a top-level variable reaches, other than as the state of a closure
 /// from another process. The first call after a redefinition searches the heap.
 bool is_top_level_box(CallContext& call, BoundObject& cell);
+/// Returns all such boxes, by a search of the heap.
+std::vector<BoundObject*> list_top_level_boxes(CallContext& call);
 /// Whether is_top_level_box, or the running process has stored a procedure in `cell`.
 bool is_watched_cell(CallContext& call, BoundObject& cell);
 
@@ -30,13 +32,19 @@ void record_current_content(CallContext& call, BoundObject& cell);
 /// Throws SchemeError if a recorded store in one of `proxies` has become outdated.
 void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies);
 
-/// Returns #f, or a list of (key of a cell . fingerprints that its content must not have, and the
-/// exemptions from them).
+/// Returns a list of the fingerprints that a content must not have, and the exemptions from them.
+Value list_checked_keys(CallContext& call);
+/// Returns the name of a definition in `content` that the list `checked_keys` rejects, or #f.
+Value find_outdated_name(Value content, Value checked_keys);
+
+/// Returns #f, or a list of (key of a cell . list_checked_keys).
 Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies);
 /// Returns `checks` together with those that the running process has installed.
 Value add_inherited_checks(CallContext& call, Value checks);
+/// Likewise for a result of await_outdated_versions. A process inherits only checks of that kind.
+Value add_inherited_versions(CallContext& call, Value checks);
 void install_task_checks(CallContext& call, Value checks);
-/// Throws SchemeError if `content`, which was read from `cell`, fails an installed check.
-void apply_task_checks(CallContext& call, BoundObject& cell, Value content);
+/// Throws SchemeError if `cell_state`, which was read from `cell`, fails an installed check.
+void apply_task_checks(CallContext& call, BoundObject& cell, CellState cell_state);
 
 }  // namespace alate

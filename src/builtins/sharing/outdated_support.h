@@ -9,7 +9,7 @@
 #include "value/error.h"
 #include "value/symbol.h"
 
-// What outdated_procedures.cpp and outdated_remote_cells.cpp have in common.
+// What the implementations of the checks for outdated procedures have in common.
 
 namespace alate {
 
@@ -47,12 +47,14 @@ inline Value make_cell_key(BoundObject& cell) {
   return make_hash_key(id.node, id.serial);
 }
 
-[[noreturn]] inline void throw_outdated_error(const BoundObject& cell, Value name, Value content) {
-  throw SchemeError(
-      fmt::format("{} is shared, so a procedure in it keeps the previous definition of {}; "
-                  "replace the content with one that has new procedures. It is now",
-                  cell.get_subject(), get_symbol_name(name)),
-      {content});
+[[noreturn]] inline void throw_outdated_error(const BoundObject& cell, Value name,
+                                              std::optional<Value> content = std::nullopt) {
+  const std::string message = fmt::format(
+      "{} is shared, so a procedure in it keeps the previous definition of {}; "
+      "replace the content with one that has new procedures",
+      cell.get_subject(), get_symbol_name(name));
+  if (!content) throw SchemeError(message);
+  throw SchemeError(message + ". It is now", {*content});
 }
 
 }  // namespace alate

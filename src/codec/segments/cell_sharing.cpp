@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "bytecode/closure.h"
 #include "codec/graph_copy.h"
@@ -104,69 +105,119 @@ void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view 
   }
 }
 
-/// Returns the private environments and closures without free variables that `contents` reach,
-/// unless the RedefinitionTest holds or they reach too much.
-std::vector<Value> list_final_definitions(Heap& heap, std::span<const Value> contents,
-                                          const GraphCopy::CellMap& shared_cells) {
+/// The roots of the segments that precede the rest of a content.
+struct FinalDefinitions {
+  std::vector<Value> data;        ///< Reaches no closure. Empty unless the definitions are large.
+  std::vector<Value> procedures;  ///< Private environments, and closures without free variables.
+};
+
+/// Returns the values of the variables in the environments among `procedures` that reach no
+/// private closure.
+std::vector<Value> list_plain_data(std::span<const Value> procedures,
+                                   const GraphCopy::CellMap& shared_cells) {
+  std::vector<Value> values;
+  for (const Value object : procedures) {
+    if (!EnvironmentRef::matches(object)) continue;
+    std::ranges::copy_if(get_sent_slots(object), std::back_inserter(values), [](Value slot) {
+      return slot.is_pointer() && !slot.is_closure() && !EnvironmentRef::matches(slot);
+    });
+  }
+  GraphCopy copy({});
+  copy.set_cell_map(shared_cells);
+  std::vector<Value> data;
+  std::map<uint64_t, bool> is_plain_by_end;  // By the offset at which the copy of a value ends.
+  for (const Value value : values) {
+    const size_t first_index = copy.get_words().size();
+    copy.add_root(value);
+    if (copy.get_words().size() == first_index) continue;
+    bool is_plain = true;
+    scan_slots(copy.get_words().subspan(first_index), [&](Value slot) {
+      if (!is_offset(slot)) return;
+      const auto earlier = is_plain_by_end.upper_bound(slot.get_bits());
+      is_plain &= !slot.is_closure() && (earlier == is_plain_by_end.end() || earlier->second);
+    });
+    is_plain_by_end[copy.get_size()] = is_plain;
+    if (is_plain) data.push_back(value);
+  }
+  return data;
+}
+
+/// Whether `definitions` take kMinReferencedSize without their data. A later send of one procedure
+/// could carry all of such a segment, with the cells of others.
+bool has_large_procedures(const FinalDefinitions& definitions,
+                          const GraphCopy::CellMap& shared_cells) {
+  GraphCopy copy({});
+  copy.set_cell_map(shared_cells);
+  for (const Value object : definitions.data) copy.add_root(object);
+  copy.set_size_limit(copy.get_size() + kMinReferencedSize - 1);
+  for (const Value object : definitions.procedures) copy.add_root(object);
+  return copy.has_exceeded_limit();
+}
+
+/// Returns the definitions that `contents` reach, unless the RedefinitionTest or
+/// has_large_procedures holds.
+FinalDefinitions list_final_definitions(Heap& heap, std::span<const Value> contents,
+                                        const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   for (const Value content : contents) copy.add_root(content);
   if (!copy.has_copied_environment()) return {};
-  std::vector<Value> objects = list_source_objects(copy);
-  copy.restore_source();
-  std::erase_if(objects, [](Value object) {
+  FinalDefinitions definitions{.procedures = list_source_objects(copy)};
+  copy.clear();
+  std::erase_if(definitions.procedures, [](Value object) {
     return object.is_closure() ? ClosureRef(object).get_free_count() != 0
                                : !EnvironmentRef::matches(object);
   });
-  // A later send of one procedure could carry all of a larger segment, with the cells of others.
-  copy.clear();
-  copy.set_size_limit(kMinReferencedSize - 1);
-  for (const Value object : objects) copy.add_root(object);
-  copy.restore_source();
-  return may_be_redefined(heap, objects) || copy.has_exceeded_limit() ? std::vector<Value>()
-                                                                      : objects;
+  if (may_be_redefined(heap, definitions.procedures)) return {};
+  if (!has_large_procedures(definitions, shared_cells)) return definitions;
+  definitions.data = list_plain_data(definitions.procedures, shared_cells);
+  return has_large_procedures(definitions, shared_cells) ? FinalDefinitions() : definitions;
 }
 
-/// A flat graph in two segments. The prefix does not point to the rest, so the owner's top-level
-/// procedures, which are in the prefix, do not keep the rest alive.
+/// A flat graph in consecutive segments. None points to a later one, so the owner's top-level
+/// procedures do not keep the rest of the content alive.
 class ContentSegments {
  public:
-  ContentSegments(std::span<const Value> words, size_t prefix_word_count, std::string_view subject)
-      : prefix_size_(prefix_word_count * sizeof(Value)),
-        prefix_base_(create_segment(words.first(prefix_word_count), subject)) {
-    std::vector<Value> rest;
-    if (prefix_word_count != 0) {
-      rest.assign(words.begin() + static_cast<ptrdiff_t>(prefix_word_count), words.end());
-      scan_slots(rest, [&](Value& slot) { slot = resolve_prefix_offset(slot); });
-      words = rest;
+  /// `end_indexes` has the index in `words` at which each segment ends.
+  ContentSegments(std::span<const Value> words, std::span<const size_t> end_indexes,
+                  std::string_view subject) {
+    size_t first_index = 0;
+    for (const size_t end_index : end_indexes) {
+      if (end_index == first_index) continue;
+      std::span<const Value> part = words.subspan(first_index, end_index - first_index);
+      std::vector<Value> relocated;
+      if (first_index != 0) {
+        relocated.assign(part.begin(), part.end());
+        scan_slots(relocated, [&](Value& slot) { slot = resolve_value(slot); });
+        part = relocated;
+      }
+      segments_.push_back(&create_segment(part, subject));
+      first_index = end_index;
     }
-    rest_base_ = create_segment(words, subject);
   }
 
+  /// An offset into an existing segment becomes a pointer, and any other one an offset into the
+  /// next segment.
   Value resolve_value(Value value) const {
-    return resolve_offset(resolve_prefix_offset(value), rest_base_);
+    if (!is_offset(value)) return value;
+    for (const SegmentInstance* segment : segments_) {
+      if (value.get_bits() < segment->get_size()) return segment->get_object(value.get_bits());
+      value = Value::from_bits(value.get_bits() - segment->get_size());
+    }
+    return value;
   }
 
  private:
-  static const Value* create_segment(std::span<const Value> words, std::string_view subject) {
-    if (words.empty()) return nullptr;
+  static const SegmentInstance& create_segment(std::span<const Value> words,
+                                               std::string_view subject) {
     auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent, subject);
     segment.has_identity = true;
     segment.content_origin = std::make_unique<ContentOrigin>();
     segment.content_origin->owner_pid = SharedCell::running_pid;
-    return segment.get_base();
+    return segment;
   }
 
-  /// An offset into the prefix becomes a pointer, and any other one an offset into the rest.
-  Value resolve_prefix_offset(Value value) const {
-    if (!is_offset(value)) return value;
-    return value.get_bits() < prefix_size_ ? resolve_offset(value, prefix_base_)
-                                           : Value::from_bits(value.get_bits() - prefix_size_);
-  }
-
-  size_t prefix_size_;
-  const Value* prefix_base_;
-  const Value* rest_base_ = nullptr;
+  std::vector<const SegmentInstance*> segments_;
 };
 
 }  // namespace
@@ -202,11 +253,13 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
 
-  const std::vector<Value> final_definitions = list_final_definitions(heap, contents, shared_cells);
+  const FinalDefinitions definitions = list_final_definitions(heap, contents, shared_cells);
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
-  for (const Value object : final_definitions) copy.add_root(object);
-  const size_t prefix_word_count = copy.get_words().size();
+  for (const Value object : definitions.data) copy.add_root(object);
+  const size_t data_end_index = copy.get_words().size();
+  for (const Value object : definitions.procedures) copy.add_root(object);
+  const size_t procedure_end_index = copy.get_words().size();
   GraphCopy::CellMap replacements = shared_cells;
   for (const Value content : contents) replacements[content] = copy.add_root(content);
   const std::vector<Value> objects = list_source_objects(copy);
@@ -219,7 +272,8 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
 
   const std::string subject = describe_cells(cells, shared_cells);
-  const ContentSegments segments(copy.get_words(), prefix_word_count, subject);
+  const size_t end_indexes[] = {data_end_index, procedure_end_index, copy.get_words().size()};
+  const ContentSegments segments(copy.get_words(), end_indexes, subject);
   mark_bindings(heap, objects, subject);
   for (auto& [original, replacement] : replacements)
     replacement = segments.resolve_value(replacement);
@@ -230,7 +284,8 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   for (size_t index = 0; index < objects.size(); ++index) {
     const Value object = objects[index];
     const Value replacement = segments.resolve_value(offsets[index]);
-    if (is_redirected(object, !final_definitions.empty())) moves.emplace_back(object, replacement);
+    if (is_redirected(object, !definitions.procedures.empty()))
+      moves.emplace_back(object, replacement);
     if (EnvironmentRef::matches(object) && !EnvironmentRef(object).get_bindings().empty())
       bound_copies.emplace_back(object, replacement);
   }

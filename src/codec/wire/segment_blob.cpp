@@ -92,6 +92,11 @@ NodeBlob::Content encode_compact_segment(const SegmentInstance& segment) {
   return content;
 }
 
+uint64_t obtain_origin_id(const SegmentInstance& segment) {
+  const SegmentInstance& primary = segment.get_primary();
+  return primary.has_identity ? primary.id : obtain_blob(primary).read_origin_id();
+}
+
 void encode_segment_blob(const SegmentInstance& segment) {
   BlobPtr content_blob = obtain_content_blob(segment);
   if (!content_blob) return encode_segment_content(segment);

@@ -68,6 +68,9 @@ SegmentInstance& decode_compact_segment(const NodeBlob::Content& content);
 /// Gives the primary `segment` a blob of `content`, which has no body.
 const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Content content);
 
+/// The SegmentInstance::id that the content of `segment` has on the node that created it.
+uint64_t obtain_origin_id(const SegmentInstance& segment);
+
 /// Gives the primary `segment` its blob. Prefer obtain_blob.
 void encode_segment_blob(const SegmentInstance& segment);
 

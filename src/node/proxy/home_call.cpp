@@ -10,7 +10,8 @@
 namespace alate {
 namespace {
 
-void send_call(Heap& heap, BoundObject& proxy, Value thunk, RequestToken token) {
+/// `on_reply` is called with the node's lock.
+void send_call(Heap& heap, BoundObject& proxy, Value thunk, auto on_reply) {
   Payload start = encode_value(heap, thunk, kSpawnOptions);
   OwnerId owner = get_current_owner().get_id();
   owner.leave_task();
@@ -21,7 +22,7 @@ void send_call(Heap& heap, BoundObject& proxy, Value thunk, RequestToken token) 
   const NodeLock lock;
   get_proxy_service().send_request(
       proxy.get_id(), details, std::move(start),
-      [token, pinned = Pinned(proxy)](const ProxyReply& reply) { token.complete({.data = reply}); },
+      [on_reply, pinned = Pinned(proxy)](const ProxyReply& reply) { on_reply(reply); },
       is_resumable(proxy));
 }
 
@@ -44,8 +45,11 @@ Value convert_exit_value(Heap& heap, ExitKind kind, Value value) {
 
 Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
   Heap& heap = call.get_heap();
-  const auto answer = await_request(
-      [&](RequestToken token) { send_call(heap, proxy, thunk, token); }, {.is_restartable = true});
+  const auto start = [&](RequestToken token) {
+    send_call(heap, proxy, thunk,
+              [token](const ProxyReply& reply) { token.complete({.data = reply}); });
+  };
+  const auto answer = await_request(start, {.is_restartable = true});
   if (!answer) return call.suspend();
   const auto& reply = std::any_cast<const ProxyReply&>(answer->data);
   if (reply.status == ProxyReply::Status::kTooLarge || reply.payload.dependencies.is_refused)
@@ -55,6 +59,40 @@ Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
   const Value outcome = decode_value(heap, reply.payload);
   if (!outcome.is_pair()) throw_type_error("the outcome of a call", outcome);
   return get_car(outcome).is_false() ? call.raise(get_cdr(outcome)) : get_cdr(outcome);
+}
+
+Value begin_home_calls(Heap& heap, std::span<const HomeCall> calls, Duration timeout) {
+  const RequestToken token = begin_request({.timeout = timeout, .is_restartable = true});
+  const auto replies = std::make_shared<std::vector<ProxyReply>>();
+  const auto add_reply = [token, replies, call_count = calls.size()](const ProxyReply& reply) {
+    replies->push_back(reply);
+    if (replies->size() == call_count) token.complete();
+  };
+  try {
+    set_request_state(replies);
+    for (const HomeCall& call : calls) send_call(heap, *call.proxy, call.start, add_reply);
+  } catch (...) {
+    cancel_request();
+    throw;
+  }
+  return token.ref;
+}
+
+std::optional<std::vector<Value>> take_home_results(Heap& heap) {
+  const std::shared_ptr<void> state = Worker::get_current().get_process().request->state;
+  if (!take_answer()) return std::nullopt;
+  const std::vector<ProxyReply> replies = [&] {
+    const NodeLock lock;
+    return *std::static_pointer_cast<std::vector<ProxyReply>>(state);
+  }();
+  std::vector<Value> results;
+  for (const ProxyReply& reply : replies) {
+    if (reply.status != ProxyReply::Status::kApplied || reply.payload.dependencies.is_refused)
+      continue;
+    const Value outcome = decode_value(heap, reply.payload);
+    if (outcome.is_pair() && !get_car(outcome).is_false()) results.push_back(get_cdr(outcome));
+  }
+  return results;
 }
 
 void start_home_call(ProxyService& service, const ProxyRequest& request, ByteReader& details) {

@@ -14,6 +14,17 @@ namespace alate {
 /// idempotent. Every node-down error has the outcome `unknown`.
 Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk);
 
+struct HomeCall {
+  BoundObject* proxy;
+  Value start;  ///< A list of a procedure, the parameter bindings and the arguments.
+};
+
+/// Begins one request for all of `calls`, which is not empty, and returns its ref.
+Value begin_home_calls(Heap& heap, std::span<const HomeCall> calls, Duration timeout);
+/// Returns nothing until that request has ended, and then the results of the calls that returned
+/// before its timeout, in any order.
+std::optional<std::vector<Value>> take_home_results(Heap& heap);
+
 /// Returns what the caller gets from a process at the home: `value`, or an error if it was killed.
 Value convert_exit_value(Heap& heap, ExitKind kind, Value value);
 

@@ -122,3 +122,19 @@
              (hash-table-ref names prices) (guard (raised (#t 'raised)) (unbox model)))))
     '(112 122 122 #t prices raised)))
  '((0 0 0) (0 0 1) (0 1 1) (0 1 0) (1 1 1) (1 0 0) (1 2 0)))
+
+;; Procedures with large data and a cell stay `eq?`, and follow a definition. The data does not
+;; carry that cell.
+(define tenors (iota 20000))
+(define short-tenors (list tenors (vector 1)))
+(define tenor-offset (box 1))
+(define (count-tenors) (length (car short-tenors)))
+(define (get-tenor-count) (+ (unbox tenor-offset) (length tenors) (count-tenors)))
+(define tenor-model (box (list get-tenor-count count-tenors)))
+(check-equal (run-on (get-server 1) (lambda () ((car (unbox tenor-model))))) 40001)
+(check-equal (map eq? (unbox tenor-model) (list get-tenor-count count-tenors)) '(#t #t))
+(check-equal (run-on (get-server 1) (lambda () (eq? tenors (car short-tenors)))) #t)
+(check-equal (call (spawn-daemon (lambda () (recv (('call from _) (reply from (count-tenors)))))) 0)
+             20000)
+(define tenors '())
+(check-equal (list (get-tenor-count) (run-on (get-server 1) get-tenor-count)) '(20001 20001))
