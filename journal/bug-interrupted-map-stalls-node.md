@@ -8,5 +8,7 @@
 - **Fix:** A worker that sees over 4,096 posted callbacks waits for the lock. The call takes under 0.4 s.
 - **Cost:** That worker runs no process meanwhile.
 - **Test:** `tests/cases/tasks/interrupted_map_stalls_node.py`
-- **Still open:** The end of the epoch with a killed client cancels its attempts in one hold, which takes 0.5 to 1.6 s for 300,000. Doing that in steps was not tried:
-  the answer to a resumption assumes that those attempts are gone. `tests/cases/tasks/map_of_killed_client_stalls_node.py` is an expected failure.
+- **A killed or cut-off client:** The end of its epoch cancelled all of its attempts in one hold, for 0.5 to 1.6 s. The executor now takes 1,024 per step while
+  the caller is unreachable, and the longest call takes 20 to 60 ms. The answer to a resumption assumes that those attempts are gone, so the caller's first packet
+  completes the rest at once, and an attempt that still waits sends no claim. `tests/cases/tasks/map_of_killed_client_stalls_node.py` shows it.
+- **Limit:** A caller that returns within those steps, or that ends the epoch itself, still causes one long hold.

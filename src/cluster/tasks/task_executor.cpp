@@ -193,6 +193,7 @@ void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
 void TaskExecutor::request_claim(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || std::exchange(entry->second.has_requested_claim, true)) return;
+  if (awaits_review(id)) return;  // The review cancels the attempt or sends the claim.
   make_direct(id);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
 }

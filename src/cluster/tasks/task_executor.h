@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -56,6 +57,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override;
   void handle_flush() override;
   /// Whether the attempt `id` runs here, and a drain may have it rerun elsewhere.
   bool may_abandon_attempt(const AttemptId& id) const;
@@ -112,6 +114,10 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
 
   // In task_resumption.cpp.
   bool may_be_client(NodeId peer) const;
+  /// After the end of an epoch, cancels, forgets or announces `max_count` attempts in each step.
+  void review_attempts(NodeId caller, size_t max_count);
+  void review_attempt(const AttemptId& id);
+  bool awaits_review(const AttemptId& id) const;
   void keep_unacknowledged_results(NodeId client);
   void keep_result(Result result);
   /// Returns whether the result of attempt `id` was kept.
@@ -128,6 +134,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   std::map<AttemptId, Attempt> attempts_;  // Not a hash table, whose growth would stall the node.
   std::map<NodeId, size_t> direct_attempt_counts_;  // By caller. Never zero.
   std::map<NodeId, std::vector<Result>> unsent_results_;
+  std::map<NodeId, std::deque<AttemptId>> unreviewed_ids_;  // By unreachable caller. Sorted.
   std::map<AttemptId, KeptResult> kept_results_;
   std::set<NodeId> clients_with_expired_results_;
   /// Each unacknowledged frame of results has a copy.

@@ -1,9 +1,17 @@
 // The part of TaskExecutor that carries attempts and results past the end of an epoch.
+#include <algorithm>
 #include <utility>
 
 #include "cluster/tasks/task_executor.h"
 
 namespace alate {
+namespace {
+
+/// Bounds one hold of the node's lock.
+constexpr size_t kAttemptsPerStep = 1024;
+constexpr std::chrono::milliseconds kStepInterval{1};
+
+}  // namespace
 
 // ResultKind::kNotFound is a proof only if no permitted attempt of a client is ever forgotten.
 bool TaskExecutor::may_be_client(NodeId peer) const {
@@ -13,9 +21,7 @@ bool TaskExecutor::may_be_client(NodeId peer) const {
 
 void TaskExecutor::handle_epoch_end(NodeId peer) {
   Endpoint& endpoint = services_.endpoint;
-  const bool is_client = may_be_client(peer);
-  const bool may_resume = is_client && !endpoint.has_exited(peer);
-  if (may_resume) keep_unacknowledged_results(peer);
+  if (may_be_client(peer) && !endpoint.has_exited(peer)) keep_unacknowledged_results(peer);
   for (const Result& result : unsent_results_[peer]) {
     if (result.needs_adoption)
       relay_.report_attempt({{result.id}, ResultKind::kLost, endpoint.get_node_id()});
@@ -24,28 +30,61 @@ void TaskExecutor::handle_epoch_end(NodeId peer) {
 
   // After a pause of this node, the epochs of hundreds of peers end in one hold of its lock.
   if (!direct_attempt_counts_.contains(peer)) return;
-  std::set<AttemptId> ids;
+  const bool is_review_running = unreviewed_ids_.contains(peer);
+  std::deque<AttemptId>& ids = unreviewed_ids_[peer];
+  ids.clear();
   for (const auto& [id, attempt] : attempts_) {
-    if (id.task.node == peer && attempt.is_direct) ids.insert(id);
+    if (id.task.node == peer && attempt.is_direct) ids.push_back(id);
   }
-  for (const AttemptId& id : ids) {
-    const Attempt& attempt = attempts_.at(id);
-    const bool ends_with_caller = !is_client && attempt.batch && attempt.batch->ends_with_caller;
-    if (attempt.is_permitted && ends_with_caller) {
-      if (!endpoint.is_abandoned(peer)) continue;  // If the caller returns, it decides.
-      host_.fence_task(id.task);
-      cancel_attempt(id);
-    } else if (attempt.is_permitted && !may_resume) {
-      forget_attempt(id);  // It runs on, so that its effects are not cut short.
-    } else if (!attempt.is_permitted && (attempt.batch || endpoint.is_abandoned(peer))) {
-      cancel_attempt(id);
-    } else {
-      // The join or the decision may have been lost.
-      const bool is_claim = attempt.has_requested_claim;
-      send_attempt_frame(endpoint, peer,
-                         is_claim ? DispatcherFrame::kClaim : DispatcherFrame::kJoin, id);
-    }
+  // A caller must not meet an attempt that is about to be cancelled.
+  if (!endpoint.is_unreachable(peer)) return review_attempts(peer, SIZE_MAX);
+  if (!is_review_running) review_attempts(peer, kAttemptsPerStep);
+}
+
+void TaskExecutor::handle_peer_reachable(NodeId peer) { review_attempts(peer, SIZE_MAX); }
+
+void TaskExecutor::review_attempts(NodeId caller, size_t max_count) {
+  const auto entry = unreviewed_ids_.find(caller);
+  if (entry == unreviewed_ids_.end()) return;
+  std::deque<AttemptId>& ids = entry->second;
+  for (size_t count = 0; count < max_count && !ids.empty(); ++count) {
+    const AttemptId id = ids.front();
+    ids.pop_front();
+    if (attempts_.contains(id)) review_attempt(id);
   }
+  if (ids.empty()) {
+    unreviewed_ids_.erase(entry);
+  } else {
+    services_.endpoint.start_timer(kStepInterval,
+                                   [=, this] { review_attempts(caller, max_count); });
+  }
+}
+
+void TaskExecutor::review_attempt(const AttemptId& id) {
+  Endpoint& endpoint = services_.endpoint;
+  const NodeId peer = id.task.node;
+  const bool is_client = may_be_client(peer);
+  const Attempt& attempt = attempts_.at(id);
+  const bool ends_with_caller = !is_client && attempt.batch && attempt.batch->ends_with_caller;
+  if (attempt.is_permitted && ends_with_caller) {
+    if (!endpoint.is_abandoned(peer)) return;  // If the caller returns, it decides.
+    host_.fence_task(id.task);
+    cancel_attempt(id);
+  } else if (attempt.is_permitted && (!is_client || endpoint.has_exited(peer))) {
+    forget_attempt(id);  // It runs on, so that its effects are not cut short.
+  } else if (!attempt.is_permitted && (attempt.batch || endpoint.is_abandoned(peer))) {
+    cancel_attempt(id);
+  } else {
+    // The join or the decision may have been lost.
+    const bool is_claim = attempt.has_requested_claim;
+    send_attempt_frame(endpoint, peer, is_claim ? DispatcherFrame::kClaim : DispatcherFrame::kJoin,
+                       id);
+  }
+}
+
+bool TaskExecutor::awaits_review(const AttemptId& id) const {
+  const auto entry = unreviewed_ids_.find(id.task.node);
+  return entry != unreviewed_ids_.end() && std::ranges::binary_search(entry->second, id);
 }
 
 void TaskExecutor::handle_peer_exit(NodeId peer) {

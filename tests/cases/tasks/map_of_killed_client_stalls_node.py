@@ -1,5 +1,5 @@
 # A node keeps answering another client while it cancels the 300,000 tasks of a killed one.
-# case: timeout=120 severity=2
+# case: exclusive timeout=120 severity=2
 import signal
 
 from harness import check_condition, measure_latency_after_signal
