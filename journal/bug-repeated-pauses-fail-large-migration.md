@@ -8,8 +8,8 @@
 - **Partial fix:** An acknowledgement that reopens a full window postpones the timeout, as a stall notice does, and new bytes renew the grace after a stall.
   With 8 pauses and runs of 1 ms, 2 of 8 runs failed before and 0 of 8 after; with the case's timing, 1 of 8 and 0 of 8. `EndpointBacklogTest` shows it deterministically.
 - **Cost:** While a slow peer reads its backlog, a one-way partition towards it is detected only by that peer.
-- **Remaining:** A destination that sends nothing for 3.5 s, because one long step uses all of its short runs, still times out. So does a migration over a link
-  of 1 Mbit/s (`very_slow_link_fails_migration`, an expected failure), where the window delays the source's own echoes. That would need a window that follows the link's rate.
+- **Remaining:** A destination that sends nothing for 3.5 s, because one long step uses all of its short runs, still times out. A slow link is
+  [another bug](bug-very-slow-link-fails-migration.md).
 - **Failed attempt:** Growing the buffer of a partial frame by a factor of 64, and letting the heartbeat thread read a
   backlog every 200 microseconds, changed nothing: 16 of 20 runs failed before, and 10 of 12 after.
   Letting that thread answer the frames that a poll has taken but not handled did not help either: 1 of 16 runs failed before, and 5 of 16 after.

@@ -153,6 +153,8 @@ class Endpoint {
   /// Whether this node resumed from a long stall or a suspension less than `duration` ago.
   bool has_resumed_within(Duration duration) const;
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
+  /// For a node whose link may be slow: limits the data that its heartbeats can wait behind.
+  void enable_adaptive_windows() { has_adaptive_windows_ = true; }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
   /// For how long a watched peer has not confirmed the epoch. At most 1.25 s if healthy. It can
@@ -290,6 +292,7 @@ class Endpoint {
   boost::unordered_flat_map<NodeId, std::unique_ptr<DormantChannel>> dormant_channels_;
   boost::unordered_flat_map<NodeId, Instant> silent_peers_;  // With the time of the first timeout.
   boost::unordered_flat_set<NodeId> exited_peers_;
+  bool has_adaptive_windows_ = false;
   uint64_t reachability_version_ = 0;
   Channel* last_channel_ = nullptr;  // Consecutive calls usually name the same peer.
   const Channel* ended_channel_ = nullptr;

@@ -229,6 +229,7 @@ void Endpoint::flush_channel(Channel& channel) {
 
 void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
   LaneState& lane = channel.get_lane(lane_id);
+  if (has_adaptive_windows_) lane.output.enable_adaptive_window();
   if (!is_enabled(Safeguard::kHeartbeatPriority) && is_congested(channel.peer, Lane::kBulk)) {
     lane.needs_packet = false;
   }

@@ -184,6 +184,7 @@ bool Endpoint::check_channel(Channel& channel) {
 
   bool needs_tick = channel.is_monitored;
   for (LaneState& lane : channel.lanes) {
+    lane.output.shrink_window();
     const uint64_t released_offset = lane.output.get_released_offset();
     if (std::exchange(lane.checked_offset, released_offset) != released_offset ||
         lane.output.get_retained_size() == 0) {

@@ -66,7 +66,8 @@ void SendStream::reallocate_buffer(size_t capacity) {
 }
 
 ByteView SendStream::take_packet_body() {
-  const size_t window_space = kWindowSize - (sent_offset_ - received_offset_);
+  const size_t window_space =
+      window_size_ - std::min<size_t>(window_size_, sent_offset_ - received_offset_);
   const ByteView body(get_address(sent_offset_),
                       std::min({end_offset_ - sent_offset_, window_space, kMaxPacketBodySize}));
   sent_offset_ += body.size();
@@ -75,7 +76,9 @@ ByteView SendStream::take_packet_body() {
 
 void SendStream::handle_received(uint64_t offset) {
   if (offset > get_end_offset()) throw DecodeError("acknowledgement exceeds the bytes sent");
-  received_offset_ = std::max(received_offset_, offset);
+  if (offset <= received_offset_) return;
+  window_size_ = std::min<size_t>(kWindowSize, window_size_ + (offset - received_offset_) / 2);
+  received_offset_ = offset;
   sent_offset_ = std::max(sent_offset_, offset);
 }
 

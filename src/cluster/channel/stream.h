@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
@@ -29,6 +31,8 @@ class SendStream {
  public:
   /// The most bytes that are sent and not known to be received.
   static constexpr size_t kWindowSize = 1 << 20;
+  /// Of an adaptive window: 1 s at 1 Mbit/s, and more than a receiver leaves unacknowledged.
+  static constexpr size_t kMinWindowSize = 128 << 10;
   static constexpr size_t kMaxPacketBodySize = 60 << 10;
 
   void append_frame(ServiceId service, ByteView payload, ByteView payload_suffix);
@@ -42,7 +46,16 @@ class SendStream {
   /// Returns the next slice that the window admits, possibly empty, and counts it as sent.
   ByteView take_packet_body();
   bool has_sendable_bytes() const {
-    return sent_offset_ < get_end_offset() && sent_offset_ - received_offset_ < kWindowSize;
+    return sent_offset_ < get_end_offset() && sent_offset_ - received_offset_ < window_size_;
+  }
+  /// From the first call on, the window starts at kMinWindowSize and grows with acknowledgements.
+  void enable_adaptive_window() {
+    if (!std::exchange(is_window_adaptive_, true)) window_size_ = kMinWindowSize;
+  }
+  /// Call at each tick, so that an adaptive window holds what the link carries in a few ticks.
+  void shrink_window() {
+    if (is_window_adaptive_)
+      window_size_ = std::max<uint32_t>(kMinWindowSize, window_size_ / 4 * 3);
   }
 
   /// The peer has every byte below `offset`. Throws DecodeError if that was never appended.
@@ -81,6 +94,8 @@ class SendStream {
   uint64_t sent_offset_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t last_frame_offset_ = 0;
+  uint32_t window_size_ = kWindowSize;
+  bool is_window_adaptive_ = false;
 };
 
 }  // namespace alate

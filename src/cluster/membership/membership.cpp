@@ -65,6 +65,7 @@ enum class Membership::FrameType : uint8_t {
 
 Membership::Membership(Endpoint& endpoint, Member self)
     : endpoint_(endpoint), self_(std::move(self)) {
+  if (get_self().is_client) endpoint.enable_adaptive_windows();
   self_.id = endpoint.get_node_id();
   endpoint.register_service(ServiceId::kMembership, *this);
 }

@@ -217,24 +217,25 @@ TEST_F(EndpointTest, RepeatedOwnStallsDoNotEndTheEpoch) {
   EXPECT_EQ(sender_events_.epoch_end_count, 0);
 }
 
+struct QueuedNode final : PacketSink {
+  explicit QueuedNode(NodeId id) : endpoint({.node_id = id, .start_time = Instant(1h)}, *this) {}
+  void send_packet(NodeId, Lane, ByteView header, ByteView body) override {
+    sent_packets.push_back(Bytes(header) + Bytes(body));
+  }
+  void run_step(Instant now, QueuedNode& peer, size_t max_packet_count) {
+    endpoint.advance_time(now);
+    for (; max_packet_count > 0 && !peer.sent_packets.empty(); --max_packet_count) {
+      endpoint.handle_packet(peer.endpoint.get_node_id(), peer.sent_packets.front());
+      peer.sent_packets.pop_front();
+    }
+    endpoint.handle_timeout();
+    endpoint.flush();
+  }
+  std::deque<Bytes> sent_packets;
+  Endpoint endpoint;
+};
+
 TEST(EndpointBacklogTest, PeerThatReadsAFullWindowBetweenPausesDoesNotTimeOut) {
-  struct QueuedNode final : PacketSink {
-    explicit QueuedNode(NodeId id) : endpoint({.node_id = id, .start_time = Instant(1h)}, *this) {}
-    void send_packet(NodeId, Lane, ByteView header, ByteView body) override {
-      sent_packets.push_back(Bytes(header) + Bytes(body));
-    }
-    void run_step(Instant now, QueuedNode& peer, size_t max_packet_count) {
-      endpoint.advance_time(now);
-      for (; max_packet_count > 0 && !peer.sent_packets.empty(); --max_packet_count) {
-        endpoint.handle_packet(peer.endpoint.get_node_id(), peer.sent_packets.front());
-        peer.sent_packets.pop_front();
-      }
-      endpoint.handle_timeout();
-      endpoint.flush();
-    }
-    std::deque<Bytes> sent_packets;
-    Endpoint endpoint;
-  };
   QueuedNode sender(1);
   QueuedNode receiver(2);
   receiver.endpoint.watch_peer(1);
@@ -246,6 +247,31 @@ TEST(EndpointBacklogTest, PeerThatReadsAFullWindowBetweenPausesDoesNotTimeOut) {
   }
   EXPECT_EQ(sender.endpoint.get_counters().timeout_count, 0);
   EXPECT_EQ(receiver.endpoint.get_counters().timeout_count, 0);
+}
+
+TEST(EndpointBacklogTest, AdaptiveWindowFollowsTheRateOfTheLink) {
+  for (const Lane lane : {Lane::kNormal, Lane::kBulk}) {
+    QueuedNode sender(1);
+    QueuedNode receiver(2);
+    sender.endpoint.enable_adaptive_windows();
+    receiver.endpoint.watch_peer(1);
+    sender.endpoint.send_frame(2, ServiceId::kJobs, Bytes(16 << 20, 'x'), lane);
+    const auto get_received_size = [&] {
+      return receiver.endpoint.get_counters().received_byte_count;
+    };
+    // The link carries 1 Mbit/s for 30 s. Then it has no limit, and a round trip of 10 ms.
+    for (uint64_t step = 0; step < 3030; ++step) {
+      const Instant now = Instant(1h) + static_cast<int>(step) * 10ms;
+      sender.run_step(now, receiver, SIZE_MAX);
+      receiver.run_step(now, sender,
+                        step >= 3000                         ? SIZE_MAX
+                        : get_received_size() <= step * 1250 ? 1
+                                                             : 0);
+    }
+    EXPECT_EQ(sender.endpoint.get_counters().timeout_count, 0);
+    EXPECT_EQ(receiver.endpoint.get_counters().timeout_count, 0);
+    EXPECT_GT(get_received_size(), 16 << 20);
+  }
 }
 
 TEST_F(EndpointTest, StallNoticesPostponeTheTimeoutButConfirmNothing) {
