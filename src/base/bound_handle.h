@@ -22,6 +22,8 @@ class BoundHandle : public Retainable {
 
   /// Whether this is a cell of this node that a drain moves, or has moved.
   virtual bool is_movable() const { return false; }
+  /// Whether its holders notice nothing when this node stops, so that a drain ignores them.
+  virtual bool is_discardable() const { return false; }
   /// For a cell that is known to have moved, the latest cell that continues its state. Else null.
   virtual BoundReference get_successor() const { return nullptr; }
   /// Keeps `successor` alive for as long as this handle. Only the first call has an effect.

@@ -329,7 +329,9 @@ bool ReferenceService::has_expiring_holder() const {
 
 void ReferenceService::continue_drain(std::vector<std::string>& remaining) {
   std::vector<BoundReference> exports = list_exports();
-  std::erase_if(exports, [](const auto& object) { return get_handle(object).is_movable(); });
+  std::erase_if(exports, [](const auto& object) {
+    return get_handle(object).is_movable() || get_handle(object).is_discardable();
+  });
   for (size_t index = 0; index < std::min(exports.size(), kMaxListedExports); ++index) {
     remaining.push_back(get_handle(exports[index]).get_subject() +
                         " is referenced by another node");

@@ -44,6 +44,14 @@ void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback
                                         [=] { poll_job_files(job_task, end_time, on_done); });
 }
 
+/// A drain waits for the run itself. After the run's end, writes are dropped, also if its node is
+/// down.
+class JobLogPort final : public ConsolePort {
+ public:
+  explicit JobLogPort(Sink sink) : ConsolePort(std::move(sink), "job-log") {}
+  bool is_discardable() const override { return true; }
+};
+
 }  // namespace
 
 JobComponent::JobComponent(Node& node)
@@ -138,7 +146,7 @@ Value JobComponent::create_log_port(const std::string& name) {
     const auto open_buffer = weak_buffer.lock();
     if (open_buffer && open_buffer->append_text(text)) schedule_log_collection(name);
   };
-  return (new ConsolePort(append_text, "job-log"))->get_value();
+  return (new JobLogPort(append_text))->get_value();
 }
 
 void JobComponent::schedule_log_collection(const std::string& name) {
