@@ -166,6 +166,7 @@ void JobRun::start_thunk(Payload thunk) {
   group->parent = AttemptId{record_.run};  // No task has an attempt numbered zero.
   if (!record_.is_idempotent && is_enabled(Safeguard::kJobClaim)) {
     group->request_parent_claim = bind_to_phase([this] {
+      if (is_claim_withheld_) return;
       needs_claim_ = true;
       reconcile_record();
     });

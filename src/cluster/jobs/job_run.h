@@ -50,6 +50,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void prepare_cancellation();
   /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
   void hand_over_job();
+  /// Makes a run that has not requested its claim wait at its first effect, and so stay repeatable.
+  void withhold_claim() { is_claim_withheld_ = true; }
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
   bool is_repeatable() const;
 
@@ -137,6 +139,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool is_request_in_flight_ = false;
   bool may_be_acquired_ = false;
   bool needs_claim_ = false;
+  bool is_claim_withheld_ = false;
   bool needs_verification_ = false;
   bool is_cancellation_prepared_ = false;
   bool is_cancellation_requested_ = false;

@@ -122,6 +122,7 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
   };
   auto run = runs_[serial] = std::make_shared<JobRun>(services_, dispatcher_, references_,
                                                       std::move(record), revision, remove_run);
+  if (are_claims_withheld_) run->withhold_claim();
   if (run_listener_) run_listener_(*run);
   return run;
 }
@@ -183,6 +184,11 @@ void JobRunner::continue_drain(std::vector<std::string>& remaining) {
   }
   references_.continue_drain(remaining);
   remote_jobs_.poll_runners();
+}
+
+void JobRunner::withhold_claims() {
+  are_claims_withheld_ = true;
+  for (const auto& [serial, run] : runs_) run->withhold_claim();
 }
 
 bool JobRunner::has_unrepeatable_work() const {

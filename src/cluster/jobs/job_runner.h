@@ -34,6 +34,8 @@ class JobRunner final : public Service {
   void set_run_listener(std::function<void(JobRun&)> listener) {
     run_listener_ = std::move(listener);
   }
+  /// Lets no present or later run begin its first effect, because this node is about to stop.
+  void withhold_claims();
   size_t get_run_count() const { return runs_.size(); }
 
   void handle_frame(NodeId source, ByteView payload) override;
@@ -59,6 +61,7 @@ class JobRunner final : public Service {
   std::map<uint64_t, std::shared_ptr<JobRun>> runs_;  // By serial.
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;
   uint64_t last_serial_ = 0;
+  bool are_claims_withheld_ = false;
   std::deque<JobRecord> ended_jobs_;
   std::function<void(JobRun&)> run_listener_;
 };

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cluster/wire_format.h"
 #include "node/components/catalog_component.h"
+#include "node/components/job_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
@@ -272,7 +273,10 @@ DrainStatus drain_node(Node& node, Duration timeout) {
 DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout) {
   for (;;) {
     DrainStatus status = drain_node(node, timeout);
-    if (const NodeLock lock; !is_needed_by_job(node)) return status;
+    if (const NodeLock lock; !is_needed_by_job(node)) {
+      node.get_component<JobComponent>().get_protocol().get_runner().withhold_claims();
+      return status;
+    }
     for (const std::string& item : status.remaining) log_warning("drain_waiting", {{"item", item}});
     wait_until([&] { return !is_needed_by_job(node); }, Duration::max());
   }
