@@ -167,20 +167,26 @@ std::strong_ordering GroupPresence::compare_machine_counts(
   std::set<std::string_view> reached_machines;
   std::set<std::string_view> incomplete_machines;
   ptrdiff_t reached_margin = 0;  // The reached servers less the others.
+  size_t server_count = 0;
   const auto count_server = [&](const Member& server) {
     if (!may_be_alive(server.id)) return;
     const bool is_server_reached = is_reached(server.id);
     machines.insert(server.machine);
     (is_server_reached ? reached_machines : incomplete_machines).insert(server.machine);
+    ++server_count;
     reached_margin += is_server_reached ? 1 : -1;
   };
   for (const Member* server : membership_.get_servers()) count_server(*server);
   for (const auto& [node, time] : get_down_times()) {
     if (const Member* server = membership_.find_member(node)) count_server(*server);
   }
-  const size_t machine_count =
-      reached_margin >= 0 ? reached_machines.size() : machines.size() - incomplete_machines.size();
-  return 2 * machine_count <=> machines.size();
+  const size_t complete_count = machines.size() - incomplete_machines.size();
+  const auto complete_order = 2 * complete_count <=> machines.size();
+  if (reached_margin < 0 || std::is_gt(complete_order)) return complete_order;
+  const auto order = 2 * reached_machines.size() <=> machines.size();
+  // The other half may reach most machines too. Of two servers, it is one that has failed.
+  const bool is_tie = reached_margin == 0 && server_count > 2 && std::is_gt(order);
+  return is_tie ? std::strong_ordering::equal : order;
 }
 
 }  // namespace alate

@@ -526,13 +526,11 @@ TEST_F(DividedMachineScenario, CrashOfAMachineWithMostServersFailsNoJoinOrLookup
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
-// An expected failure: each side has half of the servers, on most of the machines.
 TEST_F(DividedMachineScenario, EvenSplitHidesNoMember) {
   partition_nodes({get_server(2), get_server(3)});
   network_.run_for(10s);
   create_member(get_server(3));
-  const std::optional<Members> members = list_members(first_client_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
   network_.heal_partitions();
 }
 
