@@ -11,6 +11,7 @@ The seeds are those of a1f25c63. The fixes change the timing, so the scenario te
 | Cause | Fix | Cost | Test |
 | --- | --- | --- | --- |
 | 1. A split divides the servers of a machine, which then counts in the quorums of both sides (640547, 651262, 668145, 683582). | With under half of the servers, only whole machines count. | Joins and lookups raise if most servers and a part of most machines are unreachable. | `SideWithFewerServersConfirmsNoJoinAndFailsLookups` |
+| 1b. Each side has exactly half of the servers, on most of the machines (629354, 639096, 647645). | With exactly half of over two servers, a lookup needs most machines whole. | Lookups raise on both sides. The simulator had required the join on one side and the lookup on the other to succeed, which no implementation can do without the omission; it now excuses that lookup. | `EvenSplitHidesNoMember` |
 | 2. A server counts itself in its lookup's quorum without reading its own table of hosts (620506, 651500). | It counts only if its own hosts have answered. | A lookup can raise on a server that has missed a leave. | `JoinKnownOnlyToTheCallerFailsItsLookup` |
 | 3. A server counts if the registrar has cached its records, which do not include its table of hosts (620585). | The lookup starts again once it needs a quorum. | While a server is unreachable, a lookup asks every server. | `CachedRecordsDoNotCountTowardsAQuorum` |
 | 4. A node announces that it has no members as soon as the last one departs (625667, 677950). | It counts the member until the destination has published it, or for 500 ms after the arrival. | None measured. | `MemberInTransitFromAnUnreachableServerFailsLookups` |
@@ -24,10 +25,6 @@ that time made lookups raise for 5 minutes (623087, 626436, `CrashOfAFormerHostD
 
 Each test is an expected failure. Each attempt was coded, removed the omission in that test, and was undone.
 
-- **Each side has exactly half of the servers, on most of the machines** (`EvenSplitHidesNoMember`; 629354, 639096, 647645).
-  Attempt: with exactly half of the servers, a lookup needs most machines whole. Seed 629354 and 3 of the first 7,500 then failed with
-  "a lookup on a connected node failed". The simulator requires the join on one such side and the lookup on the other to succeed, and no
-  packet passes between them, so no implementation satisfies all its checks. The attempt also fails lookups while one of the two servers of a single machine is paused.
 - **A server joins the half of an even split that missed a join** (`NewServerInAnEvenSplitHidesNoMember`; 642274). The same holds for a server
   that knew of the join, and is restarted on the other side. Attempt: a lookup does not count a server that appeared after another was
   reported down. 9 of 1,500 seeds failed with that message: a server that is restarted while another is down loses its vote.

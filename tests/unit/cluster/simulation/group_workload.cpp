@@ -84,6 +84,7 @@ class GroupWorkload final : public Workload {
     const NodeId id = caller.get_node().get_id();
     const bool is_connected = !may_be_unreachable(id) && !faults_.exceeds_one_failure();
     return may_fail_join(id, start) ||
+           (!is_connected && world_.outages.is_evenly_split(id, start)) ||
            std::ranges::any_of(simulation_.get_nodes(), [&](const auto& node) {
              const NodeId host = node->get_node().get_id();
              return is_affected_host(*node, start) &&

@@ -155,6 +155,19 @@ bool OutageHistory::is_denied_half_of_cluster(NodeId node, Instant start) const 
   return 2 * reached_count < servers.size() || 2 * reached_machines.size() <= machines.size();
 }
 
+bool OutageHistory::is_evenly_split(NodeId node, Instant start) const {
+  const auto servers = list_latest_servers();
+  std::set<std::string> machines;
+  std::multiset<std::string> denied_machines;
+  for (const auto& [name, server] : servers) {
+    const std::string& machine = server->membership.get_self().machine;
+    machines.insert(machine);
+    if (!has_reached_server(node, *server, start)) denied_machines.insert(machine);
+  }
+  return servers.size() > 2 && 2 * denied_machines.size() == servers.size() &&
+         2 * std::set(denied_machines.begin(), denied_machines.end()).size() >= machines.size();
+}
+
 bool OutageHistory::is_unreachable_for(NodeId node, NodeId peer, Duration duration) const {
   if (node == peer) return false;
   const auto outage = node_outages_.find(peer);

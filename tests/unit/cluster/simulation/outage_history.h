@@ -38,6 +38,9 @@ class OutageHistory {
   bool is_denied_all_servers(NodeId node, Instant start) const;
   /// The same for more than half of the servers, or for all servers of half of the machines.
   bool is_denied_half_of_cluster(NodeId node, Instant start) const;
+  /// The same for exactly half of over two servers, on at least half of the machines. Those servers
+  /// may confirm joins of which the others know nothing.
+  bool is_evenly_split(NodeId node, Instant start) const;
   /// Whether `peer` has been stopped, or cut off from `node`, for all of the last `duration`.
   bool is_unreachable_for(NodeId node, NodeId peer, Duration duration) const;
 
