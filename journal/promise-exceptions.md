@@ -15,7 +15,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X7 | A lost plain `send` is reported late or not at all | Limit. A client that exits is now told. |
 | X8 | A mailbox dies with its process | Limit. |
 | X9 | A gap after a report; a plain `recv` names no sender | Limit. |
-| X10 | Sharing holds within one send | Bug. Equal frozen values and cell contents are no longer merged, except in `huge_private_copies_are_aliased_in_cell`. |
+| X10 | Sharing holds within one send | Bug. Equal frozen values and cell contents are no longer merged, except in `receipts_beyond_copy_limit_are_aliased_in_cell`. |
 | X11 | Sending changes mutability | Limit. |
 | X12 | Continuations are copied; daemons may not reach a client's cell | Limit. |
 | X13 | Reads from a local copy | Fixed: every read goes to the home. |
