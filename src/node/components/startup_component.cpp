@@ -121,7 +121,7 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
 void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
   const bool has_processes =
       std::ranges::any_of(get_runtime().owners.list_owners(), [this](const OwnerPtr& owner) {
-        return is_unmoved_from(node_hash_, owner->get_id()) && !owner->get_id().is_task() &&
+        return is_from_same_node(node_hash_, owner->get_id()) && !owner->get_id().is_task() &&
                owner->get_process_count() > 0;
       });
   if (has_processes != own_report_.has_processes) {
