@@ -328,7 +328,12 @@ void import_library(TopLevelContext& context, const Syntax& import_set) {
     const Syntax* identifier = &create_identifier(context, name);
     // A built-in never replaces the user's own name, so the order of the imports does not matter.
     const bool is_builtin = entry.denotation == find_builtin_denotation(name);
-    if (is_builtin && is_bound(expander.get_scope().find_denotation(*identifier))) continue;
+    const Denotation previous = expander.get_scope().find_denotation(*identifier);
+    if (is_builtin && is_bound(previous)) continue;
+    if (is_program && is_bound(previous) && previous != entry.denotation) {
+      registry.replaced_names.push_back({&expander.get_scope(), name, imported.library_key,
+                                         TopLevelEntry(previous), entry.denotation});
+    }
     context.add_import(*identifier, entry.denotation);
     if (!is_program || !registry.exports.contains(imported.library_key) ||
         is_keyword_denotation(entry.denotation))

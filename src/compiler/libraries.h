@@ -59,6 +59,15 @@ struct ImportedName {
 };
 using ImportMap = std::map<std::string, ImportedName, std::less<>>;
 
+/// A bound name of a program to which an import has given another meaning.
+struct ReplacedName {
+  const Scope* scope;
+  std::string name;
+  std::string library_key;
+  TopLevelEntry previous;
+  Denotation imported;
+};
+
 /// The libraries that one process has defined.
 struct LibraryDefinitions {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
@@ -79,6 +88,7 @@ struct LibraryRegistry : LibraryDefinitions {
   std::list<TopLevelScope> scopes;
   /// Each variable whose name an import of the latest compilation took, and the imported one.
   std::vector<std::pair<const GlobalVariable*, const GlobalVariable*>> replaced_variables;
+  std::vector<ReplacedName> replaced_names;  ///< By the latest compilation, in order.
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.

@@ -1,5 +1,6 @@
 #include "compiler/namespace.h"
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "compiler/builtin_library.h"
@@ -28,6 +29,33 @@ bool restore_macros(TopLevelScope& scope, const LibraryVersion& failed,
     }
   }
   return has_macro;
+}
+
+/// Whether a version of the origin of the last of `versions` exports `denotation`.
+bool is_own_export(std::span<const LibraryVersion> versions, Denotation denotation) {
+  return std::ranges::any_of(versions, [&](const LibraryVersion& version) {
+    return version.has_same_origin(versions.back().path) &&
+           std::ranges::any_of(version.exports, [&](const auto& entry) {
+             return entry.second.denotation == denotation;
+           });
+  });
+}
+
+/// Undoes each import into `scope` by which a failed library took a name from a definition or from
+/// another library. Returns whether there is any.
+bool restore_names(TopLevelScope& scope, const LibraryRegistry& registry,
+                   const std::set<std::string>& failed_keys) {
+  bool has_name = false;
+  for (const ReplacedName& entry : boost::adaptors::reverse(registry.replaced_names)) {
+    const Syntax identifier = make_identifier(entry.name);
+    if (entry.scope != &scope || !failed_keys.contains(entry.library_key) ||
+        scope.find_denotation(identifier) != entry.imported ||
+        is_own_export(registry.versions.at(entry.library_key), entry.previous.denotation))
+      continue;
+    scope.bind_identifier(identifier, entry.previous.denotation);
+    has_name = true;
+  }
+  return has_name;
 }
 
 }  // namespace
@@ -101,6 +129,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   redefinitions_.discard_unused_sources(bindings, state.programs);
   libraries_.roll_back_changes();
   libraries_.replaced_variables.clear();
+  libraries_.replaced_names.clear();
   libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
     return !variable.binding_index ||
            bindings.get_binding(heap, *variable.binding_index).get_content() != kUnbound;
@@ -197,10 +226,17 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
     if (const Value content = get_content(source); variable.binding_index && content != kUnbound)
       define_variable(heap, bindings, *variable.binding_index, content, false);
   };
-  for (auto& [key, versions] : libraries_.versions) {
-    if (versions.empty()) continue;
+  std::set<std::string> failed_keys;
+  for (const auto& [key, versions] : libraries_.versions) {
+    if (!versions.empty() && !versions.back().has_restored_exports &&
+        get_content(*versions.back().completion_flag) == kUnbound)
+      failed_keys.insert(key);
+  }
+  if (restore_names(main_scope_, libraries_, failed_keys))
+    stale_expansion_variables_.merge(import_replaced_variables_);
+  for (const std::string& key : failed_keys) {
+    std::vector<LibraryVersion>& versions = libraries_.versions.at(key);
     LibraryVersion& latest = versions.back();
-    if (latest.has_restored_exports || get_content(*latest.completion_flag) != kUnbound) continue;
     const LibraryVersion* complete_version = nullptr;
     for (const LibraryVersion& earlier : std::span(versions).first(versions.size() - 1)) {
       if (!earlier.has_same_origin(latest.path)) continue;
