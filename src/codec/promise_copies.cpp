@@ -33,6 +33,13 @@ Value resolve_promise_state(Value promise) {
 
 bool has_promise_copy(Value state) { return find_promise_copy(state) != kAbsent; }
 
+Value find_forced_state(Value state) {
+  static const Value forced_tag = intern_permanent_symbol("forced");
+  const Value copy = find_promise_copy(state);
+  return copy != kAbsent && get_car(load_slot(copy, 0)) == forced_tag ? load_slot(copy, 0)
+                                                                      : kAbsent;
+}
+
 bool has_forced_promise(const SegmentInstance& segment) {
   const Value copies = find_promise_copies().content;
   if (!HashTableRef::matches(copies)) return false;

@@ -18,11 +18,14 @@ bool is_copy_on_write(Value object) {
   return SegmentInstance::find_containing(object)->get_kind() == SegmentKind::kCopyOnWrite;
 }
 
-/// Frames keep their code, and a read-only promise is memoized by the address of its state.
+/// A read-only promise is memoized by the address of its state, which is therefore never replaced.
+bool is_memoized_state(Value object) { return object.is_pair() && has_promise_copy(object); }
+
+/// Frames keep their code, and a promise keeps its state while it is being forced.
 bool may_reach_bound_copy(Value object, bool has_migrated) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
   if (segment == nullptr || is_node_object(object) || has_type(object, ObjectType::kFrames) ||
-      (object.is_pair() && has_promise_copy(object)))
+      (is_memoized_state(object) && find_forced_state(object) == kAbsent))
     return false;
   return (is_copy_on_write(object) || find_own_origin(object) != nullptr ||
           (has_migrated && segment->get_kind() == SegmentKind::kCellContent)) &&
@@ -51,6 +54,7 @@ class DetachPlanner {
     }
     if (!heap_.get_segment_use().segments_to_copy.empty()) return plan_;
     for (const auto& [object, name] : objects) {
+      if (is_memoized_state(object)) continue;
       copy_object(object);
       if (!is_data(object)) continue;
       if (ContentOrigin* origin = find_own_origin(object))
@@ -161,6 +165,8 @@ class DetachPlanner {
   void link_copy(Value object, Value copy) {
     if (const CodeLinkage* linkage = find_linkage(object))
       bindings_.bind_environment(heap_, EnvironmentRef(copy), linkage->binding_indexes);
+    if (has_type(object, ObjectType::kPromise))
+      initialize_slot(copy, 0, resolve_promise_state(object));
     for (const Value& slot : get_sent_slots(copy)) {
       if (const auto entry = plan_.replacements.find(slot); entry != plan_.replacements.end())
         const_cast<Value&>(slot) = entry->second;

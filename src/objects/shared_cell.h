@@ -72,7 +72,8 @@ class SharedCell final : public BoundObject {
 
   bool is_movable() const override { return is_movable_; }
 
-  bool was_shared_by_running_process() const { return owner_pid_ == running_pid; }
+  bool was_shared_by(Value pid) const { return owner_pid_ == pid; }
+  bool was_shared_by_running_process() const { return was_shared_by(running_pid); }
   /// Whether the running process shared this cell after it had read it.
   bool was_read_before_sharing() const { return was_read_ && was_shared_by_running_process(); }
 

@@ -29,7 +29,8 @@ uint64_t hash_code(const Code& code) {
 /// visits about `budget` objects. The result does not depend on which of them are shared.
 uint64_t hash_nested_objects(Value value, size_t budget) {
   if (!value.is_pointer() || budget == 0) return 0;
-  uint64_t hash = value.is_closure() ? hash_code(ClosureRef(value).get_code()) : 0;
+  // compute_equal_hash is the same for a private cell as for the integer 0.
+  uint64_t hash = value.is_closure() ? hash_code(ClosureRef(value).get_code()) : 1;
   if (HashTableRef::matches(value)) {
     const size_t entry_count = HashTableRef(value).get_size();
     size_t visited_count = 0;

@@ -179,9 +179,13 @@ void check_content(CallContext& call, Value state, BoundObject& cell, CellState 
   store_cache_entry(heap, current_contents, cell_key, list_top_keys(heap, content));
 }
 
+bool has_migrated(CallContext& call) {
+  return ProcessTopLevel(call).get_namespace().has_migrated();
+}
+
 /// Checks the cells of this node that `value` reaches. If `is_exact` is false, any object of a
 /// large segment counts as reaching all that the segment does. Returns the proxies that
-/// satisfy is_watched_cell.
+/// satisfy is_watched_cell, or all of them if the running process has migrated.
 std::vector<BoundObject*> check_reached_cells(CallContext& call, Value value, bool is_exact) {
   Heap& heap = call.get_heap();
   const HashTableRef cache(load_slot(call.get_process_local(get_state_key()), kCurrentContents));
@@ -217,7 +221,7 @@ std::vector<BoundObject*> check_reached_cells(CallContext& call, Value value, bo
                !cell.is_proxy()) {
       add_pending(
           require_current_procedures(call, cell, static_cast<SharedCell&>(cell).get_state()));
-    } else if (is_watched_cell(call, cell)) {
+    } else if (has_migrated(call) || is_watched_cell(call, cell)) {
       proxies.push_back(&cell);
     }
   }
@@ -309,7 +313,7 @@ void record_detached_data(Heap& heap, Value table, std::span<const std::pair<Val
 Value require_current_procedures(CallContext& call, BoundObject& cell, CellState cell_state) {
   const Value content = cell_state.content;
   if (content == kSignal) return content;
-  if (cell_state.version > 0) apply_task_checks(call, cell, cell_state);
+  apply_task_checks(call, cell, cell_state);
   const Value state = call.get_process_local(get_state_key());
   if (state.is_false()) return content;
   if (may_reach_outdated_procedure(content)) check_content(call, state, cell, cell_state);
@@ -337,7 +341,13 @@ std::optional<Value> await_spawn_checks(CallContext& call, Value start) {
 }
 
 Value check_task_cells(CallContext& call, Value value) {
-  return make_task_checks(call, check_cells(call, value, /*checks_remote_stores=*/false));
+  const std::vector<BoundObject*> proxies =
+      check_cells(call, value, /*checks_remote_stores=*/false);
+  if (proxies.empty()) return kFalse;
+  // After a migration, any of `proxies` may be a cell that the running process has shared.
+  const Value state = call.get_process_local(get_state_key());
+  return make_task_checks(call, proxies,
+                          has_migrated(call) ? load_slot(state, kStoredDefinitions) : kFalse);
 }
 
 }  // namespace alate

@@ -36,6 +36,11 @@ Value get_checks_key() {
 /// Whether `entry` of that table is from await_outdated_versions, and no list of fingerprints.
 bool is_version_check(Value entry) { return entry.is_pair() && is_symbol(get_cdr(entry)); }
 
+/// The key in that table of the check of the first content of `cell`.
+Value make_first_content_key(BoundObject& cell) {
+  return make_hash_key(make_cell_key(cell).get_bits(), 0);
+}
+
 HashTableRef create_table(Heap& heap) { return HashTableRef::create(heap, KeyEquivalence::kEqv); }
 
 Value obtain_state(CallContext& call) {
@@ -190,7 +195,9 @@ void record_replaced_definition(CallContext& call, size_t binding_index, Value v
         replaced.store_value(heap, fingerprint, stored_variable);
     }
   }
-  replaced.delete_key(heap, compute_fingerprint(name, value));
+  // A copy of an equal constant does not follow the assignments of a new cell.
+  if (!get_binding(call, binding_index).is_always_cell())
+    replaced.delete_key(heap, compute_fingerprint(name, value));
   if (replaced.get_size() <= kMaxFingerprintCount) return;
   for (const auto& [fingerprint, oldest_variable] : list_entries(replaced)) {
     if (replaced.get_size() > kMaxFingerprintCount / 2) replaced.delete_key(heap, fingerprint);
@@ -258,27 +265,39 @@ void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxie
   }
 }
 
-Value list_checked_keys(CallContext& call) {
+Value list_checked_keys(CallContext& call, Value binding_indexes) {
   Heap& heap = call.get_heap();
   Value fingerprints = kNull;
   std::multimap<std::string_view, Value> fingerprints_by_name;
   for (const auto& [fingerprint, variable] :
        list_entries(obtain_table(call, kReplacedDefinitions))) {
-    if (!is_replaced_fingerprint(call, fingerprint)) continue;
+    if (!is_replaced_fingerprint(call, fingerprint) ||
+        (!binding_indexes.is_false() &&
+         HashTableRef(binding_indexes).find_value(heap, get_cdr(variable)) == kAbsent))
+      continue;
     fingerprints = heap.make_pair(fingerprint, fingerprints);
     fingerprints_by_name.emplace(get_symbol_name(get_car(variable)), fingerprint);
   }
   return fingerprints.is_null() ? kNull : add_exemptions(call, fingerprints, fingerprints_by_name);
 }
 
-Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies) {
+Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies,
+                       Value stored_indexes) {
   const Value fingerprints = proxies.empty() ? kNull : list_checked_keys(call);
   if (fingerprints.is_null()) return kFalse;
+  const Value stored_fingerprints =
+      stored_indexes.is_false() ? kNull : list_checked_keys(call, stored_indexes);
   Heap& heap = call.get_heap();
   Value checks = kNull;
-  for (BoundObject* cell : proxies)
-    checks = heap.make_pair(heap.make_pair(make_cell_key(*cell), fingerprints), checks);
-  return checks;
+  const auto add_check = [&](Value key, Value checked_keys) {
+    if (!checked_keys.is_null()) checks = heap.make_pair(heap.make_pair(key, checked_keys), checks);
+  };
+  for (BoundObject* cell : proxies) {
+    add_check(make_cell_key(*cell),
+              is_watched_cell(call, *cell) ? fingerprints : stored_fingerprints);
+    add_check(make_first_content_key(*cell), stored_fingerprints);
+  }
+  return checks.is_null() ? kFalse : checks;
 }
 
 Value add_inherited_checks(CallContext& call, Value checks) {
@@ -312,7 +331,12 @@ void apply_task_checks(CallContext& call, BoundObject& cell, CellState cell_stat
   const auto [content, version] = cell_state;
   const Value table = call.get_process_local(get_checks_key());
   if (table.is_false() || !may_reach_outdated_procedure(content)) return;
-  const Value entry = HashTableRef(table).find_value(call.get_heap(), make_cell_key(cell));
+  Value key = make_cell_key(cell);
+  Value entry = HashTableRef(table).find_value(call.get_heap(), key);
+  if (version == 0 && !is_version_check(entry)) {
+    key = make_first_content_key(cell);
+    entry = HashTableRef(table).find_value(call.get_heap(), key);
+  }
   if (entry == kAbsent) return;
   if (is_version_check(entry)) {
     if (get_car(entry) == Value::from_fixnum(version))
@@ -321,7 +345,7 @@ void apply_task_checks(CallContext& call, BoundObject& cell, CellState cell_stat
     throw_outdated_error(cell, name, content);
   }
   // A later content was stored while the task was running, perhaps after a further definition.
-  HashTableRef(table).delete_key(call.get_heap(), make_cell_key(cell));
+  HashTableRef(table).delete_key(call.get_heap(), key);
 }
 
 }  // namespace alate

@@ -33,12 +33,15 @@ void record_current_content(CallContext& call, BoundObject& cell);
 void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxies);
 
 /// Returns a list of the fingerprints that a content must not have, and the exemptions from them.
-Value list_checked_keys(CallContext& call);
+/// Unless `binding_indexes` is #f, it covers only the variables that are keys of that hash table.
+Value list_checked_keys(CallContext& call, Value binding_indexes = kFalse);
 /// Returns the name of a definition in `content` that the list `checked_keys` rejects, or #f.
 Value find_outdated_name(Value content, Value checked_keys);
 
-/// Returns #f, or a list of (key of a cell . list_checked_keys).
-Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies);
+/// Returns #f, or a list of (key of a cell . list_checked_keys). A first content, and a cell that
+/// is not watched, is checked only for the variables in `stored_indexes`, a hash table or #f.
+Value make_task_checks(CallContext& call, std::span<BoundObject* const> proxies,
+                       Value stored_indexes);
 /// Returns `checks` together with those that the running process has installed.
 Value add_inherited_checks(CallContext& call, Value checks);
 /// Likewise for a result of await_outdated_versions. A process inherits only checks of that kind.

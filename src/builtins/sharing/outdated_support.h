@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/mix_bits.h"
+#include "bytecode/closure.h"
 #include "codec/segments/segment_instance.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
@@ -32,7 +33,8 @@ inline bool may_reach_cell(Value object) {
 inline bool may_reach_outdated_procedure(Value object) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
   return segment != nullptr && segment->get_kind() != SegmentKind::kFrozen &&
-         segment->get_kind() != SegmentKind::kDataset && segment->get_reach().has_environment &&
+         segment->get_kind() != SegmentKind::kDataset &&
+         (EnvironmentRef::matches(object) || segment->get_reach().has_environment) &&
          !has_type(object, ObjectType::kFrames);
 }
 

@@ -32,14 +32,17 @@ Value get_state_key() {
 }
 
 /// Runs at the home of `boxes`. Returns a list of the entries of kResults for the outdated ones.
-Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys) {
+/// A first content is checked only if the process `caller_pid` has shared it.
+Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys, Value caller_pid) {
   Value entries = kNull;
   for (const Value box : ListElements(boxes)) {
     if (!is_shared_cell(box)) throw_type_error("a shared cell", box);
     BoundObject& cell = BoundObject::from_value(box).resolve_moves();
     if (cell.is_proxy()) continue;
     const auto [content, version] = static_cast<SharedCell&>(cell).get_state();
-    if (version == 0 || !may_reach_outdated_procedure(content)) continue;
+    if ((version == 0 && !static_cast<SharedCell&>(cell).was_shared_by(caller_pid)) ||
+        !may_reach_outdated_procedure(content))
+      continue;
     const Value name = find_outdated_name(content, checked_keys);
     if (name.is_false()) continue;
     const Value result = heap.make_pair(Value::from_fixnum(version), name);
@@ -55,7 +58,8 @@ Value install_checks(CallContext& call, Value checks) {
 
 constexpr Builtin kCheckBuiltins[] = {
     {"(%install-cell-checks! checks)", "", invoke_builtin<install_checks>},
-    {"(%list-outdated-boxes boxes checked-keys)", "", invoke_builtin<list_outdated_boxes>},
+    {"(%list-outdated-boxes boxes checked-keys caller-pid)", "",
+     invoke_builtin<list_outdated_boxes>},
 };
 const BuiltinTopic kTopic("Processes", kCheckBuiltins);
 
@@ -109,7 +113,8 @@ void begin_checks(CallContext& call, const BoxesByHome& boxes_by_home, Duration 
     for (const Value box : boxes)
       keys = heap.make_pair(make_cell_key(BoundObject::from_value(box)), keys);
     calls.push_back({&BoundObject::from_value(boxes.front()),
-                     heap.make_list({procedure, kNull, heap.make_list(boxes), checked_keys})});
+                     heap.make_list({procedure, kNull, heap.make_list(boxes), checked_keys,
+                                     SharedCell::running_pid})});
   }
   heap.store_slot(state, kPendingKeys, keys);
   if (!checked_keys.is_null())

@@ -1,0 +1,32 @@
+# After a migration and a `define`, a process cannot deliver a previous definition in the first
+# content of a cell that it shared. A new content works. The control does not migrate.
+# case: severity=1
+from harness import IS_CONTROL, check_condition, run_alate
+
+BOX = ("(box (lambda () (get-price)))", "((unbox model))", "set-box!")
+VARIABLE = ("(lambda () (get-price))", "(model)", "set!")
+TASK = "(await (async run-model))"
+MESSAGE = "(call runner run-model)"
+for (content, body, setter), send in ((VARIABLE, TASK), (BOX, TASK), (BOX, MESSAGE)):
+    output = run_alate("repl", "--nodes=2", input_text=f"""
+(define (serve-calls procedure)
+  (recv (('call from argument)
+         (reply from (guard (raised (#t (error-object-message raised))) (procedure argument)))))
+  (serve-calls procedure))
+(define session (spawn 'n0 (lambda () (serve-calls eval))))
+(define runner (spawn 'n0 (lambda () (serve-calls (lambda (thunk) (thunk))))))
+(call session `(define runner ,runner))
+(call session '(define rate 5))
+(call session '(define (get-price) (* 100 rate)))
+(call session '(define model {content}))
+(call session '(define (replace-model!) ({setter} model (lambda () (get-price)))))
+(call session '(define (run-model) {body}))
+(call session '{send})
+{"" if IS_CONTROL else "(migrate! session 'n1)"}
+(call session '(define rate 6))
+(call session '{send})
+(call session '(begin (replace-model!) {send}))
+""").stdout.strip().splitlines()[-2:]
+    check_condition((output[0] == "600" or "previous definition of rate" in output[0])
+                    and output[1] == "600",
+                    f"600 or an error about rate, and then 600, from {send} of {body}", output)
