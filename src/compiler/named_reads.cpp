@@ -20,16 +20,34 @@ constexpr std::pair<std::string_view, size_t> kOutputProcedures[] = {
     {"display", 1},    {"write", 1},   {"write-string", 1},
     {"write-char", 1}, {"newline", 0}, {"flush-output-port", 0}};
 
-/// Whether `expression` is a call that formats or prints, and is given no port but the error port.
+bool is_current_port_name(std::string_view builtin_name) {
+  return builtin_name == "current-output-port" || builtin_name == "current-error-port";
+}
+
+/// Whether the only effect of the built-in is output to some port or file.
+bool is_port_output_name(std::string_view builtin_name) {
+  constexpr std::string_view kNames[] = {"format",
+                                         "open-output-file",
+                                         "call-with-output-file",
+                                         "with-output-to-file",
+                                         "close-output-port",
+                                         "close-port"};
+  const std::string_view name = remove_clause_index(builtin_name);
+  return std::ranges::count(kNames, name) > 0 ||
+         std::ranges::any_of(kOutputProcedures,
+                             [&](const auto& procedure) { return procedure.first == name; });
+}
+
+/// Whether `expression` is a call that formats or prints, and is given only a current port.
 bool is_printing_call(const Expression& expression) {
   const std::string_view name = get_called_builtin_name(expression);
   const auto is_default_port = [&](size_t index) {
     const auto arguments = expression.get_arguments();
     return index >= arguments.size() || arguments[index]->kind == kLiteral ||
-           get_called_builtin_name(*arguments[index]) == "current-error-port";
+           is_current_port_name(get_called_builtin_name(*arguments[index]));
   };
   if (name == "format") return is_default_port(0);
-  return name == "current-error-port" ||
+  return is_current_port_name(name) ||
          std::ranges::any_of(kOutputProcedures, [&](const auto& procedure) {
            return procedure.first == name && is_default_port(procedure.second);
          });
@@ -66,8 +84,12 @@ bool is_pure_builtin(const BuiltinDefinition& builtin) {
 }
 
 bool may_redirect_output(std::string_view builtin_name) {
-  return builtin_name.starts_with("with-output-to-") || builtin_name == "current-output-port" ||
-         builtin_name == "current-error-port";
+  return builtin_name == "with-output-to-string" || is_current_port_name(builtin_name);
+}
+
+bool may_capture_output(std::string_view builtin_name) {
+  return builtin_name.starts_with("get-output-") || builtin_name == "call-with-output-string" ||
+         may_redirect_output(builtin_name);
 }
 
 bool is_report_name(std::string_view builtin_name) {
@@ -82,14 +104,15 @@ bool may_observe_reports(std::string_view builtin_name) {
 }
 
 /// Whether the code of `root` or of its callees may do more than compute a result and print, or if
-/// `omits_reports`, raise and send.
-bool may_have_effect(const ReadSummary& root, bool omits_reports) {
+/// `omits_reports`, raise and send. If `captures_output`, it may print only to a current port.
+bool may_have_effect(const ReadSummary& root, bool omits_reports, bool captures_output = false) {
   std::unordered_set<const GlobalVariable*> visited;
   for (std::vector pending{&root}; !pending.empty();) {
     const ReadSummary& summary = *pending.back();
     pending.pop_back();
     const bool has_effect = omits_reports ? summary.has_non_report_effect : summary.has_effect;
-    if (has_effect || summary.has_unknown_callee) return true;
+    if (has_effect || summary.has_unknown_callee || (captures_output && summary.writes_port))
+      return true;
     for (const GlobalVariable* callee : summary.callees) {
       if (visited.insert(callee).second) pending.push_back(&callee->call_reads);
     }
@@ -110,6 +133,7 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     if (!visited.insert(&summary).second) continue;
     result.has_unknown_callee |= summary.has_unknown_callee;
     result.observes_reports |= summary.observes_reports;
+    result.captures_output |= summary.captures_output;
     omitted_calls.omits_reports |= summary.omits_reports;
     result.stored_cells.insert(summary.stored_cells.begin(), summary.stored_cells.end());
     const auto add_cell = [&](const CellName& cell) {
@@ -129,10 +153,11 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
       std::ranges::for_each(summary.omitted_cells, add_cell);
       std::ranges::for_each(summary.omitted_callees, add_callee);
     } else {
+      omitted_calls.writes_port |= summary.is_result_only && summary.writes_port;
       omitted_calls.callees.insert(summary.omitted_callees.begin(), summary.omitted_callees.end());
     }
   }
-  if (may_have_effect(omitted_calls, omitted_calls.omits_reports))
+  if (may_have_effect(omitted_calls, omitted_calls.omits_reports, result.captures_output))
     return merge_summaries(roots, follows_definitions, true);
   return result;
 }
@@ -181,7 +206,10 @@ class NamedReadAnalysis::Search {
       summary_.stored_cells.insert(find_stored_cell(expression).value_or(kUnnamedBox));
     bound_variables_.insert(expression.variables.begin(), expression.variables.end());
     if (expression.kind == kBuiltin) {
-      const bool has_effect = !is_pure_builtin(*expression.builtin);
+      const bool writes_port = is_port_output_name(expression.builtin->name);
+      const bool has_effect = !writes_port && !is_pure_builtin(*expression.builtin);
+      summary_.writes_port |= writes_port;
+      summary_.captures_output |= may_capture_output(expression.builtin->name);
       summary_.has_effect |= has_effect;
       summary_.has_non_report_effect |= has_effect && !is_report_name(expression.builtin->name);
       summary_.observes_reports |= may_observe_reports(expression.builtin->name);
@@ -192,6 +220,7 @@ class NamedReadAnalysis::Search {
     summary_.has_unknown_callee |= forces_promise(expression);
     if (expression.kind == kJump) add_call(expression);
     if (expression.kind == kCall) add_call(*expression.operands[0]);
+    if (summary_.is_result_only && expression.kind == kLet) return add_let(expression);
     const bool calls_operands = calls_arguments_synchronously(expression);
     const size_t first_index = is_printing_call(expression) ? 1 : 0;
     for (size_t index = first_index; index < expression.operands.size(); ++index) {
@@ -232,9 +261,34 @@ class NamedReadAnalysis::Search {
   }
 
  private:
+  /// Omits the initializer of each variable that only omitted statements use.
+  void add_let(const Expression& form) {
+    add_evaluation(form.get_body());
+    for (size_t index = 0; index < form.variables.size(); ++index) {
+      const Expression& value = *form.operands[index];
+      const bool is_unused =
+          is_statement(form, index) || has_only_omitted_uses(form.variables[index]);
+      if (!is_unused || !try_omit_statement(value)) add_evaluation(value);
+    }
+  }
+
+  bool has_only_omitted_uses(const Variable* variable) const {
+    const auto uses = analysis_.variable_uses_.find(variable);
+    return uses != analysis_.variable_uses_.end() &&
+           std::ranges::all_of(uses->second,
+                               [&](const Expression* use) { return omitted_uses_.contains(use); });
+  }
+
   bool try_omit_statement(const Expression& statement) {
+    if (is_procedure_kind(statement.kind))
+      return false;  // The searches of its calls find its reads.
     ReadSummary reads = analysis_.summarize_direct_reads(statement);
     if (may_have_effect(reads, summary_.omits_reports)) return false;
+    contains_expression(statement, [&](const Expression& part) {
+      if (part.variable) omitted_uses_.insert(&part);
+      return false;
+    });
+    summary_.writes_port |= reads.writes_port;
     summary_.omitted_cells.merge(reads.cells);
     summary_.omitted_callees.merge(reads.callees);
     return true;
@@ -259,11 +313,13 @@ class NamedReadAnalysis::Search {
   ReadSummary summary_;
   VariableSet bound_variables_;
   std::unordered_set<const Expression*> visited_;
+  std::unordered_set<const Expression*> omitted_uses_;
   std::vector<const Expression*> pending_;
 };
 
 NamedReadAnalysis::NamedReadAnalysis(Expression& root) {
   visit_expressions(root, [&](const Expression& binding) {
+    if (binding.variable) variable_uses_[binding.variable].push_back(&binding);
     for (size_t index = 0; !binding.is_lambda() && index < binding.variables.size(); ++index) {
       if (is_procedure_kind(binding.operands[index]->kind))
         local_procedures_[binding.variables[index]] = binding.operands[index];

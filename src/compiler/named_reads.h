@@ -47,6 +47,7 @@ class NamedReadAnalysis {
   class Search;
 
   std::unordered_map<const Variable*, const Expression*> local_procedures_;
+  std::unordered_map<const Variable*, std::vector<const Expression*>> variable_uses_;
 };
 
 /// Returns the last definition of each variable in `forms`, with callees before their callers.

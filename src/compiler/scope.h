@@ -40,6 +40,8 @@ struct ReadSummary {
   bool has_non_report_effect = false;  ///< Likewise, if a *report*, a raise or a send, is none.
   bool observes_reports = false;       ///< Whether it may handle an exception or take a message.
   bool redirects_output = false;       ///< Printed text may then become part of a result.
+  bool writes_port = false;            ///< Whether it may print to a port that is not current.
+  bool captures_output = false;        ///< Whether it may take the content of such a port.
   bool is_result_only = false;         ///< Whether it omits the reads that no result depends on.
   bool omits_reports = false;          ///< Whether those include the reads of reports.
   /// Those of the omitted statements, which count again if a callee gains an effect.
