@@ -304,4 +304,15 @@ Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint) {
   return is_unmodified ? compute_mutation_fingerprint(heap, value) : kFalse;
 }
 
+std::vector<Value> list_fingerprint_environments(Value fingerprint) {
+  std::vector<Value> environments;
+  for (Value rest : VectorRef::matches(fingerprint) ? VectorRef(fingerprint).get_slots()
+                                                    : std::span<const Value>(&fingerprint, 1)) {
+    for (; rest.is_pair(); rest = get_cdr(rest)) {
+      if (EnvironmentRef::matches(get_car(rest))) environments.push_back(get_car(rest));
+    }
+  }
+  return environments;
+}
+
 }  // namespace alate

@@ -1,5 +1,6 @@
 #include <bit>
 
+#include "builtins/data/memo_redefinitions.h"
 #include "codec/mutation_fingerprint.h"
 #include "data/hash_table.h"
 #include "value/symbol.h"
@@ -42,6 +43,34 @@ Value get_memo_cache(CallContext& call, PairRef owner) {
   return cache;
 }
 
+/// Returns #(fingerprint redefinition-count) if a redefinition may modify the arguments.
+Value add_redefinition_count(CallContext& call, Value fingerprint) {
+  if (list_fingerprint_environments(fingerprint).empty()) return fingerprint;
+  return call.get_heap().make_object(
+      ObjectType::kVector, {fingerprint, Value::from_fixnum(obtain_redefinition_count(call))});
+}
+
+Value compute_fingerprint(CallContext& call, Value arguments) {
+  return add_redefinition_count(call, compute_mutation_fingerprint(call.get_heap(), arguments));
+}
+
+Value refresh_fingerprint(CallContext& call, Value arguments, Value stored_fingerprint) {
+  const bool has_count =
+      VectorRef::matches(stored_fingerprint) && VectorRef(stored_fingerprint).get_length() == 2;
+  const Value fingerprint = has_count ? load_slot(stored_fingerprint, 0) : stored_fingerprint;
+  const int64_t count = has_count ? load_slot(stored_fingerprint, 1).get_fixnum() : 0;
+  const bool has_redefinition = has_count && count != obtain_redefinition_count(call);
+  const auto is_outdated = [&](Value environment) {
+    return find_latest_redefinition(call, EnvironmentRef(environment)) > count;
+  };
+  if (has_redefinition &&
+      std::ranges::any_of(list_fingerprint_environments(fingerprint), is_outdated))
+    return kFalse;
+  const Value refreshed = refresh_mutation_fingerprint(call.get_heap(), arguments, fingerprint);
+  if (refreshed == fingerprint && !has_redefinition) return stored_fingerprint;
+  return add_redefinition_count(call, refreshed);
+}
+
 /// The code and continuations in stored datasets and jobs call the three built-ins that use this.
 bool ignore_arguments(RestArguments /*arguments*/) { return false; }
 
@@ -51,10 +80,10 @@ constexpr Builtin kMemoizeBuiltins[] = {
      .entry = invoke_builtin<get_memo_cache>},
     {"(%compute-fingerprint arguments)",
      "Returns a value that shows whether a part of the list `arguments` is modified later.",
-     invoke_builtin<compute_mutation_fingerprint>},
+     invoke_builtin<compute_fingerprint>},
     {"(%refresh-fingerprint arguments fingerprint)",
      "Returns the present fingerprint of `arguments`, or #f if it has been modified.",
-     invoke_builtin<refresh_mutation_fingerprint>},
+     invoke_builtin<refresh_fingerprint>},
     {"(%begin-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
     {"(%end-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
     {"(%stop-sharing-memos! argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "builtins/data/memo_redefinitions.h"
 #include "builtins/sharing/outdated_procedures.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
@@ -155,6 +156,9 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   const bool includes_data =
       needs_detachment && previous != kUnbound &&
       (is_assigned || binding.is_always_cell() || !are_interchangeable(heap, previous, value));
+  if (previous != kUnbound && records_memo_redefinitions(call) &&
+      !are_interchangeable(heap, previous, value))
+    record_memo_redefinition(call, binding);
   record_redefinition(call, index, value);
   names.define_variable(heap, top_level.get_bindings(), index, value, is_assigned);
   if (!needs_detachment || (!is_stored && !includes_data)) return kUnspecified;
