@@ -199,15 +199,16 @@ const ExtremumUpdate* find_extremum_update(const Expression& call) {
 /// Finds the updates with the shape of an atomic form whose other operands depend on their cell.
 class DependentOperandSearch {
  public:
-  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads)
-      : arena_(arena), named_reads_(named_reads) {}
+  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads,
+                         std::vector<bool>& decisions)
+      : arena_(arena), named_reads_(named_reads), decisions_(decisions) {}
 
   /// The operands of a call that starts processes get a search of their own.
   void rewrite_updates(Expression& root) {
     scan_expression(root);
     for (const Expression* call : local_calls_) add_parameter_values(*call);
-    for (Expression* store : stores_) rewrite_update(*store);
-    for (Expression* call : extremum_calls_) rewrite_extremum_call(*call);
+    for (Expression* store : stores_) decisions_.push_back(rewrite_update(*store));
+    for (Expression* call : extremum_calls_) decisions_.push_back(rewrite_extremum_call(*call));
   }
 
  private:
@@ -225,7 +226,7 @@ class DependentOperandSearch {
       (find_extremum_update(form) ? extremum_calls_ : local_calls_).push_back(&form);
     for (Expression* operand : form.operands) {
       if (starts_processes(form)) {
-        DependentOperandSearch(arena_, named_reads_).rewrite_updates(*operand);
+        DependentOperandSearch(arena_, named_reads_, decisions_).rewrite_updates(*operand);
       } else {
         scan_expression(*operand);
       }
@@ -244,21 +245,21 @@ class DependentOperandSearch {
 
   /// Makes the ExtremumUpdate of the callee a checked store, if its operand depends on its cell.
   /// The code of the callee stays the same, so its other calls remain one operation.
-  void rewrite_extremum_call(Expression& call) {
+  bool rewrite_extremum_call(Expression& call) {
     const ExtremumUpdate& update = *find_extremum_update(call);
     const ExpressionBuilder builder(arena_, call.position);
     CellName cell = update.cell;
     if (update.box_index) {
       const std::optional<CellName> name = find_read_cell(*call.get_arguments()[*update.box_index]);
-      if (!name || name->is_box) return;
+      if (!name || name->is_box) return false;
       cell = {name->variable, name->global, true};
     }
-    if (!derives_new_value({call.get_arguments()[update.operand_index]}, cell)) return;
+    if (!derives_new_value({call.get_arguments()[update.operand_index]}, cell)) return false;
     std::vector<Variable*> variables(call.get_arguments().size());
     std::ranges::generate(variables, [&] { return builder.make_variable("argument"); });
     Expression* load = update.box_index ? builder.make_reference(variables[*update.box_index])
                                         : make_global_peek(builder, cell);
-    if (!load) return;
+    if (!load) return false;
     const auto make_call = [&] {
       Expression* result = builder.make_call(arena_.create(*call.operands[0]));
       for (Variable* variable : variables)
@@ -273,6 +274,7 @@ class DependentOperandSearch {
         make_call());
     call = *builder.make_let(variables, {call.operands.begin() + 1, call.operands.end()},
                              builder.make_let({target}, {load}, branch));
+    return true;
   }
 
   /// Whether one of `operands` applies `+`, `-` or `*` to the content of `cell`, also through
@@ -313,7 +315,7 @@ class DependentOperandSearch {
            list_read_cells(value).contains(cell);
   }
 
-  void rewrite_update(Expression& store) {
+  bool rewrite_update(Expression& store) {
     Expression*& value = store.operands.back();
     const std::optional<CellName> cell = find_stored_cell(store);
     auto index = find_cell_argument(*value, [&](const Expression* argument) {
@@ -321,7 +323,7 @@ class DependentOperandSearch {
     });
     const bool may_be_other_box = !index && store.kind == kCall;
     if (may_be_other_box) index = find_cell_argument(*value, is_unbox_call);
-    if (!index || subtracts_earlier_content(*value, *index)) return;
+    if (!index || subtracts_earlier_content(*value, *index)) return false;
     const Expression* read = value->get_arguments()[*index];
     const std::vector<Expression*> operands = get_other_arguments(*value, *index);
     const std::string_view name = get_called_builtin_name(*value);
@@ -329,11 +331,11 @@ class DependentOperandSearch {
                                   ? computes_with_content(operands, *read) ||
                                         (!may_be_other_box && derives_new_value(operands, *cell))
                                   : depends_on_cell(operands, *read);
-    if (!is_dependent) return;
+    if (!is_dependent) return false;
     const ExpressionBuilder builder(arena_, value->position);
     if (may_be_other_box) {
       value = builder.make_expression(kSequence, {value});
-      return;
+      return true;
     }
     // As in an atomic form, the cell is read last.
     std::vector<Variable*> variables;
@@ -342,6 +344,7 @@ class DependentOperandSearch {
         argument = builder.make_reference(variables.emplace_back(builder.make_variable("operand")));
     }
     value = builder.make_let(variables, operands, value);
+    return true;
   }
 
   /// (let ((count x)) ... (set! x (- x count))) keeps exactly what other processes have added.
@@ -411,6 +414,7 @@ class DependentOperandSearch {
 
   Arena& arena_;
   const NamedReadAnalysis& named_reads_;
+  std::vector<bool>& decisions_;  ///< Whether each candidate has been rewritten.
   std::vector<Expression*> stores_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
   std::unordered_map<const Variable*, std::vector<Expression*>> parameter_values_;
@@ -422,12 +426,19 @@ class DependentOperandSearch {
 
 }  // namespace
 
-void exclude_dependent_updates(Arena& arena, Expression& expression) {
-  if (!contains_expression(expression, [](const Expression& part) {
-        return is_non_atomic_store(part) || find_extremum_update(part);
-      }))
-    return;
-  DependentOperandSearch(arena, NamedReadAnalysis(expression)).rewrite_updates(expression);
+bool may_have_dependent_update(const Expression& expression) {
+  return contains_expression(expression, [](const Expression& part) {
+    return is_non_atomic_store(part) || find_extremum_update(part);
+  });
+}
+
+std::vector<bool> exclude_dependent_updates(Arena& arena, Expression& expression) {
+  std::vector<bool> decisions;
+  if (!may_have_dependent_update(expression)) return decisions;
+  DependentOperandSearch(arena, NamedReadAnalysis(expression), decisions)
+      .rewrite_updates(expression);
+  while (!decisions.empty() && !decisions.back()) decisions.pop_back();
+  return decisions;
 }
 
 void find_atomic_updates(Arena& arena, Expression& expression) {

@@ -130,6 +130,7 @@ void scan_library_definition(DefinitionContext& context, const Syntax& form) {
   SourceRecorder recorder;
   scan_declarations(library, form.items.subspan(2), export_specifications);
   program.add_expanded_forms(library.expand_deferred_forms());
+  library.commit_bindings();
   add_library_version(program, form, scope, resolve_exports(scope, export_specifications));
   record_library_sources(registry, *form.items[1], recorder.hashes);
 }

@@ -35,22 +35,24 @@ bool may_run_definitions(const Expression& expression) {
   return expression.kind == kBuiltin && std::ranges::count(kNames, expression.builtin->name) > 0;
 }
 
-using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ExitSummary>>;
+using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ReadSummary, ExitSummary>>;
 
 /// For the variables that `forms` define, and that earlier code may refer to.
 Summaries list_summaries(const std::vector<Expression*>& forms) {
   Summaries summaries;
   for (const Expression* form : forms) {
     if (form->kind == kGlobalDefinition && form->global->binding_index)
-      summaries.emplace_back(form->global, form->global->call_reads, form->global->call_exits);
+      summaries.emplace_back(form->global, form->global->call_reads, form->global->operand_reads,
+                             form->global->call_exits);
   }
   return summaries;
 }
 
 std::vector<Denotation> list_changed_summaries(const Summaries& old_summaries) {
   std::vector<Denotation> variables;
-  for (const auto& [variable, reads, exits] : old_summaries) {
-    if (variable->call_reads != reads || variable->call_exits != exits)
+  for (const auto& [variable, reads, operand_reads, exits] : old_summaries) {
+    if (variable->call_reads != reads || variable->operand_reads != operand_reads ||
+        variable->call_exits != exits)
       variables.emplace_back(variable);
   }
   return variables;
@@ -67,6 +69,21 @@ class Namespace::Linker {
   CompiledForms link_forms(TopLevelContext& context, const ExecutionState& state) {
     names_.redefinitions_.check_running_calls(context, state);
     const std::vector<Expression*> forms = context.expand_deferred_forms();
+    try {
+      return link_expanded_forms(context, forms, state);
+    } catch (const SchemeError& error) {
+      // After an interrupt, the names keep their meanings. A syntax error in an earlier form must
+      // not prevent every repetition of this definition.
+      if (error.kind != ErrorKind::kLimit) commit_changes(context);
+      throw;
+    }
+  }
+
+ private:
+  using FormSource = RedefinitionTracker::FormSource;
+
+  CompiledForms link_expanded_forms(TopLevelContext& context, const std::vector<Expression*>& forms,
+                                    const ExecutionState& state) {
     const Summaries old_summaries = list_summaries(forms);
     // A replay finds these indexes by their order, which must not depend on existing closures.
     for (Expression* form : forms) {
@@ -93,12 +110,13 @@ class Namespace::Linker {
     }
     summarize_exits(forms);
     names_.setter_values_ = summarize_parameter_uses(forms, names_.setter_values_);
-    recompile_dependents(context.get_replaced_variables(), list_changed_summaries(old_summaries),
-                         state.programs);
+    const Value replacements = recompile_dependents(
+        context.get_replaced_variables(), list_changed_summaries(old_summaries), state.programs);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
     std::vector<Value> tracked_codes;
+    std::vector<FormSource> sources;
     for (Expression* form : forms) {
       auto source = RedefinitionTracker::describe_form(context, *form);
       const Code& code = ClosureRef(thunks.emplace_back(link_form(form))).get_code();
@@ -106,14 +124,23 @@ class Namespace::Linker {
       source.code = Pinned(migrated_code.is_false() ? code.get_value() : migrated_code);
       const bool has_procedure = source.expand_form && !code.get_definition().children.empty();
       tracked_codes.push_back(has_procedure ? code.get_value() : kFalse);
-      names_.redefinitions_.add_source(std::move(source));
+      sources.push_back(std::move(source));
     }
-    return {.thunks = VectorRef(heap_.make_object(ObjectType::kVector, thunks)),
+    const VectorRef thunk_vector(heap_.make_object(ObjectType::kVector, thunks));
+    commit_changes(context);
+    for (auto& [source, updated_source] : updated_sources_) *source = std::move(updated_source);
+    for (FormSource& source : sources) names_.redefinitions_.add_source(std::move(source));
+    return {.thunks = thunk_vector,
             .tracked_codes = std::move(tracked_codes),
-            .replaced_codes = std::move(replaced_codes_)};
+            .replaced_codes = std::move(replaced_codes_),
+            .replacements = replacements};
   }
 
- private:
+  void commit_changes(TopLevelContext& context) {
+    context.commit_bindings();
+    names_.stale_expansion_variables_.clear();
+  }
+
   /// In a replay, returns the code that the existing closures of a form have. Otherwise #f.
   Value get_migrated_code(size_t form_index) const {
     const std::optional<Replay>& replay = names_.replay_;
@@ -123,8 +150,7 @@ class Namespace::Linker {
 
   /// Returns null after a syntax error if `is_optional`: a form of the file whose import failed may
   /// match only the rules of the failed macro.
-  static Expression* expand_source(const RedefinitionTracker::FormSource& source,
-                                   bool is_optional) {
+  static Expression* expand_source(const FormSource& source, bool is_optional) {
     try {
       return (*source.expand_form)();
     } catch (const SchemeError&) {
@@ -133,14 +159,15 @@ class Namespace::Linker {
     }
   }
 
-  void recompile_dependents(const std::vector<Denotation>& replaced,
-                            const std::vector<Denotation>& resummarized, Value programs) {
+  /// Returns CompiledForms::replacements.
+  Value recompile_dependents(const std::vector<Denotation>& replaced,
+                             const std::vector<Denotation>& resummarized, Value programs) {
     std::vector<Denotation> reexpanded = replaced;
-    std::ranges::copy(std::exchange(names_.stale_expansion_variables_, {}),
-                      std::back_inserter(reexpanded));
+    std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
     Value replacements = kNull;
-    for (auto* source :
+    for (FormSource* original :
          names_.redefinitions_.list_dependents(bindings_, programs, reexpanded, resummarized)) {
+      FormSource* source = &updated_sources_.emplace_back(original, *original).second;
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
       const bool is_optional = !source->uses_any(replaced);
@@ -154,6 +181,8 @@ class Namespace::Linker {
         if (has_replaced_name) {
           RedefinitionTracker::add_references(*form, source->references);
           source->record_expansion(*form);
+        } else {
+          source->dependent_updates = source->find_dependent_updates();
         }
         if (names_.replay_) continue;  // Its closures were replaced before the migration.
         analyze_expression(*form, true);
@@ -168,11 +197,12 @@ class Namespace::Linker {
       }
       replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
     }
-    if (replacements.is_null()) return;
+    if (replacements.is_null()) return replacements;
     const ExpressionBuilder builder(arena_, {});
     Expression* stale_names =
         builder.make_builtin_call("%replace-closures!", {builder.make_constant(replacements)});
     initial_forms_.push_back(builder.make_builtin_call("%warn-of-stale-closures", {stale_names}));
+    return replacements;
   }
 
   bool is_named(const GlobalVariable& variable) {
@@ -321,6 +351,8 @@ class Namespace::Linker {
   std::unordered_set<const GlobalVariable*> assigned_variables_;
   std::vector<Expression*> initial_forms_;
   std::vector<std::pair<Value, Value>> replaced_codes_;
+  /// The tracker gets these only once the compilation can no longer be interrupted.
+  std::vector<std::pair<FormSource*, FormSource>> updated_sources_;
   /// Literals from `eval` that become free variables of the thunk, to keep their identity.
   std::unordered_map<const Variable*, Value> embedded_objects_;
 };

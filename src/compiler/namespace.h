@@ -18,6 +18,8 @@ struct CompiledForms {
   std::vector<Value> tracked_codes;
   /// The old and the new code of each earlier form that has been compiled again.
   std::vector<std::pair<Value, Value>> replaced_codes;
+  /// The argument of `%replace-closures!` in one of the first thunks, or else the empty list.
+  Value replacements = kNull;
 };
 
 /// What the original of a repeated compilation returned.

@@ -11,8 +11,11 @@ namespace alate {
 void count_references(Expression& expression);
 
 /// Hides from find_atomic_updates each update whose other operands may depend on its cell, as in
-/// (set! x (+ x (* x rate))), so that it becomes a checked store.
-void exclude_dependent_updates(Arena& arena, Expression& expression);
+/// (set! x (+ x (* x rate))), so that it becomes a checked store. The result has a flag for each
+/// candidate, up to the last one that it hides.
+std::vector<bool> exclude_dependent_updates(Arena& arena, Expression& expression);
+/// Whether exclude_dependent_updates has a candidate in `expression`.
+bool may_have_dependent_update(const Expression& expression);
 
 /// Marks each (set! x (op ... x ...)) as atomic, and replaces the same form on a box with a call
 /// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.

@@ -5,6 +5,7 @@
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
 #include "compiler/exit_guards.h"
+#include "compiler/optimizer.h"
 #include "compiler/top_level_context.h"
 #include "value/error.h"
 
@@ -19,7 +20,15 @@ void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
   stores_literal = contains_expression(form, [](const Expression& part) {
     return is_non_atomic_store(part) && part.operands.back()->kind == ExpressionKind::kLiteral;
   });
-  expansion = stores_literal || defined_variable ? clone_expression(*arena, form) : nullptr;
+  expansion = defined_variable || may_have_dependent_update(form) ? clone_expression(*arena, form)
+                                                                  : nullptr;
+  dependent_updates = expansion ? find_dependent_updates() : std::vector<bool>();
+}
+
+std::vector<bool> RedefinitionTracker::FormSource::find_dependent_updates() const {
+  if (!may_have_dependent_update(*expansion)) return {};
+  Arena scratch_arena;
+  return exclude_dependent_updates(scratch_arena, *clone_expression(scratch_arena, *expansion));
 }
 
 void RedefinitionTracker::add_references(Expression& expression, std::set<Denotation>& references) {
@@ -88,7 +97,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
   return dependents;
 }
 
-std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_literal_stores(
+std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_affected_stores(
     const std::vector<Denotation>& resummarized) {
   std::vector<FormSource*> stores;
   std::vector<const FormSource*> definitions;
@@ -96,7 +105,8 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_literal_
   for (std::vector<Denotation> pending = resummarized; !pending.empty();) {
     for (FormSource* source : list_users(std::exchange(pending, {}))) {
       if (!source->expansion || !visited.insert(source).second) continue;
-      if (source->stores_literal) stores.push_back(source);
+      if (source->stores_literal || source->find_dependent_updates() != source->dependent_updates)
+        stores.push_back(source);
       const auto entry = definitions_.find(source->defined_variable);
       if (entry == definitions_.end() || &entry->second != source) continue;
       const Denotation variable = source->defined_variable;
@@ -140,7 +150,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependen
     BindingTable bindings, Value programs, const std::vector<Denotation>& replaced,
     const std::vector<Denotation>& resummarized) {
   std::vector<FormSource*> dependents = list_users(replaced);
-  for (FormSource* source : list_literal_stores(resummarized)) {
+  for (FormSource* source : list_affected_stores(resummarized)) {
     if (std::ranges::count(dependents, source) == 0) dependents.push_back(source);
   }
   if (dependents.empty()) return dependents;

@@ -32,15 +32,18 @@ class RedefinitionTracker {
     /// Null for a form from `eval`, which may point into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
     /// A copy of its latest expansion, which later macro definitions must not change. Null unless
-    /// it has `expand_form`, and is a definition or stores a literal.
+    /// it has `expand_form`, and is a definition or stores to a cell.
     const Expression* expansion = nullptr;
     Pinned code;  ///< Of its thunk.
     size_t arena_bytes = 0;
     bool stores_literal = false;  ///< Only the summaries of its callees can check such a store.
+    std::vector<bool> dependent_updates;  ///< The result of exclude_dependent_updates for `code`.
 
     bool uses_any(const std::vector<Denotation>& variables) const {
       return std::ranges::find_first_of(variables, references) != variables.end();
     }
+    /// Returns the value of `dependent_updates` for the present summaries. Needs `expansion`.
+    std::vector<bool> find_dependent_updates() const;
     /// Call it before `form`, the result of `expand_form`, is compiled.
     void record_expansion(const Expression& form);
   };
@@ -55,9 +58,9 @@ class RedefinitionTracker {
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
-  /// Returns the forms that have closures, and use any of `replaced` or store a literal and reach
-  /// any of `resummarized`, until the next add_source. Those are variables that have been defined
-  /// with other summaries of their reads or exits.
+  /// Returns the forms that have closures, and use any of `replaced` or have a store whose check
+  /// depends on any of `resummarized`, until the next add_source. Those are variables that have
+  /// been defined with other summaries of their reads or exits.
   std::vector<FormSource*> list_dependents(BindingTable bindings, Value programs,
                                            const std::vector<Denotation>& replaced,
                                            const std::vector<Denotation>& resummarized);
@@ -65,7 +68,7 @@ class RedefinitionTracker {
  private:
   std::vector<FormSource*> list_users(const std::vector<Denotation>& replaced);
   /// Also updates the exit summaries of the definitions in between, if the result is not empty.
-  std::vector<FormSource*> list_literal_stores(const std::vector<Denotation>& resummarized);
+  std::vector<FormSource*> list_affected_stores(const std::vector<Denotation>& resummarized);
   void add_recent_source(FormSource source);
 
   std::map<const GlobalVariable*, FormSource> definitions_;

@@ -149,7 +149,6 @@ std::vector<Expression*> TopLevelContext::expand_deferred_forms() {
   for (const DeferredExpression& run_step : steps_) {
     if (Expression* form = run_step()) forms.push_back(form);
   }
-  rebindings_.clear();
   return forms;
 }
 

@@ -16,7 +16,7 @@ class TopLevelContext final : public DefinitionContext {
  public:
   TopLevelContext(Arena& arena, TopLevelScope& scope)
       : DefinitionContext({arena, scope}), scope_(scope) {}
-  /// Restores the bindings of the scope, unless expand_deferred_forms has succeeded.
+  /// Restores the bindings of the scope, unless commit_bindings has been called.
   ~TopLevelContext() override;
 
   void add_definition(const Syntax& identifier, DeferredExpression value) override;
@@ -28,6 +28,7 @@ class TopLevelContext final : public DefinitionContext {
 
   /// Runs the second pass, and returns the forms in the order of evaluation.
   std::vector<Expression*> expand_deferred_forms();
+  void commit_bindings() { rebindings_.clear(); }
 
   /// Returns a function that expands the `form` again, for as long as the arena lives, or
   /// nullptr if it belongs to a library.

@@ -78,6 +78,7 @@ Value await_evaluation(CallContext& call) {
 Value compile_evaluation(CallContext& call) {
   const auto request = get_main_request();
   if (!request) return call.finish(kUnspecified);
+  if (const std::optional<Value> retry = finish_closure_replacement(call)) return *retry;
   const ProcessTopLevel top_level(call);
   TopLevelScope& scope = top_level.get_namespace().get_main_scope();
   if (request->is_program && !request->forms.empty() && request->forms[0]->has_head("import")) {

@@ -20,6 +20,7 @@
 #include "objects/input_port.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
+#include "value/call_limits.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
@@ -63,6 +64,12 @@ class NamespaceTable {
 
 Value get_top_level_key() {
   static const Value key = intern_permanent_symbol("%top-level");
+  return key;
+}
+
+/// For the CompiledForms::replacements that have not been applied yet.
+Value get_pending_replacements_key() {
+  static const Value key = intern_permanent_symbol("%pending-replacements");
   return key;
 }
 
@@ -175,10 +182,14 @@ Value replace_top_level_closures(CallContext& call, Value replacements) {
     names.has_detached_closures = true;
     return call.collect_and_retry();
   }
-  return replace_closures(call.get_heap(), top_level.get_bindings(),
-                          top_level.get_execution_state().programs, replacements,
-                          call.get_process_local(get_process_symbols().weak_entries),
-                          top_level.get_namespace().has_migrated());
+  const CallLimits::Scope no_limits(nullptr);  // An error would leave some of the slots replaced.
+  const UnlimitedAllocation allocation(call.get_heap());
+  const Value stale_names = replace_closures(
+      call.get_heap(), top_level.get_bindings(), top_level.get_execution_state().programs,
+      replacements, call.get_process_local(get_process_symbols().weak_entries),
+      top_level.get_namespace().has_migrated());
+  call.set_process_local(get_pending_replacements_key(), kFalse);
+  return stale_names;
 }
 
 constexpr Builtin kTopLevelBuiltins[] = {
@@ -218,7 +229,15 @@ bool must_keep_closures(Heap& heap, std::span<const Value> environments) {
 
 }  // namespace
 
-ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
+std::optional<Value> finish_closure_replacement(CallContext& call) {
+  const Value replacements = call.get_process_local(get_pending_replacements_key());
+  if (replacements.is_false()) return std::nullopt;
+  const Value result = replace_top_level_closures(call, replacements);
+  if (call.get_process_local(get_pending_replacements_key()).is_false()) return std::nullopt;
+  return result;
+}
+
+ProcessTopLevel::ProcessTopLevel(CallContext& call) : call_(call), heap_(call.get_heap()) {
   state_ = call.ensure_process_local(get_top_level_key(), [&] {
     return heap_.make_object(ObjectType::kVector,
                              {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
@@ -253,7 +272,7 @@ bool ProcessTopLevel::exists(CallContext& call) {
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
   replay_compilations();
   return make_program(
-      namespace_->compile_forms(heap_, get_bindings(), arena, forms, get_execution_state()).thunks);
+      namespace_->compile_forms(heap_, get_bindings(), arena, forms, get_execution_state()));
 }
 
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
@@ -261,7 +280,7 @@ Value ProcessTopLevel::compile_source(ProgramSource source) const {
   const CompiledForms compiled = run_compiler(source, std::nullopt);
   replace_logged_codes(compiled);
   if (compiled.replay_index) log_compilation(source, compiled);
-  return make_program(compiled.thunks);
+  return make_program(compiled);
 }
 
 CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
@@ -369,7 +388,10 @@ void ProcessTopLevel::replay_compilations() const {
   namespace_->finish_replay(get_bindings());
 }
 
-Value ProcessTopLevel::make_program(VectorRef thunks) const {
+Value ProcessTopLevel::make_program(const CompiledForms& compiled) const {
+  if (compiled.replacements.is_pair())
+    call_.set_process_local(get_pending_replacements_key(), compiled.replacements);
+  const VectorRef thunks = compiled.thunks;
   charge_namespace(*namespace_);
   if (thunks.get_length() == 1) return thunks.load_slot(0);
   const Value program = heap_.make_pair(Value::from_fixnum(std::ssize(thunks.get_slots())),

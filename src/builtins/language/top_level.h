@@ -79,11 +79,16 @@ class ProcessTopLevel {
   Value prune_log(Value log) const;
   void replace_logged_codes(const CompiledForms& compiled) const;
   void replay_compilations() const;
-  Value make_program(VectorRef thunks) const;
+  Value make_program(const CompiledForms& compiled) const;
 
+  CallContext& call_;
   Heap& heap_;
   Value state_;
   Namespace* namespace_;
 };
+
+/// Runs the `%replace-closures!` of the latest compilation, if an interrupt has prevented that.
+/// Returns the value of CallContext::collect_and_retry if the caller must return that.
+std::optional<Value> finish_closure_replacement(CallContext& call);
 
 }  // namespace alate
