@@ -83,6 +83,8 @@ void CellMigration::end_departure(const std::vector<BoundReference>& successors)
       get_handle(cells[index]).set_successor(successors[index]);
     }
     notify_holders();
+  } else {
+    has_failed_ = true;
   }
   for (const BoundReference& cell : cells) host_.unlock_cell(cell);
 }

@@ -58,6 +58,8 @@ class CellMigration final : public Service {
 
   /// Starts to move some cells, unless others are moving. Call it repeatedly during a drain.
   void evict_cells(NodeId destination);
+  /// Whether a move has failed since the last call.
+  bool take_failure() { return std::exchange(has_failed_, false); }
   /// How many cells have arrived here.
   uint64_t get_arrival_count() const { return arrival_count_; }
 
@@ -103,6 +105,7 @@ class CellMigration final : public Service {
   NodeId destination_ = kNoNode;
   bool is_moving_ = false;
   Departure departure_{kNoNode};
+  bool has_failed_ = false;
   std::map<NodeId, boost::unordered_flat_set<GlobalId>> notified_cells_;  // By holder.
   PendingRequests<std::shared_ptr<const Notice>> sent_notices_;
   size_t pending_notice_count_ = 0;  // Includes those that wait for a retry.

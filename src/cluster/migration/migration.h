@@ -71,6 +71,8 @@ class Migration final : public Service, private RouteListener {
   /// A SignalHost::prepare_dependencies() that returned false may now return true.
   void handle_dependencies_ready(NodeId destination);
 
+  /// Whether a move from this draining node to `destination` has failed since the last such call.
+  bool take_failure(NodeId destination) { return failed_destinations_.erase(destination) != 0; }
   size_t get_departure_count() const { return departures_.size(); }
   size_t get_prepared_count() const { return prepared_states_.size(); }
   bool has_committed_departure() const { return has_committed_departure_; }
@@ -146,6 +148,7 @@ class Migration final : public Service, private RouteListener {
   /// For each local process with a nonzero version, the other nodes that keep its route.
   boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;
   std::set<GlobalId> recently_refused_pids_;
+  std::set<NodeId> failed_destinations_;
   uint64_t arrival_count_ = 0;
   bool has_committed_departure_ = false;
   bool is_orphan_sweep_scheduled_ = false;

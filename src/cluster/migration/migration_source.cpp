@@ -241,6 +241,8 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
 
 void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   Departure departure = std::move(departures_.extract(pid).mapped());
+  if (failure != SignalFailure::kNone && membership_.get_self().is_draining)
+    failed_destinations_.insert(departure.get_destination());
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
   const Route route{self_, signal_service_.get_route(pid).version + increment};
   if (departure.phase >= Phase::kTransferring) endpoint_.unwatch_peer(departure.get_destination());

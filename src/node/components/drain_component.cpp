@@ -34,7 +34,7 @@ constexpr int kIntervalPerStepTime = 4;
 constexpr size_t kMaxDepartureCount = 4096;
 /// More daemons than this are spread over all servers, because they might not fit on one.
 constexpr size_t kMaxColocatedDaemonCount = 1024;
-/// After this time the daemons get another destination, because theirs may be refusing them.
+/// After this time the daemons get another destination if a move to theirs has failed.
 constexpr Duration kDaemonDestinationTimeout = 5s;
 /// Exports that only the departed processes used are released within this time.
 constexpr Duration kExportReleaseTimeout = 3s;
@@ -222,12 +222,20 @@ void DrainComponent::update_daemon_destination(const std::vector<NodeId>& destin
     daemon_destination_ = find_daemon_host(node_.get_id(), destinations);
     if (node_.get_membership().get_self().daemon_destination == kNoNode)
       node_.get_membership().set_daemon_destination(daemon_destination_);
-  } else if (now > daemon_destination_expiry_) {
+  } else if (now > daemon_destination_expiry_ && take_destination_failure()) {
     daemon_destination_ = select_destination(destinations);
   } else {
     return;
   }
   daemon_destination_expiry_ = now + kDaemonDestinationTimeout;
+}
+
+bool DrainComponent::take_destination_failure() {
+  const bool has_refused_cells =
+      node_.get_component<CellMigrationComponent>().get_migration().take_failure();
+  return node_.get_component<MigrationComponent>().get_migration().take_failure(
+             daemon_destination_) ||
+         has_refused_cells;
 }
 
 NodeId DrainComponent::select_destination(const std::vector<NodeId>& destinations) {

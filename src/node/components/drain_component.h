@@ -48,6 +48,8 @@ class DrainComponent {
   /// The one of `destinations` that has the daemons of the draining `server`, or is to get them.
   NodeId find_daemon_host(NodeId server, const std::vector<NodeId>& destinations);
   void update_daemon_destination(const std::vector<NodeId>& destinations);
+  /// Whether a move of processes or cells to `daemon_destination_` has failed since the last call.
+  bool take_destination_failure();
   void evict_processes(const std::vector<NodeId>& destinations);
 
   Node& node_;
