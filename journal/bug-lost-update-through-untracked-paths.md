@@ -12,24 +12,25 @@
 - **Cost:** Each received list is compared with `down` and `exit`.
 - **Later fixes,** by path of the case `lost_update_through_indirect_paths`. `procedure_value_reads_test.scm` has variants, and correct programs of the same shapes.
   - A `case-lambda` had no summary. It has one per clause, which the argument count selects. As a value, it gets the entries that all possible clauses take.
-  - `min` and `max` through a loop variable are checked stores if the operand does arithmetic on the content. For a top-level callee, the caller makes
-    the callee's atomic form conditional on the last read, so the callee's code and its other calls are unchanged.
-  - `async`, `spawn` and the maps are recognized through `apply`, an `if`, a top-level alias, and as the argument before a `lambda`.
-  - `guarded_thunks.cpp` follows a test into an awaited thunk, and into one that a callee only calls. It omits a thunk that follows another store in the
-    branch, because a sequence of tasks that each store a status is correct.
+  - `async`, `spawn` and the maps are recognized through `apply`, a top-level alias, and an `if` of which both arms are one.
+  - `guarded_thunks.cpp` follows a test into an awaited thunk, and into one that a callee only calls. It omits a thunk that follows a store, a message
+    or a task in the branch, because a sequence of tasks that each store a status is correct.
   - A caller passes the reads of its `parameterize` to a callee whose task stores that parameter.
   - A capture carries the unshared reads of the boxes in a list or vector that its initializer loops over.
   - A message carries the reads of a thunk that a callee only calls.
   - `lost_update_through_later_setter_value`: a file that has `eval` and quotes a store instruments its calls of procedure values. Such a call also did not
     pass a read from before the first send of a box that is one of its arguments.
-  - `lost_update_through_later_repl_setter`: a REPL input of one form that reads a cell instruments its calls of procedure values, also before a setter exists.
-- **Cost of those:** The code, and so the digest, of a procedure with one of these shapes changes. A checked call of a `min` or `max` setter takes two round trips.
+- **Cost of those:** The code, and so the digest, of a procedure with one of these shapes changes.
 - **Open,** in the expected failure `lost_update_through_untracked_paths`. Each attempt was coded, run and undone:
   - A `box-cas!` test. The attempt logged a successful `box-cas!` as a read. A worker that claims a state with `box-cas!`, sees another process cancel it, and
     resets it then raised. The path still failed too, as its box is not shared yet.
   - A received message, after a second read by the receiver. The case's path has this cause as well as the one that is fixed. The attempt counted `recv` as a read of the
     variables that it binds, which fixed the path. A coordinator that receives `(result value old)`, prints the cell and stores `value` then raised, because a
     message has one set of reads for all of its parts, and reading the cell no longer allowed an overwrite.
+  - `min` and `max` through a parameter or a loop variable: `bug-monotonic-bound-in-loop-raises.md`.
+  - `async` as the argument before a `lambda`: `bug-sequential-map-discards-inherited-reads.md`.
+  - A thunk after a message or a task in its branch: `bug-guarded-thunk-rejects-store-after-own-tasks.md`.
+  - A setter that a later REPL input creates, in `lost_update_through_later_repl_setter`: `bug-repl-and-file-compile-different-procedure.md`.
 - **Also not followed:**
   - An operand of `+` or `-` that is a parameter. With the rule of `min` and `max`, a single consumer's `(add-pending! (- (min pending 10)))` raised.
     The result of such a form includes the other process's update.

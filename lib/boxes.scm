@@ -151,14 +151,3 @@
     (if reads
         (lambda () (%inherit-guard-reads! reads) (thunk))
         thunk)))
-
-;;; `thunk` applies an atomic `min` or `max` to the shared `cell`, with an operand that depends on a
-;;; read of it. That form then raises if another process has written `cell` since the last read.
-(define (%call-checking-operand cell thunk)
-  (let ((version (%get-last-read-version cell)))
-    (if version
-        (let ((content (%variable-ref cell)))
-          (dynamic-wind (lambda () (%begin-operand-check! cell version content))
-                        thunk
-                        %end-operand-check!))
-        (thunk))))

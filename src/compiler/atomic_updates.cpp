@@ -3,7 +3,6 @@
 #include "compiler/builtin_library.h"
 #include "compiler/message_reads.h"
 #include "compiler/optimizer.h"
-#include "compiler/read_set.h"
 
 namespace alate {
 namespace {
@@ -185,17 +184,6 @@ void mark_used_results(Arena& arena, Expression& form) {
   }
 }
 
-/// Returns the update that the top-level callee of `call` applies, or nullptr.
-const ExtremumUpdate* find_extremum_update(const Expression& call) {
-  if (call.kind != kCall) return nullptr;
-  const Expression& callee = *call.operands[0];
-  if (callee.kind != kGlobalReference || callee.global->is_assigned) return nullptr;
-  const ParameterSummary& summary = callee.global->parameter_uses;
-  return summary.extremum_update && summary.required_count == call.get_arguments().size()
-             ? &*summary.extremum_update
-             : nullptr;
-}
-
 /// Finds the updates with the shape of an atomic form whose other operands depend on their cell.
 class DependentOperandSearch {
  public:
@@ -206,9 +194,7 @@ class DependentOperandSearch {
   /// The operands of a call that starts processes get a search of their own.
   void rewrite_updates(Expression& root) {
     scan_expression(root);
-    for (const Expression* call : local_calls_) add_parameter_values(*call);
     for (Expression* store : stores_) decisions_.push_back(rewrite_update(*store));
-    for (Expression* call : extremum_calls_) decisions_.push_back(rewrite_extremum_call(*call));
   }
 
  private:
@@ -218,12 +204,6 @@ class DependentOperandSearch {
     if (form.kind == kLocalAssignment) values_[form.variable].push_back(form.operands[0]);
     for (size_t index = 0; form.kind == kLet && index < form.variables.size(); ++index)
       values_[form.variables[index]].push_back(form.operands[index]);
-    for (size_t index = 0; !form.is_lambda() && index < form.variables.size(); ++index) {
-      if (form.operands[index]->is_lambda())
-        procedures_[form.variables[index]] = form.operands[index];
-    }
-    if (form.kind == kCall && form.operands[0]->kind != kBuiltin)
-      (find_extremum_update(form) ? extremum_calls_ : local_calls_).push_back(&form);
     for (Expression* operand : form.operands) {
       if (starts_processes(form)) {
         DependentOperandSearch(arena_, named_reads_, decisions_).rewrite_updates(*operand);
@@ -231,88 +211,6 @@ class DependentOperandSearch {
         scan_expression(*operand);
       }
     }
-  }
-
-  void add_parameter_values(const Expression& call) {
-    const Expression* callee = call.operands[0];
-    while (callee->kind == kLet || callee->kind == kFix) callee = callee->operands.back();
-    if (callee->kind != kLocalReference || !procedures_.contains(callee->variable)) return;
-    const Expression& lambda = *procedures_.at(callee->variable);
-    if (lambda.has_rest || lambda.variables.size() != call.get_arguments().size()) return;
-    for (size_t index = 0; index < lambda.variables.size(); ++index)
-      parameter_values_[lambda.variables[index]].push_back(call.get_arguments()[index]);
-  }
-
-  /// Makes the ExtremumUpdate of the callee a checked store, if its operand depends on its cell.
-  /// The code of the callee stays the same, so its other calls remain one operation.
-  bool rewrite_extremum_call(Expression& call) {
-    const ExtremumUpdate& update = *find_extremum_update(call);
-    const ExpressionBuilder builder(arena_, call.position);
-    CellName cell = update.cell;
-    if (update.box_index) {
-      const std::optional<CellName> name = find_read_cell(*call.get_arguments()[*update.box_index]);
-      if (!name || name->is_box) return false;
-      cell = {name->variable, name->global, true};
-    }
-    if (!derives_new_value({call.get_arguments()[update.operand_index]}, cell)) return false;
-    std::vector<Variable*> variables(call.get_arguments().size());
-    std::ranges::generate(variables, [&] { return builder.make_variable("argument"); });
-    Expression* load = update.box_index ? builder.make_reference(variables[*update.box_index])
-                                        : make_global_peek(builder, cell);
-    if (!load) return false;
-    const auto make_call = [&] {
-      Expression* result = builder.make_call(arena_.create(*call.operands[0]));
-      for (Variable* variable : variables)
-        result->operands.push_back(builder.make_reference(variable));
-      return result;
-    };
-    Variable* target = builder.make_variable("cell");
-    Expression* branch = builder.make_if(
-        builder.make_builtin_call("%shared-cell?", {builder.make_reference(target)}),
-        builder.make_builtin_call("%call-checking-operand", {builder.make_reference(target),
-                                                             builder.make_lambda({}, make_call())}),
-        make_call());
-    call = *builder.make_let(variables, {call.operands.begin() + 1, call.operands.end()},
-                             builder.make_let({target}, {load}, branch));
-    return true;
-  }
-
-  /// Whether one of `operands` applies `+`, `-` or `*` to the content of `cell`, also through
-  /// parameters. A loop that only selects the best of the content and other values does not.
-  bool derives_new_value(const std::vector<Expression*>& operands, const CellName& cell) {
-    std::vector<std::pair<const Expression*, bool>> pending;
-    std::set<std::pair<const Expression*, bool>> visited;
-    const auto add_values = [&](std::span<Expression* const> values, bool is_computed) {
-      for (const Expression* value : values) {
-        if (visited.emplace(value, is_computed).second) pending.emplace_back(value, is_computed);
-      }
-    };
-    add_values(operands, false);
-    for (size_t index = 0; index < std::min(pending.size(), kMaxValueCount); ++index) {
-      const auto [value, is_computed] = pending[index];
-      if (is_computed && (find_read_cell(*value) == cell || is_getter_call(*value, cell)))
-        return true;
-      const std::string_view name = get_called_builtin_name(*value);
-      if (name == "+" || name == "-" || name == "*") {
-        add_values(value->get_arguments(), true);
-      } else if (name == "min" || name == "max") {
-        add_values(value->get_arguments(), is_computed);
-      } else if (value->kind == kLet || value->kind == kSequence) {
-        add_values(std::span(value->operands).last(1), is_computed);
-      } else if (value->kind == kLocalReference && !value->variable->is_assigned) {
-        add_values(values_[value->variable], is_computed);
-        add_values(parameter_values_[value->variable], is_computed);
-      }
-    }
-    return false;
-  }
-
-  /// Whether `value` calls a top-level procedure without arguments that reads `cell` itself.
-  bool is_getter_call(const Expression& value, const CellName& cell) {
-    return value.kind == kCall && value.get_arguments().empty() &&
-           value.operands[0]->kind == kGlobalReference &&
-           value.operands[0]->global->parameter_uses.is_leaf &&
-           list_read_cells(value).contains(cell);
   }
 
   bool rewrite_update(Expression& store) {
@@ -328,8 +226,7 @@ class DependentOperandSearch {
     const std::vector<Expression*> operands = get_other_arguments(*value, *index);
     const std::string_view name = get_called_builtin_name(*value);
     const bool is_dependent = name == "min" || name == "max"
-                                  ? computes_with_content(operands, *read) ||
-                                        (!may_be_other_box && derives_new_value(operands, *cell))
+                                  ? computes_with_content(operands, *read)
                                   : depends_on_cell(operands, *read);
     if (!is_dependent) return false;
     const ExpressionBuilder builder(arena_, value->position);
@@ -417,19 +314,13 @@ class DependentOperandSearch {
   std::vector<bool>& decisions_;  ///< Whether each candidate has been rewritten.
   std::vector<Expression*> stores_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
-  std::unordered_map<const Variable*, std::vector<Expression*>> parameter_values_;
-  std::unordered_map<const Variable*, const Expression*> procedures_;
-  std::vector<Expression*> local_calls_;
-  std::vector<Expression*> extremum_calls_;
   std::unordered_map<const Expression*, std::set<CellName>> read_cells_;
 };
 
 }  // namespace
 
 bool may_have_dependent_update(const Expression& expression) {
-  return contains_expression(expression, [](const Expression& part) {
-    return is_non_atomic_store(part) || find_extremum_update(part);
-  });
+  return contains_expression(expression, is_non_atomic_store);
 }
 
 std::vector<bool> exclude_dependent_updates(Arena& arena, Expression& expression) {

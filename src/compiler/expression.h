@@ -38,11 +38,7 @@ enum class CodeOrigin : uint8_t {
 };
 
 /// Whether a procedure that is called as a value may store an argument; see parameter_uses.h.
-enum class SetterValues : uint8_t {
-  kNone,
-  kInLaterInput,  ///< None exists yet, but the form is an input of the REPL or of `eval`.
-  kPossible,
-};
+enum class SetterValues : uint8_t { kNone, kPossible };
 
 enum class ExpressionKind : uint8_t {
   kLiteral,           ///< `datum`.

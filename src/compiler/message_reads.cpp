@@ -41,12 +41,13 @@ bool is_spawn_name(std::string_view name) {
          name == "spawn-daemon" || name == "async" || name == "with-dataset";
 }
 
-/// Whether the value of `expression` may be a built-in whose name satisfies `predicate`.
-bool may_be_builtin(const Expression& expression, bool (*predicate)(std::string_view)) {
+/// Whether the value of `expression` is always a built-in whose name satisfies `predicate`. A
+/// procedure with attached reads must not run in its own process, whose reads it would replace.
+bool is_always_builtin(const Expression& expression, bool (*predicate)(std::string_view)) {
   check_stack_depth(expression.position);
   if (expression.kind == kIf) {
-    return may_be_builtin(*expression.operands[1], predicate) ||
-           may_be_builtin(*expression.operands[2], predicate);
+    return is_always_builtin(*expression.operands[1], predicate) &&
+           is_always_builtin(*expression.operands[2], predicate);
   }
   const BuiltinDefinition* builtin = expression.kind == kBuiltin ? expression.builtin : nullptr;
   if (expression.kind == kGlobalReference && !expression.global->is_assigned)
@@ -66,21 +67,8 @@ size_t find_procedure_index(const Expression& expression) {
   const size_t callee_index = is_apply_call(expression) ? 1 : 0;
   const Expression& callee = *expression.operands[callee_index];
   const size_t last_index = expression.operands.size() - 1;
-  if (may_be_builtin(callee, is_spawn_name)) return last_index;
-  if (may_be_builtin(callee, is_map_name)) return callee_index + 1;
-  if (callee.kind == kBuiltin || callee_index > 0) return 0;
-  // A procedure that is given such a built-in and then a lambda presumably applies one to the
-  // other.
-  for (size_t index = 1; index < last_index; ++index) {
-    const Expression& argument = *expression.operands[index];
-    if (!may_be_builtin(argument, is_spawn_name) && !may_be_builtin(argument, is_map_name))
-      continue;
-    const auto lambda = std::find_if(
-        expression.operands.begin() + static_cast<ptrdiff_t>(index), expression.operands.end(),
-        [](const Expression* operand) { return operand->is_lambda(); });
-    return lambda == expression.operands.end() ? 0 : lambda - expression.operands.begin();
-  }
-  return 0;
+  if (is_always_builtin(callee, is_spawn_name)) return last_index;
+  return is_always_builtin(callee, is_map_name) ? callee_index + 1 : 0;
 }
 
 /// Whether `value` reads boxes in a loop, as a sum over a list of boxes does.
@@ -110,6 +98,15 @@ bool binds_parameters(const Expression& expression) {
   const Expression& index = *expression.operands.back();
   return index.is_immediate() && !expression.operands[1]->operands.empty() &&
          index.datum->value == Value::from_fixnum(static_cast<int>(DynamicRegister::kParameters));
+}
+
+size_t count_parameter_bindings(const Expression& bindings) {
+  size_t count = 0;
+  contains_expression(bindings, [&](const Expression& part) {
+    count += get_called_builtin_name(part) == "%make-parameter-binding";
+    return false;
+  });
+  return count;
 }
 
 /// Returns code for the value of `load` if that is a shared cell, and otherwise for #f.
@@ -504,13 +501,17 @@ class MessageRewriter {
           std::back_inserter(
               parameter_sources[std::min(index, summary.rest_index.value_or(index))]));
     }
-    std::vector<const Variable*> bindings = captured_bindings_;
-    std::erase_if(bindings, [&](const Variable* variable) {
-      const Expression* value = scope.contains(variable) ? scope.at(variable).value : nullptr;
-      return !value || !stores_parameter_in_task(call, *value);
-    });
-    if (!bindings.empty())
-      parameter_sources[kParameterizationIndex] = list_variable_sources(builder, bindings, scope);
+    // An inner binding may shadow the outer ones.
+    for (size_t index = captured_bindings_.size(); index-- > 0;) {
+      const Variable* binding = captured_bindings_[index];
+      const Expression* value = scope.contains(binding) ? scope.at(binding).value : nullptr;
+      if (!value || !stores_parameter_in_task(call, *value)) continue;
+      // The reads of several bindings of one `parameterize` are not kept apart.
+      if (count_parameter_bindings(*value) == 1)
+        parameter_sources[kParameterizationIndex] =
+            list_variable_sources(builder, {binding}, scope);
+      break;
+    }
     std::vector<Expression*> statements;
     for (const auto& [index, sources] : parameter_sources) {
       if (sources.empty()) continue;
@@ -547,8 +548,8 @@ class MessageRewriter {
                                    : std::vector<Expression*>();
     std::string_view name = "%attach-captured-reads";
     if (is_apply_call(call) && index + 1 == call.operands.size()) {
-      name = may_be_builtin(*call.operands[1], is_map_name) ? "%attach-reads-to-first"
-                                                            : "%attach-reads-to-last";
+      name = is_always_builtin(*call.operands[1], is_map_name) ? "%attach-reads-to-first"
+                                                               : "%attach-reads-to-last";
     }
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
     procedure = make_attachment(
@@ -632,11 +633,17 @@ class MessageRewriter {
   /// Adds to `summary` the reads of the procedures that `value` passes to a callee that calls them.
   void add_thunk_reads(Expression& value, ReadSummary& summary) const {
     if (!summary.has_unknown_callee) return;
+    std::optional<std::vector<const Variable*>> free_variables;
     visit_expressions(value, [&](const Expression& call) {
       for (Expression* procedure : list_called_arguments(call)) {
         ReadSummary reads = named_reads_.summarize_evaluation(
             *ExpressionBuilder(arena_, call.position).make_call(procedure),
             ReadFilter::kResultOnly);
+        // A variable that `value` binds is not visible where the reads are attached.
+        if (!free_variables) free_variables = list_free_variables(value);
+        std::erase_if(reads.cells, [&](const CellName& cell) {
+          return cell.variable && std::ranges::count(*free_variables, cell.variable) == 0;
+        });
         summary.cells.merge(reads.cells);
         summary.callees.merge(reads.callees);
       }

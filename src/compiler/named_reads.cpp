@@ -69,20 +69,6 @@ bool is_statement(const Expression& parent, size_t index) {
   return parent.kind == kSequence || (parent.kind == kLet && parent.variables[index]->is_discarded);
 }
 
-bool is_pure_builtin(const BuiltinDefinition& builtin) {
-  constexpr std::string_view kObserverNames[] = {"current-second", "current-jiffy",
-                                                 "jiffies-per-second", "current-node", "self"};
-  const std::string& name = builtin.name;
-  if (std::ranges::count(kObserverNames, name) > 0) return true;
-  if (name.find('!') != std::string::npos || name == "error" || name.starts_with("raise"))
-    return false;
-  if (builtin.native) return builtin.native->entry.traits->is_computation;
-  if (!builtin.form) return builtin.instruction == Opcode::kRecordRef;
-  const std::string& file = *builtin.form->position.file;
-  return file.starts_with("lib/data/") ||
-         (file.starts_with("lib/srfi/") && file != "lib/srfi/format.scm");
-}
-
 bool may_redirect_output(std::string_view builtin_name) {
   return builtin_name == "with-output-to-string" || is_current_port_name(builtin_name);
 }
@@ -163,6 +149,20 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
 }
 
 }  // namespace
+
+bool is_pure_builtin(const BuiltinDefinition& builtin) {
+  constexpr std::string_view kObserverNames[] = {"current-second", "current-jiffy",
+                                                 "jiffies-per-second", "current-node", "self"};
+  const std::string& name = builtin.name;
+  if (std::ranges::count(kObserverNames, name) > 0) return true;
+  if (name.find('!') != std::string::npos || name == "error" || name.starts_with("raise"))
+    return false;
+  if (builtin.native) return builtin.native->entry.traits->is_computation;
+  if (!builtin.form) return builtin.instruction == Opcode::kRecordRef;
+  const std::string& file = *builtin.form->position.file;
+  return file.starts_with("lib/data/") ||
+         (file.starts_with("lib/srfi/") && file != "lib/srfi/format.scm");
+}
 
 bool is_procedure_operand(const Expression& call, size_t index) {
   Arena arena;

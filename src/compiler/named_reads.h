@@ -24,6 +24,9 @@ enum class ReadFilter : uint8_t {
 /// Whether the library procedure that `call` calls takes a procedure as operand `index`.
 bool is_procedure_operand(const Expression& call, size_t index);
 
+/// Whether `builtin` has no effect, apart from that of the procedures that it is given.
+bool is_pure_builtin(const BuiltinDefinition& builtin);
+
 /// Whether `expression` is a built-in that calls the thunk of a promise.
 bool forces_promise(const Expression& expression);
 

@@ -2,6 +2,7 @@
 
 #include "bytecode/instruction.h"
 #include "compiler/builtin_library.h"
+#include "compiler/guarded_thunks.h"
 #include "compiler/message_reads.h"
 
 namespace alate {
@@ -86,32 +87,6 @@ std::set<size_t> list_called_parameters(Expression& lambda) {
   return indexes;
 }
 
-/// Returns the only store of `lambda` if it is an ExtremumUpdate.
-std::optional<ExtremumUpdate> find_extremum_update(Expression& lambda) {
-  std::vector<const Expression*> stores;
-  visit_expressions(lambda, [&](const Expression& part) {
-    if (is_non_atomic_store(part)) stores.push_back(&part);
-  });
-  if (stores.size() != 1 || lambda.has_rest) return std::nullopt;
-  const Expression& value = *stores[0]->operands.back();
-  const std::optional<CellName> cell = find_stored_cell(*stores[0]);
-  const std::string_view name = get_called_builtin_name(value);
-  if (!cell || (name != "min" && name != "max") || value.get_arguments().size() != 2)
-    return std::nullopt;
-  const auto find_index = [&](const Variable* variable) -> std::optional<size_t> {
-    const auto parameter = std::ranges::find(lambda.variables, variable);
-    if (parameter == lambda.variables.end() || variable->is_assigned) return std::nullopt;
-    return parameter - lambda.variables.begin();
-  };
-  const size_t cell_position = find_read_cell(*value.operands[1]) == cell ? 1 : 2;
-  const std::optional<size_t> index = find_index(value.operands[3 - cell_position]->variable);
-  const std::optional<size_t> box_index = find_index(cell->variable);
-  if (find_read_cell(*value.operands[cell_position]) != cell || !index ||
-      (!cell->global && !box_index))
-    return std::nullopt;
-  return ExtremumUpdate{*index, {nullptr, cell->global, cell->is_box}, box_index};
-}
-
 /// `form` defines a top-level variable as `procedure`.
 ParameterSummary summarize_definition(Expression& form, Expression& procedure,
                                       SetterValues setter_values) {
@@ -121,8 +96,8 @@ ParameterSummary summarize_definition(Expression& form, Expression& procedure,
   if (!procedure.is_lambda()) return summary;
   summary.called_parameters = list_called_parameters(procedure);
   summary.task_parameter_objects = list_task_parameter_objects(procedure);
-  summary.is_leaf = is_leaf_procedure(procedure);
-  if (summary.is_leaf) summary.extremum_update = find_extremum_update(procedure);
+  summary.is_isolated = is_isolated_procedure(procedure, summary.called_parameters);
+  summary.may_store = contains_store(procedure);
   return summary;
 }
 
@@ -202,12 +177,13 @@ bool is_overwriting_store(const Expression& expression) {
   });
 }
 
-bool is_leaf_procedure(const Expression& lambda) {
-  return calls_only_builtins(lambda) && !contains_expression(lambda, starts_processes);
-}
-
 std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda) {
   std::set<const GlobalVariable*> objects;
+  // A binding in `lambda` may shadow that of its caller.
+  if (contains_expression(lambda, [](const Expression& part) {
+        return part.kind == kBuiltin && part.builtin->name == "%make-parameter-binding";
+      }))
+    return objects;
   const auto add_object = [&](const Expression& call) {
     if (call.kind != kCall || !call.get_arguments().empty()) return;
     const Expression& callee = *call.operands[0];
@@ -238,12 +214,6 @@ std::vector<Expression*> list_called_arguments(const Expression& call) {
 ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
     : setter_values_(setter_values) {
   visit_expressions(root, [&](Expression& part) { add_bindings(part); });
-  const auto reads_variable = [](const Expression& part) {
-    return part.kind == kGlobalReference && part.global->is_assigned;
-  };
-  may_call_setter_value_ = setter_values == SetterValues::kPossible ||
-                           (setter_values == SetterValues::kInLaterInput &&
-                            (!read_boxes_.empty() || contains_expression(root, reads_variable)));
   visit_expressions(root, [&](Expression& part) { add_flows(part); });
   visit_expressions(root, [&](Expression& part) { add_uses(part); });
 }
@@ -410,7 +380,7 @@ ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) co
   ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
   if (callee_index == 0) summary = select_clause(std::move(summary), call.get_arguments().size());
   if (summary.callee_kind == CalleeKind::kUndefined ||
-      (summary.callee_kind == CalleeKind::kValue && may_call_setter_value_)) {
+      (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
     summary.rest_index = 0;
     summary.uses[0].stored_cells = {kAnyCell};
   }
@@ -511,8 +481,6 @@ size_t find_callee_index(const Expression& call) {
 
 SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
                                       SetterValues setter_values) {
-  if (setter_values != SetterValues::kPossible)
-    setter_values = forms.size() == 1 ? SetterValues::kInLaterInput : SetterValues::kNone;
   const std::vector<Expression*> definitions = sort_definitions(forms);
   for (Expression* form : definitions) {
     Expression* value = form->operands[0];
@@ -535,7 +503,7 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
     return ParameterUseAnalysis(*form, SetterValues::kPossible)
         .has_setter_value(*form, is_escaping);
   };
-  if (setter_values != SetterValues::kPossible &&
+  if (setter_values == SetterValues::kNone &&
       (std::ranges::any_of(forms, has_setter_value) || may_evaluate_store(forms)))
     return summarize_parameter_uses(forms, SetterValues::kPossible);
   return setter_values;

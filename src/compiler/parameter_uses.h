@@ -8,8 +8,7 @@
 // If a procedure that is called by name stores or sends an argument, the caller passes the reads
 // that the argument depends on, through builtins/sharing/argument_reads.cpp. A *setter* is a
 // procedure that stores an argument. A callee that is not defined yet counts as a setter of all its
-// arguments, and so does every unknown callee once the program uses a setter as a value, or in an
-// input of the REPL that reads a cell itself.
+// arguments, and so does every unknown callee once the program uses a setter as a value.
 //
 // If the callee overwrites a cell, the reads of the tests around the call, its *guard reads*, are
 // passed like those of a further argument.
@@ -85,7 +84,6 @@ class ParameterUseAnalysis {
   void propagate_use(Expression& value, const ParameterUse& use);
 
   SetterValues setter_values_ = SetterValues::kNone;
-  bool may_call_setter_value_ = false;
   std::unordered_map<const Variable*, Expression*> procedures_;
   std::unordered_map<const Variable*, Expression*> aliases_;  ///< Also of a `case-lambda`.
   std::unordered_set<const Variable*> parameters_;
@@ -98,9 +96,6 @@ class ParameterUseAnalysis {
 
 /// Whether `expression` is a store, other than an atomic form, whose value does not name its cell.
 bool is_overwriting_store(const Expression& expression);
-
-/// Whether `lambda` calls only built-ins, and starts no process.
-bool is_leaf_procedure(const Expression& lambda);
 
 /// Returns ParameterSummary::task_parameter_objects for `lambda`.
 std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda);

@@ -74,13 +74,6 @@ enum class CalleeKind : uint8_t {
   kKnown,
 };
 
-/// An atomic `min` or `max` of a cell and a parameter.
-struct ExtremumUpdate {
-  size_t operand_index;
-  CellName cell;                    ///< A top-level one, unless there is a `box_index`.
-  std::optional<size_t> box_index;  ///< Of the parameter that is the cell.
-};
-
 struct ParameterSummary {
   CalleeKind callee_kind = CalleeKind::kUndefined;
   std::string procedure_name;
@@ -96,8 +89,8 @@ struct ParameterSummary {
   std::set<size_t> called_parameters;  ///< The indexes of those that it uses only by calling them.
   /// The parameter objects whose values the tasks that it starts store in cells.
   std::set<const GlobalVariable*> task_parameter_objects;
-  std::optional<ExtremumUpdate> extremum_update;
-  bool is_leaf = false;  ///< Whether it calls only built-ins, and starts no process.
+  bool is_isolated = false;  ///< See guarded_thunks.h.
+  bool may_store = false;
   /// The built-in that it is another name for, if it is one.
   const BuiltinDefinition* aliased_builtin = nullptr;
 };

@@ -102,6 +102,17 @@ Value compare_and_swap(CallContext& call, BoxRef box, Value expected, Value cont
   return apply_to_cell(call, box, {kCompareAndSwap, expected, content});
 }
 
+Value combine_cell(CallContext& call, CellRef cell, ClosureRef procedure, size_t position,
+                   RestArguments operands) {
+  const Value name = procedure.get_code().get_definition().name;
+  const auto op = Combination::find_operator(is_symbol(name) ? get_symbol_name(name) : "");
+  if (!op) throw_type_error("one of + - * min max cons", procedure);
+  const Value packed = operands.size() == 1 && !MultipleValuesRef::matches(operands[0])
+                           ? operands[0]
+                           : call.get_heap().make_object(ObjectType::kMultipleValues, operands);
+  return apply_to_cell(call, cell, {kCombine, Combination{*op, position}.encode(), packed});
+}
+
 BoundObject& get_shared_cell(Value cell) {
   if (!is_shared_cell(cell)) throw_type_error("a shared cell", cell);
   return BoundObject::from_value(cell);
@@ -122,51 +133,6 @@ Value store_or_raise(CallContext& call, Value cell, Value content, OperationKind
       apply_to_cell(call, cell, {kind, content, Value::from_fixnum(*expected_version)});
   if (result.is_false()) throw_lost_update_error(cell);
   return result == kSignal ? kSignal : kUnspecified;
-}
-
-/// The slots of the process-local vector that makes an atomic form conditional.
-enum OperandCheckSlot : uint8_t { kCheckedCell, kCheckedVersion, kCheckedContent };
-
-Value get_operand_check_key() {
-  static const Value key = intern_permanent_symbol("%operand-check");
-  return key;
-}
-
-Value get_last_read_version(CallContext& call, Value cell) {
-  const auto version = CellAccessLog(call, get_shared_cell(cell)).find_last_read_version();
-  return version ? Value::from_fixnum(*version) : kFalse;
-}
-
-void begin_operand_check(CallContext& call, Value cell, int64_t version, Value content) {
-  call.set_process_local(get_operand_check_key(),
-                         call.get_heap().make_object(ObjectType::kVector,
-                                                     {cell, Value::from_fixnum(version), content}));
-}
-
-void end_operand_check(CallContext& call) {
-  call.set_process_local(get_operand_check_key(), kFalse);
-}
-
-Value combine_cell(CallContext& call, CellRef cell, ClosureRef procedure, size_t position,
-                   RestArguments operands) {
-  const Value name = procedure.get_code().get_definition().name;
-  const auto op = Combination::find_operator(is_symbol(name) ? get_symbol_name(name) : "");
-  if (!op) throw_type_error("one of + - * min max cons", procedure);
-  const Value packed = operands.size() == 1 && !MultipleValuesRef::matches(operands[0])
-                           ? operands[0]
-                           : call.get_heap().make_object(ObjectType::kMultipleValues, operands);
-  const Operation operation{kCombine, Combination{*op, position}.encode(), packed};
-  const Value check =
-      is_shared_cell(cell) ? call.get_process_local(get_operand_check_key()) : kFalse;
-  if (check.is_false() || load_slot(check, kCheckedCell) != cell)
-    return apply_to_cell(call, cell, operation);
-  Heap::ensure_writable(check);  // A retry must not follow the store.
-  const CellTransition transition =
-      compute_transition(call.get_heap(), {load_slot(check, kCheckedContent)}, operation);
-  const Value result = store_or_raise(call, cell, transition.state.content, kWriteIfUnchanged,
-                                      load_slot(check, kCheckedVersion).get_fixnum());
-  if (result != kSignal) call.get_heap().store_slot(check, kCheckedCell, kFalse);
-  return result;
 }
 
 /// For a `content` that may depend on the last read, by a path that the compiler does not follow.
@@ -388,16 +354,6 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically applies `operator`, with the content as operand `position`, and stores the "
      "result.",
      invoke_builtin<combine_cell>},
-    {"(%get-last-read-version cell)",
-     "Returns the version of `cell` if no other process wrote it since the last read, or #f for no "
-     "read.",
-     invoke_builtin<get_last_read_version>},
-    {"(%begin-operand-check! cell version content)",
-     "Makes `%cell-combine!` on `cell` start from `content`, and raise unless `cell` has "
-     "`version`.",
-     invoke_builtin<begin_operand_check>},
-    {"(%end-operand-check!)", "Makes `%cell-combine!` unconditional again.",
-     invoke_builtin<end_operand_check>},
     {"(%store-unless-stale! cell value value-reads test-reads recompute)",
      "Stores `value`, or returns #f if another process wrote `cell` after one of the reads.",
      invoke_builtin<store_unless_stale>},

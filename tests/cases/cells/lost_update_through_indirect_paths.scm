@@ -8,11 +8,8 @@
   (recv (('down _ _ _) #t)))
 (define (add-and-read!) (add-concurrently!) (unbox total))
 (define set-by-clause! (case-lambda (() #f) ((value) (set-box! total value))))
-(define (raise-total! value) (set-box! total (max (unbox total) value)))
 (define base (make-parameter 0))
 (define (store-base-in-task!) (await (async (lambda () (set-box! total (+ (base) 1))))))
-(define (set-one!) (set-box! total 1))
-(define (call-with procedure value) (procedure value))
 (define (call-thunk thunk) (thunk))
 
 ;; Each `body` increments `total`, of which `old` is a read. Returns the names of those that lose an
@@ -30,20 +27,9 @@
 (define failed-paths
   (list-failed-paths old
     (case-lambda-setter (add-and-read!) (set-by-clause! (+ old 1)))
-    (argument-of-atomic-form (add-concurrently!) (raise-total! (+ old 1)))
-    (async-as-value (add-concurrently!)
-                    (await (call-with async (lambda () (set-box! total (+ old 1))))))
     (applied-map (add-concurrently!)
                  (apply parallel-map (list (lambda (step) (set-box! total (+ old step))) '(1))))
-    (guarded-literal-in-task (when (zero? (unbox total))
-                               (add-concurrently!)
-                               (await (async (lambda () (set-box! total 1))))))
-    (guarded-setter-value (when (zero? (unbox total)) (add-concurrently!) (call-thunk set-one!)))
     (parameter-of-callee-task (parameterize ((base old)) (add-concurrently!) (store-base-in-task!)))
-    (loop-variable-in-atomic-form
-     (do ((index 0 (+ index 1)) (value old (+ value 1)))
-         ((= index 1) (set-box! total (max (unbox total) value)))
-       (add-concurrently!)))
     (fold-before-first-send
      (let* ((cells (list (box 0))) (sum (fold (lambda (cell sum) (+ sum (unbox cell))) 1 cells)))
        (await (async (lambda () (unless is-control? (box-add! (car cells) 100)) #t)))

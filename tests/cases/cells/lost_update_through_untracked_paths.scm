@@ -7,6 +7,9 @@
   (spawn-monitor 'n1 (lambda () (unless is-control? (box-add! total 100))))
   (recv (('down _ _ _) #t)))
 (define (add-and-read!) (add-concurrently!) (unbox total))
+(define (raise-total! value) (set-box! total (max (unbox total) value)))
+(define (set-one!) (set-box! total 1))
+(define (call-with procedure value) (procedure value))
 (define (call-thunk thunk) (thunk))
 
 ;; Each `body` increments `total`, of which `old` is a read. Returns the names of those that lose an
@@ -23,6 +26,17 @@
 
 (define failed-paths
   (list-failed-paths old
+    (argument-of-atomic-form (add-concurrently!) (raise-total! (+ old 1)))
+    (async-as-value (add-concurrently!)
+                    (await (call-with async (lambda () (set-box! total (+ old 1))))))
+    (guarded-literal-in-task (when (zero? (unbox total))
+                               (add-concurrently!)
+                               (await (async (lambda () (set-box! total 1))))))
+    (guarded-setter-value (when (zero? (unbox total)) (add-concurrently!) (call-thunk set-one!)))
+    (loop-variable-in-atomic-form
+     (do ((index 0 (+ index 1)) (value old (+ value 1)))
+         ((= index 1) (set-box! total (max (unbox total) value)))
+       (add-concurrently!)))
     (compare-and-swap-test (when (box-cas! total 0 0) (add-concurrently!) (set-box! total 1)))
     (message-from-procedure-value
      (let ((parent (self)))

@@ -1,5 +1,5 @@
-;; Stores that depend on a read through a `case-lambda`, a thunk, `async` as a value, a parameter
-;; object, or an operand of `min` or `max`. Independent stores on those paths succeed.
+;; Stores that depend on a read through a `case-lambda`, a thunk, `async` as a value, or a
+;; parameter object. Independent stores on those paths succeed, as do `min` and `max`.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -12,6 +12,7 @@
 (define (set-in-task!) (await (async (lambda () (set! total 5)))))
 (define (call-thunk thunk) (thunk))
 (define (call-protected thunk) (dynamic-wind list thunk list))
+(define (call-in-order first second) (first) (second))
 (define (call-with procedure argument) (procedure argument))
 (define (return-procedure procedure) procedure)
 
@@ -53,25 +54,12 @@
   (102 (begin (access-total) (add-100!) (access-total (+ (access-total) 1)))))
 
 (define (raise-total! value) (set! total (max total value)))
-(define (lower-box! target value) (set-box! target (min value (unbox target))))
 (define (add-to-total! value) (set! total (+ total value)))
 (define (search-above bound) (add-100!) (+ bound 1))
 (check-totals
-  (conflict (let ((old total)) (add-100!) (raise-total! (+ old 1))))
-  (conflict (let ((new (+ (get-total) 1))) (add-100!) (raise-total! new)))
-  (conflict (let* ((cell (box 5)) (old (unbox cell)))
-              (await (async (lambda () (box-add! cell 1) #t)))
-              (lower-box! cell (- old 1))))
-  (conflict (let loop ((count 1) (value total))
-              (add-100!)
-              (if (zero? count) (set! total (max total value)) (loop (- count 1) (+ value 1)))))
+  (101 (let* ((current total) (gain (- 50 current))) (add-100!) (raise-total! (+ current gain))))
   (11 (do ((index 0 (+ index 1))) ((= index 10)) (raise-total! (+ total 1))))
   (500 (begin (raise-total! (+ total 1)) (add-100!) (raise-total! 500)))
-  (500 (let ((old total))
-         (add-100!)
-         (guard (raised (#t #f)) (raise-total! (+ old 1)))
-         (add-100!)
-         (raise-total! 500)))
   (101 (raise-total! (search-above total)))
   (101 (let ((old total)) (add-100!) (raise-total! (max old 50))))
   (100 (let ((old total)) (add-100!) (add-to-total! (- old))))
@@ -85,7 +73,6 @@
 (define start-task async)
 (check-totals
   (conflict (let ((old total)) (add-100!) (await (start-task (lambda () (set! total old))))))
-  (conflict (let ((old total)) (add-100!) (await (call-with async (lambda () (set! total old))))))
   (conflict (let ((old total))
               (add-100!)
               (await ((if (odd? old) async spawn) (lambda () (set! total old))))))
@@ -98,11 +85,35 @@
   (4 (let ((old total)) (apply parallel-map (list (lambda (x y) (set! total (+ old x y))) '(1) '(2)))))
   (7 (let ((value 7)) (add-and-read!) (add-100!) (await (start-task (lambda () (set! total value)))))))
 
+(define phase 'waiting)
+(define (add-100-later!)
+  (spawn (get-server 1) (lambda () (sleep 0.02) (set! total (+ total 100)) (set! phase 'added))))
+
+;; Another process adds 100 between the test and `form`. The branch only polls for that.
+(define-syntax run-after-race
+  (syntax-rules ()
+    ((_ form)
+     (let retry ()
+       (set! total 1)
+       (set! phase 'waiting)
+       (add-100-later!)
+       (if (= total 1)
+           (begin (do () ((eq? phase 'added)) (sleep 0.005)) form)
+           (do () ((eq? phase 'added) (retry)) (sleep 0.005)))))))
+
 (check-totals
-  (conflict (when (= total 1) (add-100!) (await (async (lambda () (set! total 7))))))
-  (conflict (when (= total 1) (add-100!) (await (async (get-server 1) set-seven!))))
-  (conflict (when (= total 1) (add-100!) (call-thunk set-seven!)))
-  (conflict (when (= total 1) (add-100!) (call-protected (lambda () (set! total 7)))))
+  (conflict (run-after-race (await (async (lambda () (set! total 7))))))
+  (conflict (run-after-race (await (async set-seven!))))
+  (conflict (run-after-race (call-thunk set-seven!)))
+  (conflict (run-after-race (call-protected (lambda () (set! total 7)))))
+  (conflict (run-after-race (if (eq? phase 'unset) (set! total 5) (call-thunk set-seven!))))
+  (101 (run-after-race (await (async (lambda () (set! total 101))))))
+  (7 (run-after-race (call-thunk (lambda () (when (> total 1) (set! total 7))))))
+  (7 (when (= total 1) (add-100!) (call-thunk set-seven!)))
+  (7 (let ((task (async (lambda () (sleep 0.01) (set! total 5)))))
+       (when (number? total) (await task) (await (async set-seven!)))))
+  (7 (when (= total 1) (call-in-order set-in-task! set-seven!)))
+  (7 (when (= total 1) (call-thunk (lambda () (call-thunk set-in-task!) (set! total 7)))))
   (7 (when (= total 1) (await (async set-seven!))))
   (7 (when (= total 1) (call-thunk set-seven!)))
   (101 (when (= total 1) (add-100!) (await (async (lambda () (set! total 101))))))
@@ -125,8 +136,13 @@
 (define base (make-parameter 0))
 (define label (make-parameter 0))
 (define (store-base-in-task!) (await (async (lambda () (set! total (+ (base) 1))))))
+(define (store-own-base-in-task!)
+  (parameterize ((base 5)) (await (async (lambda () (set! total (+ (base) 1)))))))
 (check-totals
   (conflict (parameterize ((base total)) (add-100!) (store-base-in-task!)))
+  (6 (parameterize ((base total)) (add-100!) (parameterize ((base 5)) (store-base-in-task!))))
+  (6 (parameterize ((label total) (base 5)) (add-100!) (store-base-in-task!)))
+  (6 (parameterize ((base total)) (add-100!) (store-own-base-in-task!)))
   (2 (parameterize ((base total)) (store-base-in-task!)))
   (1 (parameterize ((label total)) (add-100!) (store-base-in-task!)))
   (6 (parameterize ((base 5)) (add-and-read!) (add-100!) (store-base-in-task!))))
