@@ -2,6 +2,7 @@
 
 #include "compiler/definition_context.h"
 #include "compiler/letrec.h"
+#include "compiler/libraries.h"
 
 namespace alate {
 namespace {
@@ -93,6 +94,7 @@ Expression* expand_assignment(const Expander& expander, const Syntax& form) {
   } else if (auto* global = get_denoted<GlobalVariable>(target)) {
     assignment->kind = ExpressionKind::kGlobalAssignment;
     assignment->global = global;
+    record_assignment(expander.get_scope(), *global);
   } else {
     throw_syntax_error(form, "a built-in name cannot be assigned; define it first");
   }

@@ -389,6 +389,14 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
   registry.sources.erase(key);
 }
 
+void record_assignment(Scope& scope, const GlobalVariable& variable) {
+  Scope* root = &scope;
+  while (root->get_parent() != nullptr) root = root->get_parent();
+  auto* top_level = dynamic_cast<TopLevelScope*>(root);
+  if (top_level && &top_level->get_variable(make_identifier(variable.name)) != &variable)
+    top_level->get_libraries()->externally_assigned_variables.insert(&variable);
+}
+
 std::string find_exporting_library(std::string_view name) {
   for (const auto& [library_name, exports] : get_standard_libraries()) {
     if (library_name != "(scheme r5rs)" && std::ranges::count(exports, name, &Syntax::text) > 0) {

@@ -89,6 +89,8 @@ struct LibraryRegistry : LibraryDefinitions {
   /// Each variable whose name an import of the latest compilation took, and the imported one.
   std::vector<std::pair<const GlobalVariable*, const GlobalVariable*>> replaced_variables;
   std::vector<ReplacedName> replaced_names;  ///< By the latest compilation, in order.
+  /// The variables that a form outside their library assigns, directly or through a macro.
+  std::set<const GlobalVariable*> externally_assigned_variables;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
   std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.
@@ -142,6 +144,9 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
 /// import load it again once that file or one of `hashes` has changed.
 void record_library_sources(LibraryRegistry& registry, const Syntax& name,
                             const SourceHashes& hashes);
+
+/// Updates LibraryRegistry::externally_assigned_variables for a `set!` of `variable` in `scope`.
+void record_assignment(Scope& scope, const GlobalVariable& variable);
 
 /// Returns the name of a standard library that exports the built-in `name`.
 std::string find_exporting_library(std::string_view name);

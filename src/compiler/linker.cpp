@@ -226,6 +226,11 @@ class Namespace::Linker {
     check_stack_depth(expression.position);
     names_.has_dynamic_definitions_ |= may_run_definitions(expression);
     if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
+    // Existing code may assign a new version of a library's variable through an earlier one.
+    if (expression.kind == kGlobalDefinition && expression.operands[0]->kind == kGlobalCell &&
+        is_externally_assigned(*expression.global) &&
+        get_binding(*expression.global).is_always_cell())
+      add_assignment(*expression.global, true);
     if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
       add_initial_definition(*expression.global);
     }
@@ -240,12 +245,15 @@ class Namespace::Linker {
     variable.is_assigned = true;
     const BindingRef binding = get_binding(variable);
     if (may_run_later) binding.set_always_cell(heap_);
-    GlobalVariable* source = is_named(variable) ? find_alias_source(variable) : nullptr;
+    GlobalVariable* source = is_named(variable) || is_externally_assigned(variable)
+                                 ? find_alias_source(variable)
+                                 : nullptr;
     const bool has_source_content =
         source != nullptr && get_binding(*source).get_content() == binding.get_content();
     if (source != nullptr) add_assignment(*source, may_run_later);
     if (!is_constant(binding) || binding.is_sent()) return;
     if (!has_source_content) {
+      redefine_aliases(variable);
       binding.set_content(heap_, make_variable_cell(heap_, variable.name, binding.get_content()));
     } else if (get_binding(*source).is_cell()) {
       binding.set_content(heap_, get_binding(*source).get_content());
@@ -254,6 +262,21 @@ class Namespace::Linker {
     if (binding.is_cell() && !binding.get_attached_cell().is_false())
       initial_forms_.push_back(
           make_alias_definition(ExpressionBuilder(arena_, {}), variable, &variable));
+  }
+
+  bool is_externally_assigned(const GlobalVariable& variable) const {
+    return names_.libraries_.externally_assigned_variables.contains(&variable);
+  }
+
+  /// Makes the aliases of the constant `source` share the cell that it is about to get.
+  void redefine_aliases(GlobalVariable& source) {
+    for (const auto& [variable, alias] : names_.libraries_.aliases) {
+      if (find_alias_source(*variable) == &source && variable->binding_index &&
+          !assigned_variables_.contains(variable) &&
+          get_binding(*variable).get_content() == get_binding(source).get_content())
+        initial_forms_.push_back(
+            make_alias_definition(ExpressionBuilder(arena_, {}), *variable, &source));
+    }
   }
 
   /// The variable that `variable` stands for, unless a definition may have replaced that.
