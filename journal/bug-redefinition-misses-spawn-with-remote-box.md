@@ -13,4 +13,4 @@
 - **Tests:** `redefinition_misses_spawn_with_remote_box`, `redefinition_misses_message_with_remote_box` and
   `tests/scheme/cluster/outdated_procedures_test.scm`. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
 - **Still open:** `redefinition_misses_box_on_paused_node`. After the timeout the box counts as current, because waiting or raising would fail
-  `spawn_after_define_waits_for_paused_home`. A send in a `box-update!`, and `job-submit`, do not ask.
+  `spawn_after_define_waits_for_paused_home`. A send in a `box-update!` does not ask.
