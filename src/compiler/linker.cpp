@@ -268,12 +268,22 @@ class Namespace::Linker {
     return names_.libraries_.externally_assigned_variables.contains(&variable);
   }
 
+  /// Returns `variable`, or its newest version if that is a constant.
+  GlobalVariable& get_assigned_variable(GlobalVariable& variable) {
+    GlobalVariable* source =
+        is_externally_assigned(variable) ? find_alias_source(variable) : nullptr;
+    return source != nullptr && is_constant(get_binding(*source)) ? *source : variable;
+  }
+
   /// Makes the aliases of the constant `source` share the cell that it is about to get.
   void redefine_aliases(GlobalVariable& source) {
     for (const auto& [variable, alias] : names_.libraries_.aliases) {
-      if (find_alias_source(*variable) == &source && variable->binding_index &&
-          !assigned_variables_.contains(variable) &&
-          get_binding(*variable).get_content() == get_binding(source).get_content())
+      if (find_alias_source(*variable) != &source || !variable->binding_index) continue;
+      const BindingRef binding = get_binding(*variable);
+      // An earlier version that assigned the variable itself has kept a cell of its own.
+      if (binding.is_cell() ? !is_named(*variable)
+                            : !assigned_variables_.contains(variable) &&
+                                  binding.get_content() == get_binding(source).get_content())
         initial_forms_.push_back(
             make_alias_definition(ExpressionBuilder(arena_, {}), *variable, &source));
     }
@@ -315,9 +325,10 @@ class Namespace::Linker {
           "%define!",
           {builder.make_constant(names_.id_), builder.make_integer(get_binding_index(*global)),
            expression.operands[0], builder.make_constant(is_assigned)});
-    } else if (expression.kind == kGlobalAssignment && is_constant(get_binding(*global))) {
+    } else if (expression.kind == kGlobalAssignment &&
+               is_constant(get_binding(get_assigned_variable(*global)))) {
       Expression* slot = builder.make_expression(kGlobalCell);
-      slot->global = global;
+      slot->global = &get_assigned_variable(*global);
       Expression* check =
           builder.make_builtin_call("%require-cell", {slot, builder.make_symbol(global->name)});
       expression = *builder.make_sequence({check, arena_.create(expression)});

@@ -2,6 +2,8 @@
 # One that only the old version's own procedure assigned becomes a constant. The control does not
 # edit the library.
 # case: severity=1
+from itertools import product
+
 from harness import IS_CONTROL, check_equal, run_alate, write_file
 
 TEMPLATE = """(define-library (fees) (export add-fee! get-total total table) (import (scheme base))
@@ -20,12 +22,12 @@ SCENARIOS = (
          "(vector-ref table 0)"),
 )
 totals = []
-for setup, use in SCENARIOS:
-    write_file("fees.sld", TEMPLATE.format("" if IS_CONTROL else "(define (f) (set! table #f))"))
+for (setup, use), name in product(SCENARIOS, ("table", "total")):
+    write_file("fees.sld", TEMPLATE.format("" if IS_CONTROL else f"(define (f) (set! {name} #f))"))
     reimports = "".join(f"""
 (call-with-output-file "fees.sld"
   (lambda (port) (write '{TEMPLATE.format(f"(define version {version})")} port)))
 (import (fees))""" for version in (() if IS_CONTROL else (2, 3)))
     result = run_alate("repl", input_text=f"(import (fees))\n{setup}{reimports}\n{use}\n")
     totals.append(result.stdout.strip().splitlines()[-1])
-check_equal("the totals", ["5"] * len(SCENARIOS), totals)
+check_equal("the totals", ["5"] * 2 * len(SCENARIOS), totals)
