@@ -33,7 +33,7 @@
   - A setter that a later REPL input creates, in `lost_update_through_later_repl_setter`: `bug-repl-and-file-compile-different-procedure.md`.
 - **Also not followed:**
   - An operand of `+` or `-` that is a parameter. With the rule of `min` and `max`, a single consumer's `(add-pending! (- (min pending 10)))` raised.
-    The result of such a form includes the other process's update.
+    The result of such a form includes the other process's update. The expected failure is `lost_update_through_added_parameter`.
   - A setter value that is created after a file with its caller was loaded, or whose caller at the REPL reads only through a getter. No attempt was coded: instrumenting
     every call of a procedure value would change the digests of most higher-order procedures.
   - A read before the first send, followed by a second read, if neither the cell nor the setter is named in the call of the setter value.

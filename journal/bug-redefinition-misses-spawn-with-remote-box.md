@@ -12,5 +12,8 @@
   box asks each time. The request is an existing kind.
 - **Tests:** `redefinition_misses_spawn_with_remote_box`, `redefinition_misses_message_with_remote_box` and
   `tests/scheme/cluster/outdated_procedures_test.scm`. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
-- **Still open:** `redefinition_misses_box_on_paused_node`. After the timeout the box counts as current, because waiting or raising would fail
-  `spawn_after_define_waits_for_paused_home`. A send in a `box-update!` does not ask.
+- **Still open:** `redefinition_misses_box_on_paused_node`. After the timeout the box counts as current.
+  `redefinition_misses_send_in_box_update`: a send in a `box-update!` cannot suspend, so it does not ask. No attempt was coded for that.
+- **Failed attempt for the paused node:** A message, but not a spawn, raised if no home had answered. That passed the case and `spawn_after_define_waits_for_paused_home`.
+  But after an unrelated `define`, the `send` of a box with a number raised while its home was paused. The sender cannot tell the two contents apart, so the
+  check would have to travel in the message and run at the receiver's read. That was not coded.

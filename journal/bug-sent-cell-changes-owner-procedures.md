@@ -15,5 +15,9 @@
   That first send takes 0.85 s instead of 0.6 s for a million rows. The test is `sent_cell_changes_large_procedures`.
 - **Processes that can migrate:** Their closures are redirected too, since their bindings now list the copies. 450 random programs with
   migrations gave the same results with and without it. The test is `sent_cell_changes_evaluated_procedures`.
-- **Still open:** `sent_cell_changes_many_procedures`, for which the failed attempt above applies, and a send between a migration and the next use of the top level.
+- **Second attempt, undone:** The size limit applied only to definitions that refer to a shared cell. `spawn-daemon` then refused an unrelated procedure if they had a port.
+  With ports included, it did so if they had a frozen list with a box. With every segment but a literal included too, those programs, `sent_cell_blocks_unrelated_daemon` and
+  `sent_cell_changes_many_procedures` passed, but the last failed again once one of its 900 procedures counted its calls in a variable. So it would help few programs of that size.
+- **Still open:** `sent_cell_changes_many_procedures`, and `sent_cell_changes_procedure_after_migration`, which sends between a migration and the next use of the top level.
+  No attempt was coded for the latter.
 - **Test:** The case `sent_cell_changes_owner_procedures`, and `tests/scheme/cluster/cell_procedures_test.scm`.
