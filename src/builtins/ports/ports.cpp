@@ -35,13 +35,19 @@ Value get_port_parameter(CallContext& call) {
 
 template <Flag kDirection>
 Value is_port_open(CallContext& call, Value port) {
-  return get_port(call.get_heap(), port).has_flag(kDirection)
-             ? perform_operation(call, get_port(call.get_heap(), port), {OperationKind::kIsOpen})
-             : kFalse;
+  BoundObject& object = get_port(call.get_heap(), port);
+  if (!object.has_flag(kDirection)) return kFalse;
+  // A console never closes, and its node may have stopped.
+  return object.has_flag(BoundObject::kConsole)
+             ? kTrue
+             : perform_operation(call, object, {OperationKind::kIsOpen});
 }
 
 Value close_port(CallContext& call, Value port) {
-  return perform_operation(call, get_port(call.get_heap(), port), {OperationKind::kClose});
+  BoundObject& object = get_port(call.get_heap(), port);
+  return object.has_flag(BoundObject::kConsole)
+             ? kUnspecified
+             : perform_operation(call, object, {OperationKind::kClose});
 }
 Value close_input_port(CallContext& call, Value port) {
   return close_port(call, get_input_port(call, port, PortMode::kAny).get_value());
