@@ -1,8 +1,11 @@
-# Unreachable receipt copies broke identity after a migration
+# Unreachable receipt copies break identity after a migration (open)
 
-- **Found by:** A model tester. It was a regression from [the distinct copies of receipts](bug-large-private-copies-are-aliased-in-cell.md).
-- **Symptom:** A receipt stored before and after `migrate!` became two objects, from about the 42nd process with 1.6 MB.
-- **Cause:** Each store decided anew whether to copy, by a total that includes unreachable copies, so only one of the nodes made a copy.
-- **Fix:** The first store of a receipt decides, and the decision migrates in the receipt id. The limit also grows with the memory share.
-- **Cost:** Repeated stores may exceed the limit, up to twice its value and one copy. Beyond that they still differ from the first.
-- **Test:** The case `dead_receipt_copies_break_identity_after_migration`.
+Found by a tester (a model). A receipt stored before and after `migrate!` becomes two objects, from about the 42nd process with 1.6 MB: a regression from the distinct copies of receipts.
+
+Cause: unreachable copies count toward `kMaxTotalSize` until they are freed, so only one of the nodes makes a copy.
+
+Failed attempt (83103e0b): the first store of a receipt decided whether to copy, the decision migrated in the receipt id, and repeated stores could use twice the limit.
+The case passed only because that commit also raised the limit, which [broke other programs](bug-receipt-copies-exceed-share-of-smaller-server.md).
+With the limit back at 64 MB, it failed at process 83 in three runs of three, so all of it was undone. A fix needs a collection before the store, or removal of the memory bound.
+
+Test: `dead_receipt_copies_break_identity_after_migration`.

@@ -15,7 +15,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | X7 | A lost plain `send` is reported late or not at all | Limit. A client that exits is now told. |
 | X8 | A mailbox dies with its process | Limit. |
 | X9 | A gap after a report; a plain `recv` names no sender | Limit. |
-| X10 | Sharing holds within one send | Bug. Equal frozen values and cell contents are no longer merged, except in `receipts_beyond_copy_limit_are_aliased_in_cell`. |
+| X10 | Sharing holds within one send | Bug. Equal frozen values and cell contents are no longer merged, except in `huge_private_copies_are_aliased_in_cell`. |
 | X11 | Sending changes mutability | Limit. |
 | X12 | Continuations are copied; daemons may not reach a client's cell | Limit. |
 | X13 | Reads from a local copy | Fixed: every read goes to the home. |
@@ -76,7 +76,7 @@ A *limit* is inherent or by design. An exception with several parts has the verd
 | A large `reply` waits for the network; a task that waits for a segment is hedged after 200 ms | Listed, no step | Cost of a fix |
 | For 30 s after a client wakes, a missing quorum is reported late | Listed, no step | Cost of a fix: the client cannot tell it from a network that has not returned |
 | `group-members` raises after the failure of one of two machines | Upgrade step | Cost of a fix, and listed as a bug: `group_lookup_fails_after_power_loss_of_second_machine` |
-| Parts of a cell's content lose their identity, or stay in memory, beyond limits | Listed, no step | Describes bugs: `remote_reads_break_identity_beyond_bundle_limit` |
+| Parts of a cell's content lose their identity, or stay in memory, beyond limits | Listed, no step | Describes bugs: `remote_reads_break_identity_in_very_long_list` |
 | After a `define`, a cell with an outdated procedure raises | Upgrade step | Hides a bug: existing procedures should use the new definition. The README lists where it does not raise. |
 | A procedure in a sent cell may not be `eq?` to the original | Listed, no step | Describes a bug: `sent_cell_changes_many_procedures` |
 | An inconsistent comparison can evade a sort's check | Not listed | Describes a bug: `sort_inconsistent_comparison_long_input` |

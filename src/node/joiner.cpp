@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "codec/segments/distinct_copies.h"
 #include "net/connector.h"
 
 namespace alate {
@@ -102,7 +101,6 @@ void Joiner::handle_address_error(const std::string& address, const std::string&
 
 void Joiner::handle_member_change(const Member& member) {
   if (member.is_live()) transport_.set_node_address(member.id, member.address);
-  set_receipt_server_count(membership_.get_servers().size());
 }
 
 std::optional<std::string> Joiner::find_permanent_error() const {

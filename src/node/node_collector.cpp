@@ -9,7 +9,7 @@
 #include "base/resource_usage.h"
 
 #include "codec/segments/segment_instance.h"
-#include "codec/wire/segment_bundle.h"
+#include "codec/wire/segment_blob.h"
 #include "node/idle_graph_builder.h"
 #include "node/node.h"
 #include "node/proxy/reference_component.h"
@@ -157,7 +157,6 @@ NodeCollector::NodeCollector(Node& node)
   const auto wake_thread = [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); };
   set_large_allocation_listener(wake_thread);
   SegmentBlob::checkpoint_growth_listener = +wake_thread;
-  set_bundle_limits(get_runtime().owners.get_budget()->max_bytes);
   get_runtime().request_census = std::bind_front(&NodeCollector::request_cycle, this);
 }
 

@@ -11,21 +11,11 @@ namespace alate {
 /// Records that the process of `heap` has moved its own objects into `segment`.
 void record_segment_creator(Heap& heap, SegmentInstance& segment);
 
-/// Why a copy is made. The limits on memory decrease in this order.
-enum class ReceiptUse : uint8_t {
-  kStore,
-  kUpdateCapture,       ///< By the procedure of a remote `box-update!`.
-  kStoringTaskCapture,  ///< By a task that satisfies may_store_object.
-  kOtherTaskCapture,
-};
-
-/// The limits are divided by the number of servers, each of which may get the copies of all.
-void set_receipt_server_count(size_t server_count);
-
-/// Returns a read-only copy of `segment` that stands only for the receipt that `heap` refers to.
-/// Returns null if `heap` has the original, or if the copy would exceed the limits on memory.
+/// Returns a copy of `segment` that has `kind` and stands only for the receipt that `heap` refers
+/// to. Returns null if `heap` has the original, or if the copy would exceed the limits on memory.
+/// They are lower if `is_speculative`: for a task, which rarely stores what it captures.
 const SegmentInstance* obtain_receipt_copy(Heap& heap, const SegmentInstance& segment,
-                                           ReceiptUse receipt_use);
+                                           SegmentKind kind, bool is_speculative);
 
 /// For a migration: returns #f, or a vector with an object and the id of each receipt that `roots`
 /// reach. obtain_receipt_copy gives the same identities in a heap that has imported its copy.

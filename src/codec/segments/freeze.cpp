@@ -10,7 +10,6 @@
 #include "codec/segments/distinct_copies.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
-#include "codec/segments/store_analysis.h"
 #include "codec/variable_names.h"
 #include "codec/wire/reply_segments.h"
 #include "data/arithmetic.h"
@@ -126,29 +125,16 @@ Value freeze_and_rebind(const FlatGraph& graph, std::span<const SegmentInstance*
   return root;
 }
 
-bool is_receipt(const SegmentInstance* segment) {
-  return segment->get_kind() >= SegmentKind::kCopyOnWrite;
-}
-
-/// Returns nothing if the receipts in `graph`, the copy of `value` that is about to get `kind`,
-/// need no copies.
-std::optional<ReceiptUse> find_receipt_use(Value value, const FlatGraph& graph, SegmentKind kind,
-                                           bool is_update) {
-  if (kind == SegmentKind::kCellContent) return ReceiptUse::kStore;
-  if (is_update) return ReceiptUse::kUpdateCapture;
-  if (kind != SegmentKind::kTaskCapture || !may_reach_shared_cell(graph)) return std::nullopt;
-  return may_store_object(value) ? ReceiptUse::kStoringTaskCapture : ReceiptUse::kOtherTaskCapture;
-}
-
 /// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
 /// Returns the copies.
 InstanceSet separate_receipts(Heap& heap, FlatGraph& graph,
-                              std::vector<const SegmentInstance*>& segments, ReceiptUse use) {
+                              std::vector<const SegmentInstance*>& segments, SegmentKind kind,
+                              bool is_speculative) {
   SegmentRebinding rebinding;
   InstanceSet copies;
   std::erase_if(segments, [&](const SegmentInstance* segment) {
-    if (!is_receipt(segment)) return false;
-    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, use);
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite) return false;
+    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind, is_speculative);
     if (copy == nullptr) return false;
     rebinding.add_replacement(*segment, *copy);
     copies.insert(copy);
@@ -183,9 +169,12 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
   }
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
   InstanceSet receipt_copies;
-  if (std::ranges::any_of(segments, is_receipt)) {
-    if (const std::optional<ReceiptUse> use = find_receipt_use(value, graph, kind, is_update))
-      receipt_copies = separate_receipts(heap, graph, segments, *use);
+  if (!segments.empty() &&
+      (kind == SegmentKind::kCellContent ||
+       (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
+    receipt_copies =
+        separate_receipts(heap, graph, segments, kind,
+                          /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
   }
   const Value frozen = freeze_and_rebind(graph, segments, std::move(receipt_copies), kind, subject,
                                          cell_segment_count);

@@ -126,7 +126,7 @@ class alignas(16) SegmentInstance final : public Segment {
   /// this segment, so the content is not transferred again.
   SegmentInstance& create_copy(SegmentKind kind) const;
   /// The limit for create_copy: a node that receives such a blob makes the copy in one step.
-  static constexpr size_t kMaxCopySize = size_t{64} << 20;
+  static constexpr size_t kMaxCopySize = size_t{16} << 20;
 
   /// State that few segments have, kept apart because each store in a cell creates a segment.
   struct Extension {

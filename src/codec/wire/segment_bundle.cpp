@@ -12,23 +12,18 @@ namespace {
 
 // A reader gets every segment, also if little of it is reachable, and each costs it several hundred
 // bytes more than its objects.
-constexpr size_t kNodeBytesPerEntry = 4096;
-constexpr size_t kMinNodeEntryLimit = 32768;
-/// A drain encodes all entries of a node within a few seconds.
-constexpr size_t kMaxNodeEntryLimit = 524288;
-/// One content may have this fraction of the entries.
-constexpr size_t kContentLimitDivisor = 8;
-constexpr size_t kMaxPointersPerSegment = 4;  ///< To other segments, on average at the limit.
+constexpr size_t kMaxTotalSegmentCount = 4096;
+constexpr size_t kMaxTotalPointerCount = 16384;  ///< From one segment to another.
+constexpr size_t kMaxTotalSegmentSize = size_t{8} << 20;
+/// Likewise for all cells together; see SegmentBlob::get_checkpoint_entry_count.
+constexpr size_t kMaxNodeEntryCount = 32768;
 /// Segments of a larger total size are sent only if this share of it is reachable.
-constexpr size_t kMaxUncheckedSize = size_t{8} << 20;
+constexpr size_t kMaxUncheckedSize = size_t{512} << 10;
 constexpr size_t kMinReachablePercent = 25;
 /// A longer head would delay other frames.
 constexpr size_t kMaxHeadSize = size_t{1} << 20;
 /// For the distance between checkpoints, this many bytes count as one more segment.
 constexpr size_t kBytesPerWeightUnit = 8192;
-
-/// For all cells together; see SegmentBlob::get_checkpoint_entry_count.
-std::atomic<size_t> node_entry_limit = kMinNodeEntryLimit;
 
 using SegmentList = std::vector<const SegmentInstance*>;
 
@@ -57,9 +52,8 @@ void visit_dependencies(const SegmentInstance& segment, const auto& visit) {
 std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_checkpoints) {
   enum class Visit : uint8_t { kNew, kExpanded, kListed };
   boost::unordered_flat_map<const SegmentInstance*, Visit> visits;
-  const size_t max_segment_count = node_entry_limit / kContentLimitDivisor;
   SegmentList segments;
-  for (size_t pointer_count = 0; !pending.empty();) {
+  for (size_t total_size = 0, pointer_count = 0; !pending.empty();) {
     const SegmentInstance& segment = *pending.back();
     Visit& visit = visits[&segment];
     if (visit != Visit::kNew || (stops_at_checkpoints && find_checkpoint(segment) != nullptr)) {
@@ -68,12 +62,16 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
       continue;
     }
     visit = Visit::kExpanded;
-    if (visits.size() > max_segment_count || segment.exceeds_bundle_limits) return std::nullopt;
+    total_size += segment.get_size();
+    if (visits.size() > kMaxTotalSegmentCount || total_size > kMaxTotalSegmentSize ||
+        segment.exceeds_bundle_limits) {
+      return std::nullopt;
+    }
     visit_dependencies(segment, [&](const SegmentInstance* other) {
       pending.push_back(other);
       ++pointer_count;
     });
-    if (pointer_count > kMaxPointersPerSegment * max_segment_count) return std::nullopt;
+    if (pointer_count > kMaxTotalPointerCount) return std::nullopt;
   }
   return segments;
 }
@@ -242,7 +240,8 @@ bool try_create_checkpoints(const SegmentList& roots) {
   if (!segments) return false;
   const SegmentList selected = select_checkpoint_segments(*segments);
   if (selected.empty()) return true;
-  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > node_entry_limit) return false;
+  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > kMaxNodeEntryCount)
+    return false;
   const auto all_segments = list_segments(roots, /*stops_at_checkpoints=*/false);
   if (!all_segments || is_mostly_unreachable(*all_segments, roots)) return false;
   return std::ranges::all_of(selected, [](const SegmentInstance* segment) {
@@ -254,11 +253,6 @@ bool try_create_checkpoints(const SegmentList& roots) {
 }
 
 }  // namespace
-
-void set_bundle_limits(size_t max_memory_bytes) {
-  node_entry_limit =
-      std::clamp(max_memory_bytes / kNodeBytesPerEntry, kMinNodeEntryLimit, kMaxNodeEntryLimit);
-}
 
 const SegmentInstance* try_create_bundle(std::span<const Value> objects) {
   SegmentList roots;

@@ -17,12 +17,8 @@
 
 namespace alate {
 
-/// Scales the limits of try_create_bundle to the node's --max-memory.
-void set_bundle_limits(size_t max_memory_bytes);
-
 /// Returns the segment of a bundle for `objects`, whose segments satisfy is_in_cell_chain, or null
-/// if the segments that they depend on are too many or mostly unreachable. Throws as obtain_blob
-/// does.
+/// if the segments that they depend on are too many or too large. Throws as obtain_blob does.
 const SegmentInstance* try_create_bundle(std::span<const Value> objects);
 
 /// For BlobFormat::kSegmentBundle. Creates the members that this node lacks. Throws DecodeError.
