@@ -137,23 +137,25 @@ void add_stored_definitions(CallContext& call, BoundObject& cell, EnvironmentRef
 
 }  // namespace
 
-Value find_outdated_name(Value content, Value checked_keys) {
+std::vector<OutdatedUse> list_outdated_uses(Value content, Value checked_keys) {
   const std::vector<Value> keys = get_list_elements(checked_keys);
-  Value outdated_name = kFalse;
+  std::vector<OutdatedUse> uses;
+  boost::unordered_flat_set<const Code*> listed_codes;
   visit_with_variable_names(content, [&](Value object, Value) {
-    if (!outdated_name.is_false() || !may_reach_outdated_procedure(object)) return false;
+    if (!may_reach_outdated_procedure(object)) return false;
     if (!EnvironmentRef::matches(object)) return true;
     const EnvironmentRef environment(object);
     const std::vector<Value>& names = environment.get_code().get_definition().global_names;
     for (size_t index = 0; index < names.size(); ++index) {
       const Value fingerprint = compute_fingerprint(names[index], get_sent_slots(object)[index]);
       if (std::ranges::count(keys, fingerprint) != 0 &&
-          std::ranges::count(keys, make_exemption(fingerprint, environment)) == 0)
-        outdated_name = names[index];
+          std::ranges::count(keys, make_exemption(fingerprint, environment)) == 0 &&
+          listed_codes.insert(&environment.get_code()).second)
+        uses.push_back({names[index], &environment.get_code()});
     }
     return true;
   });
-  return outdated_name;
+  return uses;
 }
 
 std::vector<BoundObject*> list_top_level_boxes(CallContext& call) {
@@ -341,8 +343,8 @@ void apply_task_checks(CallContext& call, BoundObject& cell, CellState cell_stat
   if (is_version_check(entry)) {
     if (get_car(entry) == Value::from_fixnum(version))
       throw_outdated_error(cell, get_cdr(entry), content);
-  } else if (const Value name = find_outdated_name(content, entry); !name.is_false()) {
-    throw_outdated_error(cell, name, content);
+  } else if (const auto uses = list_outdated_uses(content, entry); !uses.empty()) {
+    throw_outdated_error(cell, uses.front().name, content);
   }
   // A later content was stored while the task was running, perhaps after a further definition.
   HashTableRef(table).delete_key(call.get_heap(), key);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bytecode/code.h"
 #include "objects/shared_cell.h"
 #include "vm/call_context.h"
 
@@ -35,8 +36,12 @@ void check_remote_stores(CallContext& call, std::span<BoundObject* const> proxie
 /// Returns a list of the fingerprints that a content must not have, and the exemptions from them.
 /// Unless `binding_indexes` is #f, it covers only the variables that are keys of that hash table.
 Value list_checked_keys(CallContext& call, Value binding_indexes = kFalse);
-/// Returns the name of a definition in `content` that the list `checked_keys` rejects, or #f.
-Value find_outdated_name(Value content, Value checked_keys);
+struct OutdatedUse {
+  Value name;  ///< Of a top-level variable that `code` refers to.
+  const Code* code;
+};
+/// Returns one entry for each code in `content` with a definition that `checked_keys` rejects.
+std::vector<OutdatedUse> list_outdated_uses(Value content, Value checked_keys);
 
 /// Returns #f, or a list of (key of a cell . list_checked_keys). A first content, and a cell that
 /// is not watched, is checked only for the variables in `stored_indexes`, a hash table or #f.

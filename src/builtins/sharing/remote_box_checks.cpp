@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "builtins/language/top_level.h"
 #include "builtins/sharing/outdated_remote_cells.h"
 #include "builtins/sharing/outdated_support.h"
 #include "bytecode/named_procedure.h"
@@ -31,7 +32,7 @@ Value get_state_key() {
   return key;
 }
 
-/// Runs at the home of `boxes`. Returns a list of the entries of kResults for the outdated ones.
+/// Runs at the home of `boxes`. Returns a list of (entry of kResults . outdated code).
 /// A first content is checked only if the process `caller_pid` has shared it.
 Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys, Value caller_pid) {
   Value entries = kNull;
@@ -43,10 +44,11 @@ Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys, Value cal
     if ((version == 0 && !static_cast<SharedCell&>(cell).was_shared_by(caller_pid)) ||
         !may_reach_outdated_procedure(content))
       continue;
-    const Value name = find_outdated_name(content, checked_keys);
-    if (name.is_false()) continue;
-    const Value result = heap.make_pair(Value::from_fixnum(version), name);
-    entries = heap.make_pair(heap.make_pair(make_cell_key(cell), result), entries);
+    for (const auto& [name, code] : list_outdated_uses(content, checked_keys)) {
+      const Value entry =
+          heap.make_pair(make_cell_key(cell), heap.make_pair(Value::from_fixnum(version), name));
+      entries = heap.make_pair(heap.make_pair(entry, code->get_value()), entries);
+    }
   }
   return entries;
 }
@@ -69,6 +71,15 @@ Value find_result(CallContext& call, Value key) {
   return state.is_false()
              ? kAbsent
              : HashTableRef(load_slot(state, kResults)).find_value(call.get_heap(), key);
+}
+
+/// Another process may have a variable with the name and the value of a replaced definition.
+bool may_be_own_code(CallContext& call, Value code) {
+  if (!Code::matches(code)) throw_type_error("code", code);
+  const ProcessTopLevel top_level(call);
+  const CodeLinkage* linkage = CodeLinkage::find_attached(Code::from_value(code));
+  return top_level.get_namespace().has_migrated() ||
+         (linkage != nullptr && linkage->namespace_id == top_level.get_id());
 }
 
 Value make_home_key(NodeId home) { return make_hash_key(0, home); }
@@ -140,7 +151,9 @@ bool await_results(CallContext& call, std::span<BoundObject* const> proxies, Dur
   heap.store_slot(state, kPendingKeys, kNull);
   for (const Value reply : *replies) {
     for (const Value element : ListElements(reply)) {
-      const auto entry = convert_argument<PairRef>(element);
+      const auto use = convert_argument<PairRef>(element);
+      if (!may_be_own_code(call, use.get_cdr())) continue;
+      const auto entry = convert_argument<PairRef>(use.get_car());
       results.store_value(heap, entry.get_car(), entry.get_cdr());
     }
   }
