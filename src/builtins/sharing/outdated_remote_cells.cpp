@@ -158,7 +158,7 @@ std::vector<OutdatedUse> list_outdated_uses(Value content, Value checked_keys) {
   return uses;
 }
 
-std::vector<BoundObject*> list_top_level_boxes(CallContext& call) {
+std::vector<BoundObject*> list_top_level_boxes(CallContext& call, bool includes_variables) {
   Heap& heap = call.get_heap();
   std::vector<BoundObject*> boxes;
   boost::unordered_flat_set<Value> visited_cells;
@@ -171,7 +171,7 @@ std::vector<BoundObject*> list_top_level_boxes(CallContext& call) {
       if (object.is_closure()) return follows_definitions(ClosureRef(object).get_environment());
       if (!is_shared_cell(object)) return may_reach_cell(object);
       BoundObject& cell = BoundObject::from_value(object).resolve_moves();
-      if (has_type(object, ObjectType::kSharedBox)) boxes.push_back(&cell);
+      if (includes_variables || has_type(object, ObjectType::kSharedBox)) boxes.push_back(&cell);
       if (!cell.is_proxy() && visited_cells.insert(object).second)
         roots.push_back(static_cast<SharedCell&>(cell).get_content());
       return false;

@@ -21,8 +21,8 @@ bool is_replaced_definition(CallContext& call, Value name, Value copy);
 /// Whether `cell` is a box that a top-level variable reaches, other than as the state of a closure
 /// from another process. The first call after a redefinition searches the heap.
 bool is_top_level_box(CallContext& call, BoundObject& cell);
-/// Returns all such boxes, by a search of the heap.
-std::vector<BoundObject*> list_top_level_boxes(CallContext& call);
+/// Returns all such boxes, and such variables if `includes_variables`, by a search of the heap.
+std::vector<BoundObject*> list_top_level_boxes(CallContext& call, bool includes_variables = false);
 /// Whether is_top_level_box, or the running process has stored a procedure in `cell`.
 bool is_watched_cell(CallContext& call, BoundObject& cell);
 

@@ -33,7 +33,7 @@ Value get_state_key() {
 }
 
 /// Runs at the home of `boxes`. Returns a list of (entry of kResults . outdated code).
-/// A first content is checked only if the process `caller_pid` has shared it.
+/// A first content, or a variable, is checked only if the process `caller_pid` has shared it.
 Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys, Value caller_pid) {
   Value entries = kNull;
   for (const Value box : ListElements(boxes)) {
@@ -41,7 +41,8 @@ Value list_outdated_boxes(Heap& heap, Value boxes, Value checked_keys, Value cal
     BoundObject& cell = BoundObject::from_value(box).resolve_moves();
     if (cell.is_proxy()) continue;
     const auto [content, version] = static_cast<SharedCell&>(cell).get_state();
-    if ((version == 0 && !static_cast<SharedCell&>(cell).was_shared_by(caller_pid)) ||
+    const bool is_written_box = version > 0 && cell.get_type() == ObjectType::kSharedBox;
+    if ((!is_written_box && !static_cast<SharedCell&>(cell).was_shared_by(caller_pid)) ||
         !may_reach_outdated_procedure(content))
       continue;
     for (const auto& [name, code] : list_outdated_uses(content, checked_keys)) {
@@ -89,17 +90,23 @@ using BoxesByHome = std::map<NodeId, std::vector<Value>>;
 BoxesByHome list_unchecked_boxes(CallContext& call, std::span<BoundObject* const> proxies,
                                  bool repeats_failures) {
   BoxesByHome boxes;
+  if (proxies.empty()) return boxes;
   bool has_new_home = false;
+  // A migration leaves the variables that the process has shared on its previous node.
+  const bool checks_variables = ProcessTopLevel(call).get_namespace().has_migrated();
   for (BoundObject* cell : proxies) {
     const Value result = find_result(call, make_cell_key(*cell));
-    if (result.is_pair() ? !repeats_failures : result != kAbsent || !is_top_level_box(call, *cell))
-      continue;
+    if (result.is_pair() ? !repeats_failures : result != kAbsent) continue;
+    const bool is_new_home = find_result(call, make_home_key(cell->get_id().node)) == kAbsent;
+    const bool may_be_own_variable =
+        checks_variables && is_new_home && cell->get_type() != ObjectType::kSharedBox;
+    if (!result.is_pair() && !may_be_own_variable && !is_top_level_box(call, *cell)) continue;
     boxes[cell->get_id().node].push_back(cell->get_value());
-    has_new_home |= find_result(call, make_home_key(cell->get_id().node)) == kAbsent;
+    has_new_home |= is_new_home;
   }
   if (!has_new_home) return boxes;
   // The first request to a home covers all of its boxes, so that a loop of sends waits only once.
-  for (BoundObject* box : list_top_level_boxes(call)) {
+  for (BoundObject* box : list_top_level_boxes(call, checks_variables)) {
     const auto entry = boxes.find(box->get_id().node);
     if (entry != boxes.end() && box->is_proxy() &&
         find_result(call, make_cell_key(*box)) == kAbsent)

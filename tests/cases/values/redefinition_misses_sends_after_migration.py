@@ -1,13 +1,16 @@
 # After a migration and a `define`, a process cannot deliver a previous definition in the first
 # content of a cell that it shared. A new content works. The control does not migrate.
 # case: severity=1
+from itertools import product
+
 from harness import IS_CONTROL, check_condition, run_alate
 
 BOX = ("(box (lambda () (get-price)))", "((unbox model))", "set-box!")
 VARIABLE = ("(lambda () (get-price))", "(model)", "set!")
 TASK = "(await (async run-model))"
 MESSAGE = "(call runner run-model)"
-for (content, body, setter), send in ((VARIABLE, TASK), (BOX, TASK), (BOX, MESSAGE)):
+SPAWN = "(call (spawn 'n0 serve-thunk) 'run)"
+for (content, body, setter), send in product((VARIABLE, BOX), (TASK, MESSAGE, SPAWN)):
     output = run_alate("repl", "--nodes=2", input_text=f"""
 (define (serve-calls procedure)
   (recv (('call from argument)
@@ -21,6 +24,10 @@ for (content, body, setter), send in ((VARIABLE, TASK), (BOX, TASK), (BOX, MESSA
 (call session '(define model {content}))
 (call session '(define (replace-model!) ({setter} model (lambda () (get-price)))))
 (call session '(define (run-model) {body}))
+(call session '(define (serve-thunk)
+                 (recv (('call from _)
+                        (reply from (guard (raised (#t (error-object-message raised)))
+                                      (run-model)))))))
 (call session '{send})
 {"" if IS_CONTROL else "(migrate! session 'n1)"}
 (call session '(define rate 6))
