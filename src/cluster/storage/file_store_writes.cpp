@@ -61,7 +61,6 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     std::string machine;
     std::tuple<bool, bool, bool, double> rank;
     CopyState state = CopyState::kUnused;
-    bool is_lost = false;  // Its store became unreachable during the copy.
     TimerId timer;
     TimerId slow_timer;
   };
@@ -109,13 +108,13 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   }
 
   bool targets_only_voter_machine() const {
-    const std::set<std::string_view> machines = list_reached_machines();
+    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
     return machines.size() == 1 && has_voter_majority(context_, *machines.begin());
   }
 
   /// A live learner without a server can keep the second copy of a record, but not a replica.
   bool has_live_member_without_target() const {
-    const std::set<std::string_view> machines = list_reached_machines();
+    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
     return std::ranges::any_of(context_.host.get_catalog_members(), [&](const auto& member) {
       return member.contact == CatalogStatus::Contact::kLive && !machines.contains(member.machine);
     });
@@ -138,7 +137,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   }
 
   void fail_write() {
-    bool has_unreachable_store = std::ranges::any_of(targets_, &Target::is_lost);
+    bool has_unreachable_store = has_lost_target_;
     for (const auto& [id, store] : store_.stores_.get_stores()) {
       if (store.is_decommissioned || std::ranges::count(targets_, id, &Target::store) > 0) continue;
       reasons_ += "; machine " + store.machine + ": unreachable";
@@ -157,15 +156,6 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     std::set<std::string_view> machines;
     for (const Target& target : targets_) {
       if (target.state >= min_state) machines.insert(target.machine);
-    }
-    return machines;
-  }
-
-  /// The machines of the targets, without those that a new write would find unreachable.
-  std::set<std::string_view> list_reached_machines() const {
-    std::set<std::string_view> machines;
-    for (const Target& target : targets_) {
-      if (!target.is_lost) machines.insert(target.machine);
     }
     return machines;
   }
@@ -227,7 +217,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     if (failure) {
       reasons_ += "; machine " + target.machine + ": " + failure->message;
       has_full_disk_ |= failure->kind == TransferFailure::Kind::kNoSpace;
-      target.is_lost = failure->kind == TransferFailure::Kind::kNodeDown;
+      has_lost_target_ |= failure->kind == TransferFailure::Kind::kNodeDown;
     } else {
       record_.replicas.push_back({target.store, record_.id});
     }
@@ -261,6 +251,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   TimerId grace_timer_;
   std::string reasons_;
   bool has_full_disk_ = false;
+  bool has_lost_target_ = false;  // A store became unreachable during its copy.
 };
 
 UploadId FileStore::generate_upload_id() {

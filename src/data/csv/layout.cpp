@@ -346,12 +346,18 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
       starts_cross_table(rows.subspan(1))) {
     throw_unclear_header(rows[0], rows[1]);
   }
-  const auto keys_end = std::ranges::find_if_not(
-      rows, [](const SampleRow& row) { return row.starts_with_key && row.has_colon; });
-  const bool has_key_titles = data_width == 2 && rows.end() - keys_end > 1;
+  const auto keys_end = std::ranges::find_if_not(rows, [](const SampleRow& row) {
+    return row.starts_with_key && row.has_colon && row.width == 2 && !row.follows_blank_row;
+  });
+  const size_t key_count = keys_end - rows.begin();
+  if (data_width == 2 && key_count > 1 && key_count + 1 < rows.size() &&
+      keys_end->filled_count == 2 && keys_end->has_only_names()) {
+    // Unless dates follow, the last key row may be a header whose first name ends with a colon.
+    if (!rows[key_count + 1].date_mask[0]) throw_unclear_header(rows[key_count - 1], *keys_end);
+    return key_count;
+  }
   const auto is_title = [&](const SampleRow& row) {
     return row.is_comment || row.width < data_width ||
-           (has_key_titles && &row < std::to_address(keys_end)) ||
            (&row == rows.data() && row.is_marked_title() &&
             (data_width == 2 || rows[1].follows_blank_row));
   };
@@ -364,7 +370,8 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
     for (size_t other = 1; data_width == 2 && 2 * other < rows.size() - 1; ++other) {
       if (rows[other].has_dates()) break;
       const bool labels_dates =
-          rows[other].width > 1 && rows[other + 1].date_mask[1] &&
+          rows[other + 1].date_mask[1] &&
+          (rows[other].width > 1 || rows[other + 1].number_count == 0) &&
           (other > 1 || rows[other].identifier_prefix.empty() ||
            rows[other].identifier_prefix != rows[other + 1].identifier_prefix);
       if (rows[other].has_only_names() && (is_separate(other) || labels_dates))
