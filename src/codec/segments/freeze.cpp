@@ -145,6 +145,15 @@ InstanceSet separate_receipts(Heap& heap, FlatGraph& graph,
   return copies;
 }
 
+/// Adds the parts that split_capture has made for `graph` to `instances`. A part may be that of an
+/// earlier capture, and `graph` may also refer to a receipt of it, which must stay distinct.
+void add_capture_parts(const FlatGraph& graph, InstanceSet& instances) {
+  scan_slots(graph.words, [&](Value slot) {
+    const SegmentInstance* part = SegmentInstance::find_containing(slot);
+    if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) instances.insert(part);
+  });
+}
+
 /// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
 /// made from other objects. `is_update` is for the request of a remote `box-update!`.
 Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
@@ -168,15 +177,17 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     cell_segment_count += !storage.empty();
   }
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
-  InstanceSet receipt_copies;
+  InstanceSet used_instances;
   if (!segments.empty() &&
       (kind == SegmentKind::kCellContent ||
        (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
-    receipt_copies =
+    used_instances =
         separate_receipts(heap, graph, segments, kind,
                           /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
   }
-  const Value frozen = freeze_and_rebind(graph, segments, std::move(receipt_copies), kind, subject,
+  if (kind == SegmentKind::kTaskCapture && !segments.empty() && !storage.empty())
+    add_capture_parts(graph, used_instances);
+  const Value frozen = freeze_and_rebind(graph, segments, std::move(used_instances), kind, subject,
                                          cell_segment_count);
   if (!identities.empty()) {
     uint64_t id = 0;
