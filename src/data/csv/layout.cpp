@@ -374,7 +374,10 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
           (rows[other].width > 1 || rows[other + 1].number_count == 0) &&
           (other > 1 || rows[other].identifier_prefix.empty() ||
            rows[other].identifier_prefix != rows[other + 1].identifier_prefix);
-      if (rows[other].has_only_names() && (is_separate(other) || labels_dates))
+      const bool names_date_column = rows[other].width == 2 && rows[other].starts_with_date_name &&
+                                     !rows[0].starts_with_date_name && rows[0].starts_with_label &&
+                                     rows[other + 1].date_mask[0];
+      if (rows[other].has_only_names() && (is_separate(other) || labels_dates || names_date_column))
         throw_unclear_header(rows[0], rows[other]);
     }
     reject_lower_column_names(rows);
