@@ -73,9 +73,13 @@ bool may_redirect_output(std::string_view builtin_name) {
   return builtin_name == "with-output-to-string" || is_current_port_name(builtin_name);
 }
 
+bool opens_memory_port(std::string_view builtin_name) {
+  return builtin_name == "open-output-string" || builtin_name == "open-output-bytevector";
+}
+
 bool may_capture_output(std::string_view builtin_name) {
   return builtin_name.starts_with("get-output-") || builtin_name == "call-with-output-string" ||
-         may_redirect_output(builtin_name);
+         opens_memory_port(builtin_name) || may_redirect_output(builtin_name);
 }
 
 bool is_report_name(std::string_view builtin_name) {
@@ -240,7 +244,9 @@ class NamedReadAnalysis::Search {
       if (visited_.insert(procedure).second) pending_.push_back(procedure);
     } else if (callee.kind == kLet || callee.kind == kFix) {
       add_call(callee.get_body());
-    } else if (callee.kind != kBuiltin && get_called_builtin_name(callee) != "make-parameter") {
+    } else if (callee.kind == kBuiltin) {
+      summary_.captures_output |= callee.builtin->name.starts_with("get-output-");
+    } else if (get_called_builtin_name(callee) != "make-parameter") {
       summary_.has_unknown_callee = true;
     }
   }
@@ -319,6 +325,7 @@ class NamedReadAnalysis::Search {
 
 NamedReadAnalysis::NamedReadAnalysis(Expression& root) {
   visit_expressions(root, [&](const Expression& binding) {
+    has_memory_port_ |= binding.kind == kBuiltin && opens_memory_port(binding.builtin->name);
     if (binding.variable) variable_uses_[binding.variable].push_back(&binding);
     for (size_t index = 0; !binding.is_lambda() && index < binding.variables.size(); ++index) {
       if (is_procedure_kind(binding.operands[index]->kind))
@@ -338,8 +345,13 @@ ReadSummary NamedReadAnalysis::summarize_direct_reads(const Expression& expressi
 
 ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression,
                                                     ReadFilter filter) const {
-  const ReadSummary direct_reads = summarize_direct_reads(expression, filter);
+  ReadSummary direct_reads = summarize_direct_reads(expression, filter);
   ReadSummary result = merge_summaries({&direct_reads}, /*follows_definitions=*/false);
+  // An unknown callee may read a port that the enclosing code has opened.
+  if (has_memory_port_ && result.has_unknown_callee && !result.captures_output) {
+    direct_reads.captures_output = true;
+    result = merge_summaries({&direct_reads}, /*follows_definitions=*/false);
+  }
   if (direct_reads.omits_reports && result.observes_reports)
     return summarize_evaluation(expression, ReadFilter::kResultOnly);
   std::set<CellName>& cells = result.cells;

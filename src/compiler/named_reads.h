@@ -51,6 +51,7 @@ class NamedReadAnalysis {
 
   std::unordered_map<const Variable*, const Expression*> local_procedures_;
   std::unordered_map<const Variable*, std::vector<const Expression*>> variable_uses_;
+  bool has_memory_port_ = false;  ///< Whether the root opens a string or bytevector output port.
 };
 
 /// Returns the last definition of each variable in `forms`, with callees before their callers.
