@@ -222,9 +222,12 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
                ? bindings.get_binding(heap, *variable.binding_index).get_content()
                : kUnbound;
   };
+  std::map<const GlobalVariable*, std::vector<const GlobalVariable*>> sources_by_variable;
   const auto restore_variable = [&](const GlobalVariable& variable, const GlobalVariable& source) {
-    if (const Value content = get_content(source); variable.binding_index && content != kUnbound)
-      define_variable(heap, bindings, *variable.binding_index, content, false);
+    const Value content = get_content(source);
+    if (!variable.binding_index || content == kUnbound) return;
+    define_variable(heap, bindings, *variable.binding_index, content, false);
+    sources_by_variable[&variable].push_back(&source);
   };
   std::set<std::string> failed_keys;
   for (const auto& [key, versions] : libraries_.versions) {
@@ -254,6 +257,14 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
     }
     if (complete_version != nullptr && restore_macros(main_scope_, latest, *complete_version))
       stale_expansion_variables_.merge(import_replaced_variables_);
+    // A variable that the failed version assigns is a cell, which the earlier constants must share.
+    for (const auto& [variable, sources] : std::exchange(sources_by_variable, {})) {
+      const Value content = get_content(*sources.back());
+      for (const GlobalVariable* source : sources) {
+        if (content != get_content(*variable) && content == get_content(*source))
+          define_variable(heap, bindings, *source->binding_index, get_content(*variable), false);
+      }
+    }
     latest.has_restored_exports = true;
   }
   import_replaced_variables_.clear();
