@@ -154,10 +154,12 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependen
     if (std::ranges::count(dependents, source) == 0) dependents.push_back(source);
   }
   if (dependents.empty()) return dependents;
-  std::erase_if(dependents,
-                [codes = list_closure_codes(bindings, programs)](const FormSource* source) {
-                  return !contains_any_code(Code::from_value(source->code.get_value()), codes);
-                });
+  std::erase_if(dependents, [codes = list_closure_codes(bindings, programs)](FormSource* source) {
+    if (contains_any_code(Code::from_value(source->code.get_value()), codes)) return false;
+    // Its code cannot run again, so the same difference must not cause another search of the heap.
+    if (source->expansion) source->dependent_updates = source->find_dependent_updates();
+    return true;
+  });
   return dependents;
 }
 
