@@ -6,5 +6,4 @@
 - **Fix:** Replies are recorded per cell. The request refers to the segments of the updated cell, to self-contained ones of at most 1 KB, and to those
   that over 16 cells share. For a cell that has moved, it also refers to those of collected cells, which may have been its successors.
 - **Cost:** Any other part that was read only from another cell is copied, as in 0.2.0, so the update does not find it by `eq?`.
-- **Test:** The case `remote_update_retains_whole_source_content`.
-  [A later fix](bug-remote-update-copies-part-of-other-cell.md) reduces the cost.
+- **Test:** The case `remote_update_retains_whole_source_content`. `remote_update_copies_part_of_other_cell` shows the cost and is an expected failure.

@@ -4,16 +4,14 @@
 #include "base/payload.h"
 #include "codec/graph_copy.h"
 
-// A segment that has been in a reply to a proxy, or in a store through one, is one object for both
-// nodes. A remote `box-update!` refers to it, so its procedure gets the home's objects instead of
-// copies.
+// A segment that has been in a reply to a proxy is one object for the home and for the reader. A
+// remote `box-update!` refers to it, so its procedure gets the home's objects instead of copies.
 
 namespace alate {
 
 using CellFilter = std::function<bool(GlobalId)>;
 
-/// Records every segment that a reply or store for `cell_id` with `dependencies` reaches.
-/// Thread-safe.
+/// Records every segment that a reply for `cell_id` with `dependencies` reaches. Thread-safe.
 void record_reply_segments(GlobalId cell_id, const Dependencies& dependencies);
 
 /// Selects the segments that have been recorded so far for a cell that satisfies `is_target`, and

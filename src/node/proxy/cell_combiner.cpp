@@ -1,6 +1,5 @@
 #include "node/proxy/cell_combiner.h"
 
-#include "codec/wire/reply_segments.h"
 #include "node/proxy/proxy_component.h"
 
 namespace alate {
@@ -9,16 +8,13 @@ void CellCombiner::submit_operation(Proxy& proxy, const Operation& operation, Re
   const auto add_operation = [&](OperationBatch& batch) { batch.add_operation(operation, token); };
   if (!queue_operation(add_operation)) return;
   const NodeLock lock;
-  cell_id_ = proxy.get_id();
   send_queued_batch(get_proxy_service(), proxy.get_reference());
 }
 
 std::optional<CellCombiner::EncodedBatch> CellCombiner::encode_batch(OperationBatch& batch) {
   batch.withdraw_abandoned_operations();
   try {
-    EncodedBatch encoded{batch.encode_details(), batch.encode_request()};
-    record_reply_segments(cell_id_, encoded.payload.dependencies);
-    return encoded;
+    return EncodedBatch{batch.encode_details(), batch.encode_request()};
   } catch (const SchemeError&) {
     return std::nullopt;
   }

@@ -29,7 +29,6 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
                       const ProxyReply& reply) override;
   void count_repeated_reply(const ProxyReply& reply);
 
-  GlobalId cell_id_;
   bool has_written_ = false;
   size_t last_reply_hash_ = 0;
   size_t repeated_reply_count_ = 0;
