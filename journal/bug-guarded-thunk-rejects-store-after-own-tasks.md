@@ -6,6 +6,7 @@
 - **Cause:** `GuardedThunkSearch` listed the stores that it could see, which omits those of a callee's tasks, of servers, and of the test and the other arguments.
 - **Fix:** It lists what is harmless instead: the test, the branch so far, the callee and its other arguments may only compute, print and sleep, and the thunk may also store.
   Only the innermost `parameterize` of a parameter counts, if it has one binding and the callee has none.
+  The part that relied on top-level procedures was undone later; see `bug-redefined-callee-receives-wrapped-thunk.md`.
 - **Cost:** A race is missed if the branch sends a message or starts a task before the thunk, because that process may write the cell on the branch's behalf. These are the
   paths `guarded-literal-in-task` and `guarded-setter-value` of `lost_update_through_untracked_paths`.
 - **Tests:** `guarded_thunk_rejects_store_after_own_tasks`, `procedure_value_reads_test.scm`.

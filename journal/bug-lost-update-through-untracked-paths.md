@@ -12,8 +12,8 @@
 - **Cost:** Each received list is compared with `down` and `exit`.
 - **Later fixes,** by path of the case `lost_update_through_indirect_paths`. `procedure_value_reads_test.scm` has variants, and correct programs of the same shapes.
   - A `case-lambda` had no summary. It has one per clause, which the argument count selects. As a value, it gets the entries that all possible clauses take.
-  - `async`, `spawn` and the maps are recognized through `apply`, a top-level alias, and an `if` of which both arms are one.
-  - `guarded_thunks.cpp` follows a test into an awaited thunk, and into one that a callee only calls. It omits a thunk that follows a store, a message
+  - `async`, `spawn` and the maps are recognized through `apply`, and an `if` of which both arms are one.
+  - `guarded_thunks.cpp` follows a test into an awaited `lambda`. It omits one that follows a store, a call of a procedure that is no built-in, a message
     or a task in the branch, because a sequence of tasks that each store a status is correct.
   - A caller passes the reads of its `parameterize` to a callee whose task stores that parameter.
   - A capture carries the unshared reads of the boxes in a list or vector that its initializer loops over.
@@ -30,6 +30,8 @@
   - `min` and `max` through a parameter or a loop variable: `bug-monotonic-bound-in-loop-raises.md`.
   - `async` as the argument before a `lambda`: `bug-sequential-map-discards-inherited-reads.md`.
   - A thunk after a message or a task in its branch: `bug-guarded-thunk-rejects-store-after-own-tasks.md`.
+  - A top-level alias of `async` or of a map: `bug-redefined-map-alias-discards-inherited-reads.md`.
+  - A test around a thunk that is an argument, is named, or calls or follows a top-level procedure: `bug-redefined-callee-receives-wrapped-thunk.md`.
   - A setter that a later REPL input creates, in `lost_update_through_later_repl_setter`: `bug-repl-and-file-compile-different-procedure.md`.
 - **Also not followed:**
   - An operand of `+` or `-` that is a parameter. With the rule of `min` and `max`, a single consumer's `(add-pending! (- (min pending 10)))` raised.

@@ -193,7 +193,7 @@ Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin ori
                             SetterValues setter_values) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
   if (origin == CodeOrigin::kProgram) {
-    mark_guarded_thunks(arena, *expression);
+    mark_guarded_thunks(*expression);
     attach_message_reads(arena, *expression, cells);
   }
   const bool has_stores = add_store_checks(arena, expression, cells, origin, setter_values);

@@ -83,8 +83,7 @@ struct Expression {
   uint32_t cell_operand_index = 0;
   bool has_rest = false;
   bool is_loop = false;  ///< Whether the lambdas of a kLabels may jump to each other.
-  /// For a thunk or a call of `async`: whether the enclosing tests guard its stores; see
-  /// guarded_thunks.h.
+  /// For a call of `async`: whether the enclosing tests guard its stores; see guarded_thunks.h.
   bool is_guarded = false;
 
   bool is_lambda() const { return kind == ExpressionKind::kLambda; }

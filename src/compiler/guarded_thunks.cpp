@@ -41,30 +41,23 @@ bool is_isolated_builtin(const BuiltinDefinition& builtin) {
           !name.starts_with('%'));
 }
 
-/// Whether `callee` is a procedure whose code is part of the expression, or is known as isolated.
-/// `parameters` count as such.
-bool is_isolated_callee(const Expression& callee, const VariableSet& parameters) {
-  if (callee.kind == kGlobalReference)
-    return !callee.global->is_assigned && callee.global->parameter_uses.is_isolated;
-  if (callee.kind == kLocalReference) return parameters.contains(callee.variable);
+/// Whether the code of `callee` is part of the expression, or is a built-in. A top-level procedure
+/// may be redefined.
+bool is_fixed_callee(const Expression& callee) {
   return callee.is_lambda() || callee.kind == kBuiltin;
 }
 
 /// Whether `part`, apart from its operands, may exchange anything with another process other than
 /// by the use of a cell.
-bool may_communicate(const Expression& part, const VariableSet& parameters = {}) {
+bool may_communicate(const Expression& part) {
   if (part.kind == kBuiltin) return !is_isolated_builtin(*part.builtin);
   if (part.kind != kCall) return false;
   const Expression& callee = *part.operands[0];
-  if (!is_isolated_callee(callee, parameters)) return true;
+  if (!is_fixed_callee(callee)) return true;
   const bool is_library_call =
       callee.kind == kBuiltin && callee.builtin->form && is_isolated_builtin(*callee.builtin);
-  const std::vector<Expression*> called_arguments = list_called_arguments(part);
-  for (size_t index = 1; index < part.operands.size(); ++index) {
-    const Expression& argument = *part.operands[index];
-    const bool is_called = std::ranges::count(called_arguments, &argument) > 0 ||
-                           (is_library_call && is_procedure_operand(part, index));
-    if (is_called && !is_isolated_callee(argument, parameters)) return true;
+  for (size_t index = 1; is_library_call && index < part.operands.size(); ++index) {
+    if (is_procedure_operand(part, index) && !is_fixed_callee(*part.operands[index])) return true;
   }
   return false;
 }
@@ -72,15 +65,17 @@ bool may_communicate(const Expression& part, const VariableSet& parameters = {})
 /// Whether `part`, apart from its operands, may write a cell or cause another process to do so.
 bool may_cause_store(const Expression& part) {
   return updates_cell(part) || may_communicate(part) ||
-         (part.kind == kGlobalReference && part.global->parameter_uses.may_store);
+         (part.kind == kGlobalReference &&
+          part.global->parameter_uses.callee_kind == CalleeKind::kKnown);
 }
 
 /// Whether `procedure` is a thunk that runs all of its stores itself.
 bool is_isolated_thunk(const Expression& procedure) {
-  if (procedure.is_lambda()) return procedure.variables.empty() && is_isolated_procedure(procedure);
-  if (procedure.kind != kGlobalReference || procedure.global->is_assigned) return false;
-  const ParameterSummary& summary = procedure.global->parameter_uses;
-  return summary.is_isolated && summary.required_count == 0 && !summary.rest_index;
+  return procedure.is_lambda() && procedure.variables.empty() &&
+         !contains_expression(procedure, [](const Expression& part) {
+           const bool is_box_store = part.kind == kBuiltin && part.builtin->name == "set-box!";
+           return !is_box_store && may_communicate(part);
+         });
 }
 
 /// Whether `thunk` is the only operand of `call` that may cause a store.
@@ -93,8 +88,7 @@ bool is_only_storing_operand(const Expression& call, const Expression* thunk) {
 /// Visits the expressions of one top-level form in the order of evaluation.
 class GuardedThunkSearch {
  public:
-  GuardedThunkSearch(Arena& arena, Expression& root)
-      : arena_(arena), named_reads_(root), parameter_uses_(root) {}
+  explicit GuardedThunkSearch(Expression& root) : named_reads_(root), parameter_uses_(root) {}
 
   void scan_expression(Expression& expression) {
     check_stack_depth(expression.position);
@@ -106,7 +100,7 @@ class GuardedThunkSearch {
       return;
     }
     if (expression.kind == kIf) return scan_branches(expression);
-    if (!guards_.empty()) mark_thunks(expression);
+    if (!guards_.empty()) mark_awaited_call(expression);
     for (Expression* operand : expression.operands) scan_expression(*operand);
     store_count_ += may_cause_store(expression);
   }
@@ -146,36 +140,15 @@ class GuardedThunkSearch {
     return is_guarded;
   }
 
-  void mark_thunks(Expression& call) {
-    const auto list_overwritten_cells = [&](Expression& procedure) {
-      return parameter_uses_.summarize_procedure(procedure).overwritten_cells;
-    };
-    if (Expression* task_call = find_awaited_call(call)) {
-      Expression& thunk = *task_call->operands.back();
-      task_call->is_guarded = is_isolated_thunk(thunk) &&
-                              is_only_storing_operand(*task_call, &thunk) &&
-                              is_first_guarded_store(list_overwritten_cells(thunk));
-    }
-    for (Expression* thunk : list_called_arguments(call)) {
-      if (!is_isolated_thunk(*thunk) || may_communicate(call) ||
-          may_cause_store(*call.operands[0]) || !is_only_storing_operand(call, thunk))
-        continue;
-      const std::set<CellName> cells = list_overwritten_cells(*thunk);
-      if (!is_first_guarded_store(cells)) continue;
-      // A thunk may repeat the test.
-      const ExpressionBuilder builder(arena_, thunk->position);
-      Expression* thunk_call = builder.make_call(arena_.create(*thunk));
-      const std::set<CellName> read_cells = named_reads_.summarize_evaluation(*thunk_call).cells;
-      if (std::ranges::any_of(cells,
-                              [&](const CellName& cell) { return read_cells.contains(cell); }))
-        continue;
-      // The callee cannot tell a procedure that it only calls from a wrapper.
-      if (!thunk->is_lambda()) *thunk = *builder.make_lambda({}, thunk_call);
-      thunk->is_guarded = true;
-    }
+  void mark_awaited_call(const Expression& expression) {
+    Expression* call = find_awaited_call(expression);
+    if (!call) return;
+    Expression& thunk = *call->operands.back();
+    call->is_guarded =
+        is_isolated_thunk(thunk) && is_only_storing_operand(*call, &thunk) &&
+        is_first_guarded_store(parameter_uses_.summarize_procedure(thunk).overwritten_cells);
   }
 
-  Arena& arena_;
   const NamedReadAnalysis named_reads_;
   const ParameterUseAnalysis parameter_uses_;
   std::vector<Guard> guards_;  ///< The enclosing tests of the current lambda, outermost first.
@@ -184,26 +157,9 @@ class GuardedThunkSearch {
 
 }  // namespace
 
-bool is_isolated_procedure(const Expression& lambda, const std::set<size_t>& called_parameters) {
-  VariableSet parameters;
-  for (const size_t index : called_parameters) parameters.insert(lambda.variables[index]);
-  return !contains_expression(lambda, [&](const Expression& part) {
-    const bool is_box_store = part.kind == kBuiltin && part.builtin->name == "set-box!";
-    return !is_box_store && may_communicate(part, parameters);
-  });
-}
-
-bool contains_store(const Expression& lambda) {
-  return contains_expression(lambda, [](const Expression& part) {
-    return updates_cell(part) || (part.global && part.global->parameter_uses.may_store);
-  });
-}
-
-void mark_guarded_thunks(Arena& arena, Expression& root) {
-  if (contains_expression(root, [](const Expression& part) {
-        return find_awaited_call(part) || !list_called_arguments(part).empty();
-      }))
-    GuardedThunkSearch(arena, root).scan_expression(root);
+void mark_guarded_thunks(Expression& root) {
+  if (contains_expression(root, [](const Expression& part) { return find_awaited_call(part); }))
+    GuardedThunkSearch(root).scan_expression(root);
 }
 
 }  // namespace alate

@@ -49,10 +49,7 @@ bool is_always_builtin(const Expression& expression, bool (*predicate)(std::stri
     return is_always_builtin(*expression.operands[1], predicate) &&
            is_always_builtin(*expression.operands[2], predicate);
   }
-  const BuiltinDefinition* builtin = expression.kind == kBuiltin ? expression.builtin : nullptr;
-  if (expression.kind == kGlobalReference && !expression.global->is_assigned)
-    builtin = expression.global->parameter_uses.aliased_builtin;
-  return builtin && predicate(remove_clause_index(builtin->name));
+  return expression.kind == kBuiltin && predicate(remove_clause_index(expression.builtin->name));
 }
 
 bool is_apply_call(const Expression& expression) {

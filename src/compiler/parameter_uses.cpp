@@ -2,7 +2,6 @@
 
 #include "bytecode/instruction.h"
 #include "compiler/builtin_library.h"
-#include "compiler/guarded_thunks.h"
 #include "compiler/message_reads.h"
 
 namespace alate {
@@ -96,8 +95,6 @@ ParameterSummary summarize_definition(Expression& form, Expression& procedure,
   if (!procedure.is_lambda()) return summary;
   summary.called_parameters = list_called_parameters(procedure);
   summary.task_parameter_objects = list_task_parameter_objects(procedure);
-  summary.is_isolated = is_isolated_procedure(procedure, summary.called_parameters);
-  summary.may_store = contains_store(procedure);
   return summary;
 }
 
@@ -483,10 +480,8 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
                                       SetterValues setter_values) {
   const std::vector<Expression*> definitions = sort_definitions(forms);
   for (Expression* form : definitions) {
-    Expression* value = form->operands[0];
-    form->global->parameter_uses = {
-        .callee_kind = find_result_procedure(value) ? CalleeKind::kKnown : CalleeKind::kValue,
-        .aliased_builtin = value->kind == kBuiltin ? value->builtin : nullptr};
+    form->global->parameter_uses = {find_result_procedure(form->operands[0]) ? CalleeKind::kKnown
+                                                                             : CalleeKind::kValue};
   }
   for (Expression* form : definitions) {
     Expression* procedure = find_result_procedure(form->operands[0]);

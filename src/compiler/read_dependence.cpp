@@ -193,7 +193,6 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
   } else if (calls_setter(expression)) {
     setter_calls_.push_back({&expression, lambda, test});
   } else if (expression.is_lambda()) {
-    if (expression.is_guarded) inner_lambdas_[&expression] = lambda;
     lambda = &expression;
     test = add_node({});
   }

@@ -89,10 +89,6 @@ struct ParameterSummary {
   std::set<size_t> called_parameters;  ///< The indexes of those that it uses only by calling them.
   /// The parameter objects whose values the tasks that it starts store in cells.
   std::set<const GlobalVariable*> task_parameter_objects;
-  bool is_isolated = false;  ///< See guarded_thunks.h.
-  bool may_store = false;
-  /// The built-in that it is another name for, if it is one.
-  const BuiltinDefinition* aliased_builtin = nullptr;
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.

@@ -11,6 +11,23 @@
 (define (set-one!) (set-box! total 1))
 (define (call-with procedure value) (procedure value))
 (define (call-thunk thunk) (thunk))
+(define start-task async)
+(define map-alias parallel-map)
+
+;; Another process adds 100 between the test and `form`. The branch only polls for that.
+(define phase (box 'initial))
+(define-syntax run-after-race
+  (syntax-rules ()
+    ((_ form)
+     (begin
+       (set-box! phase 'initial)
+       (spawn 'n1 (lambda ()
+                    (sleep 0.2)
+                    (unless is-control? (box-add! total 100))
+                    (set-box! phase 'added)))
+       (if (zero? (unbox total))
+           (begin (do () ((eq? (unbox phase) 'added)) (sleep 0.005)) form)
+           (box-add! total 1))))))
 
 ;; Each `body` increments `total`, of which `old` is a read. Returns the names of those that lose an
 ;; update.
@@ -29,6 +46,11 @@
     (argument-of-atomic-form (add-concurrently!) (raise-total! (+ old 1)))
     (async-as-value (add-concurrently!)
                     (await (call-with async (lambda () (set-box! total (+ old 1))))))
+    (async-alias (add-concurrently!) (await (start-task (lambda () (set-box! total (+ old 1))))))
+    (map-alias (add-concurrently!) (map-alias (lambda (step) (set-box! total (+ old step))) '(1)))
+    (guarded-named-task (run-after-race (await (async set-one!))))
+    (guarded-named-argument (run-after-race (call-thunk set-one!)))
+    (guarded-lambda-argument (run-after-race (call-thunk (lambda () (set-box! total 1)))))
     (guarded-literal-in-task (when (zero? (unbox total))
                                (add-concurrently!)
                                (await (async (lambda () (set-box! total 1))))))

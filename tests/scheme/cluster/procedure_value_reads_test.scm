@@ -1,4 +1,4 @@
-;; Stores that depend on a read through a `case-lambda`, a thunk, `async` as a value, or a
+;; Stores that depend on a read through a `case-lambda`, a thunk, `async` through `apply`, or a
 ;; parameter object. Independent stores on those paths succeed, as do `min` and `max`.
 
 (load "tests/scheme/cluster/support.scm")
@@ -11,7 +11,6 @@
 (define (set-seven!) (set! total 7))
 (define (set-in-task!) (await (async (lambda () (set! total 5)))))
 (define (call-thunk thunk) (thunk))
-(define (call-protected thunk) (dynamic-wind list thunk list))
 (define (call-in-order first second) (first) (second))
 (define (call-with procedure argument) (procedure argument))
 (define (return-procedure procedure) procedure)
@@ -70,9 +69,7 @@
                             (loop (max best (+ (car scores) 1)) (cdr scores)))))
                     (iota 20))))
 
-(define start-task async)
 (check-totals
-  (conflict (let ((old total)) (add-100!) (await (start-task (lambda () (set! total old))))))
   (conflict (let ((old total))
               (add-100!)
               (await ((if (odd? old) async spawn) (lambda () (set! total old))))))
@@ -83,7 +80,7 @@
               (add-100!)
               (apply parallel-map arguments)))
   (4 (let ((old total)) (apply parallel-map (list (lambda (x y) (set! total (+ old x y))) '(1) '(2)))))
-  (7 (let ((value 7)) (add-and-read!) (add-100!) (await (start-task (lambda () (set! total value)))))))
+  (7 (let ((value 7)) (add-and-read!) (add-100!) (await (apply async (list (lambda () (set! total value))))))))
 
 (define phase 'waiting)
 (define (add-100-later!)
@@ -103,15 +100,15 @@
 
 (check-totals
   (conflict (run-after-race (await (async (lambda () (set! total 7))))))
-  (conflict (run-after-race (await (async set-seven!))))
-  (conflict (run-after-race (call-thunk set-seven!)))
-  (conflict (run-after-race (call-protected (lambda () (set! total 7)))))
-  (conflict (run-after-race (if (eq? phase 'unset) (set! total 5) (call-thunk set-seven!))))
+  (conflict (run-after-race
+             (if (eq? phase 'unset) (set! total 5) (await (async (lambda () (set! total 7)))))))
   (101 (run-after-race (await (async (lambda () (set! total 101))))))
   (7 (run-after-race (call-thunk (lambda () (when (> total 1) (set! total 7))))))
-  (7 (when (= total 1) (add-100!) (call-thunk set-seven!)))
-  (7 (let ((task (async (lambda () (sleep 0.01) (set! total 5)))))
-       (when (number? total) (await task) (await (async set-seven!)))))
+  (7 (when (= total 1) (await (async (lambda () (set! total 7))))))
+  (7 (when (= total 1) (set-in-task!) (await (async (lambda () (set! total 7))))))
+  (7 (when (= total 1)
+       (await (async (lambda () (set! total 5))))
+       (await (async (lambda () (set! total 7))))))
   (7 (when (= total 1) (call-in-order set-in-task! set-seven!)))
   (7 (when (= total 1) (call-thunk (lambda () (call-thunk set-in-task!) (set! total 7)))))
   (7 (when (= total 1) (await (async set-seven!))))
