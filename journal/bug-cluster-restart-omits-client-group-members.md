@@ -8,7 +8,7 @@
   The table of a server that has kept running replaces those entries, so the restart of one machine brings back no client that has exited.
 - **Cost:** A client with members that exits while every server is down fails the lookups of its groups, until 5 minutes after the servers
   stopped. The servers cannot tell it from one that sleeps. Deleting the files before the start avoids that. A join does not wait for the disk.
-- **Still open:** The omission remains if a machine's file is lost, or lacks the join: every server is killed within 100 ms of it, or loses power
+- **Still open:** The omission remains if the file of every running machine is lost, or lacks the join: every server is killed within 100 ms of it, or loses power
   before the kernel has written the file. Closing that needs a synced write on most machines in each first join, which was not coded.
 - **Tests:** `cluster_restart_omits_client_group_members.py` and `restarted_machine_restores_exited_group_client.py` in `tests/cases/messages`, and
   `RestoredClientFailsLookupsUntilItIsAbandoned`. `LossOfTheSavedClientsHidesNoMember` is an expected failure. Simulated servers save

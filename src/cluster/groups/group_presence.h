@@ -42,6 +42,9 @@ class GroupPresence {
   void set_announced_version(NodeId node, PresenceVersion version) {
     announced_versions_[node] = version;
   }
+  /// Whether `node` has announced its buckets to this node itself.
+  bool has_snapshot(NodeId node) const { return announced_versions_.contains(node); }
+  bool has_entries(NodeId node) const { return buckets_by_node_.contains(node); }
   /// As set_presence(), for a change that a peer has relayed. Such changes can be reordered, so the
   /// highest `version` counts, and none removes a bucket that `node` has announced itself.
   void set_relayed_presence(NodeId node, GroupBucket bucket, bool has_members, uint64_t version);

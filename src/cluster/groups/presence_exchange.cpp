@@ -19,6 +19,8 @@ constexpr std::string_view kRelayMethod = "groups.relay_presence";
 /// The request is a node, whether it is a client, a bucket, whether it has members, and a version.
 /// The reply is the id of the server.
 constexpr std::string_view kChangeMethod = "groups.change_presence";
+/// The request has restored clients, in the format of the reply to kExportMethod.
+constexpr std::string_view kRestoreMethod = "groups.restore_presence";
 
 }  // namespace
 
@@ -31,7 +33,11 @@ PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& members
       presence_(presence),
       on_client_(std::move(on_client)) {
   requests.register_method(Bytes(kExportMethod), [this](ReplyAddress address, ByteView) {
-    requests_.send_reply(address, export_table(/*has_servers=*/true));
+    requests_.send_reply(address, export_table([](NodeId) { return true; }));
+  });
+  requests.register_method(Bytes(kRestoreMethod), [this](ReplyAddress address, ByteView table) {
+    for (const NodeId client : merge_table(table, {}, /*is_restored=*/true)) on_client_(client);
+    requests_.send_reply(address, {});
   });
   requests.register_method(Bytes(kRelayMethod),
                            std::bind_front(&PresenceExchange::handle_relay_request, this));
@@ -41,12 +47,9 @@ PresenceExchange::PresenceExchange(Endpoint& endpoint, const Membership& members
   });
 }
 
-Bytes PresenceExchange::export_table(bool has_servers) const {
+Bytes PresenceExchange::export_table(const std::function<bool(NodeId)>& is_selected) const {
   Bytes table;
   ByteWriter writer(table);
-  const auto is_selected = [&](NodeId node) {
-    return has_servers || is_client_node(membership_, node);
-  };
   for (const auto& [node, buckets] : presence_.list_entries(is_selected)) {
     const auto silence_seconds =
         static_cast<uint32_t>(presence_.get_silence_duration(node) / std::chrono::seconds(1));
@@ -56,7 +59,7 @@ Bytes PresenceExchange::export_table(bool has_servers) const {
   return table;
 }
 
-std::vector<NodeId> PresenceExchange::merge_table(ByteView table, Duration age) {
+std::vector<NodeId> PresenceExchange::merge_table(ByteView table, Duration age, bool is_restored) {
   std::vector<NodeId> clients;
   for (ByteReader reader(table); !reader.is_at_end();) {
     const auto node = reader.read_fixed<NodeId>();
@@ -64,16 +67,25 @@ std::vector<NodeId> PresenceExchange::merge_table(ByteView table, Duration age) 
     const std::chrono::seconds silence_duration(reader.read_fixed<uint32_t>());
     const auto buckets = read_fixed_list<GroupBucket>(reader);
     if (node == endpoint_.get_node_id() || endpoint_.has_exited(node)) continue;
-    for (const GroupBucket bucket : buckets) presence_.set_presence(node, bucket, true);
+    if (is_restored && (presence_.has_snapshot(node) || membership_.has_client_exited(node)))
+      continue;
+    // An older file must not make the entries of a newer one expire early.
+    const bool has_later_contact = presence_.has_entries(node) &&
+                                   presence_.get_silence_duration(node) < silence_duration + age;
+    for (const GroupBucket bucket : buckets) {
+      presence_.set_presence(node, bucket, true);
+      if (!is_restored) unshared_entries_.erase({node, bucket});
+    }
     if (!is_client) continue;
-    presence_.import_silence_duration(node, silence_duration + age);
+    if (!has_later_contact) presence_.import_silence_duration(node, silence_duration + age);
     clients.push_back(node);
   }
   return clients;
 }
 
 Bytes PresenceExchange::export_clients() const {
-  const Bytes table = export_table(/*has_servers=*/false);
+  const Bytes table =
+      export_table([this](NodeId node) { return is_client_node(membership_, node); });
   if (table.empty()) return {};
   std::vector<NodeId> servers;
   for (const Member* server : membership_.get_servers()) servers.push_back(server->id);
@@ -86,7 +98,29 @@ Bytes PresenceExchange::export_clients() const {
 void PresenceExchange::restore_clients(ByteView snapshot, Duration age) {
   ByteReader reader(snapshot);
   former_servers_ = read_fixed_list<NodeId>(reader);
-  restored_clients_ = merge_table(reader.get_remaining(), age);
+  restored_clients_ = merge_table(reader.get_remaining(), age, /*is_restored=*/true);
+  for (const auto& [client, buckets] : presence_.list_entries([](NodeId) { return true; })) {
+    for (const GroupBucket bucket : buckets) unshared_entries_.emplace(client, bucket);
+  }
+}
+
+void PresenceExchange::share_restored_clients(NodeId peer) {
+  if (unshared_entries_.empty() || is_importing_ ||
+      membership_.get_join_state() != JoinState::kJoined || peer == endpoint_.get_node_id() ||
+      is_client_node(membership_, peer) || membership_.is_down(peer) ||
+      !informed_servers_.insert(peer).second) {
+    return;
+  }
+  const Bytes table = export_table([this](NodeId node) {
+    const auto entry = unshared_entries_.lower_bound({node, 0});
+    return entry != unshared_entries_.end() && entry->first == node;
+  });
+  if (table.empty()) return unshared_entries_.clear();
+  requests_.send_request(peer, kRestoreMethod, table, [this, peer](std::optional<ByteView> reply) {
+    if (reply) return;
+    informed_servers_.erase(peer);
+    share_restored_clients(peer);
+  });
 }
 
 void PresenceExchange::handle_live_server(NodeId server) {
@@ -98,6 +132,7 @@ void PresenceExchange::handle_live_server(NodeId server) {
 /// They may have left their groups or exited while this server's machine was down.
 void PresenceExchange::discard_restored_clients() {
   former_servers_.clear();
+  unshared_entries_.clear();
   for (const NodeId client : std::exchange(restored_clients_, {})) {
     if (!endpoint_.has_received_from(client)) presence_.clear_presence(client);
   }
@@ -115,6 +150,10 @@ void PresenceExchange::apply_change(ByteView change) {
 }
 
 void PresenceExchange::import_table() {
+  // The admission of this server has delivered the exits that it missed.
+  for (const NodeId client : restored_clients_) {
+    if (membership_.has_client_exited(client)) presence_.clear_presence(client);
+  }
   const Member* oldest = nullptr;
   for (const Member* server : membership_.get_servers()) {
     if (server->id != endpoint_.get_node_id() && !membership_.is_down(server->id) &&
@@ -127,7 +166,8 @@ void PresenceExchange::import_table() {
     if (!reply) return import_table();
     is_importing_ = false;
     if (std::ranges::count(former_servers_, source) > 0) discard_restored_clients();
-    for (const NodeId client : merge_table(*reply, {})) on_client_(client);
+    for (const NodeId client : merge_table(*reply, {}, /*is_restored=*/false)) on_client_(client);
+    for (const Member* server : membership_.get_servers()) share_restored_clients(server->id);
   };
   requests_.send_request(oldest->id, kExportMethod, {}, handle_reply);
 }

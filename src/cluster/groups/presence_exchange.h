@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <set>
+#include <utility>
 
 #include "cluster/groups/group_presence.h"
 #include "cluster/request_service.h"
@@ -29,6 +30,9 @@ class PresenceExchange {
   /// that time is still running, its table replaces those entries. Throws DecodeError.
   void restore_clients(ByteView snapshot, Duration age);
   void handle_live_server(NodeId server);
+  /// If `peer` is a server, sends it the restored clients that the imported table lacked. Its
+  /// machine may have been down when they joined their groups.
+  void share_restored_clients(NodeId peer);
 
   /// Asks every reachable peer to tell the unreachable servers whether this node has members in
   /// `bucket`. Calls `on_done` when each has done so or failed, or at once if there is nothing to
@@ -39,9 +43,10 @@ class PresenceExchange {
   TimerId schedule_client_probes();
 
  private:
-  Bytes export_table(bool has_servers) const;
-  /// Returns the clients in `table`, which was exported `age` ago.
-  std::vector<NodeId> merge_table(ByteView table, Duration age);
+  Bytes export_table(const std::function<bool(NodeId)>& is_selected) const;
+  /// Returns the clients in `table`, which was exported `age` ago. If `is_restored`, it is from a
+  /// file, and a client's own snapshot or exit takes precedence.
+  std::vector<NodeId> merge_table(ByteView table, Duration age, bool is_restored);
   void discard_restored_clients();
   void apply_change(ByteView change);
   void send_requests(const std::vector<NodeId>& nodes, std::string_view method, ByteView request,
@@ -56,6 +61,8 @@ class PresenceExchange {
   std::set<GroupBucket> relayed_buckets_;  // Those whose last relayed change was a join.
   std::vector<NodeId> restored_clients_;
   std::vector<NodeId> former_servers_;  // Those that were live when they were exported.
+  std::set<std::pair<NodeId, GroupBucket>> unshared_entries_;  // Restored, and not imported.
+  std::set<NodeId> informed_servers_;  // Those that were sent `unshared_entries_`.
   Instant next_probe_time_;
   uint64_t last_version_ = 0;
   bool is_importing_ = false;

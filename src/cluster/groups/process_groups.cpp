@@ -517,7 +517,8 @@ void ProcessGroups::handle_peer_exit(NodeId peer) {
   informed_servers_.erase(peer);
 }
 
-void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
+void ProcessGroups::handle_peer_reachable(NodeId peer) {
+  exchange_.share_restored_clients(peer);
   if (presence_version_ > 0) endpoint_.request_flush(ServiceId::kGroups);
 }
 

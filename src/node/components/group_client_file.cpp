@@ -1,5 +1,7 @@
 #include "node/components/group_client_file.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <fstream>
 #include <iterator>
@@ -21,6 +23,8 @@ constexpr Duration kRefreshInterval = 10s;
 
 int64_t get_unix_seconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
 
+uint64_t compute_checksum(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
 void write_snapshot(const std::filesystem::path& path, const std::string& server_name,
                     const Bytes& snapshot) try {
   if (snapshot.empty()) {
@@ -28,7 +32,8 @@ void write_snapshot(const std::filesystem::path& path, const std::string& server
     return;
   }
   const std::string temporary_path = path.string() + '.' + server_name + ".new";
-  write_private_file(temporary_path, encode_fields(get_unix_seconds()) + snapshot);
+  const Bytes content = encode_fields(get_unix_seconds()) + snapshot;
+  write_private_file(temporary_path, encode_fields(compute_checksum(content)) + content);
   std::filesystem::rename(temporary_path, path);
 } catch (const std::exception& error) {
   log_info("group_clients_not_saved", {{"reason", error.what()}});
@@ -48,6 +53,9 @@ void GroupClientFile::restore_clients() try {
   if (!file) return;
   const Bytes content(std::istreambuf_iterator<char>(file), {});
   ByteReader reader(content);
+  const auto checksum = reader.read_fixed<uint64_t>();
+  if (checksum != compute_checksum(ByteView(content).substr(sizeof(checksum))))
+    throw DecodeError("the checksum does not match");
   const auto save_time = reader.read_fixed<int64_t>();
   const int64_t now = get_unix_seconds();
   if (save_time <= now - kAbandonmentTimeout / 1s) return;

@@ -10,8 +10,8 @@ namespace alate {
 
 /// Saves in which groups each client has members, because clients outlive a restart of every
 /// server. The first live server of a store writes the file, and each one reads it at its start.
-/// A join does not wait for the write. The file is the Unix time, and the result of
-/// PresenceExchange::export_clients().
+/// A join does not wait for the write. The file is the XXH3 checksum of the rest, the Unix time,
+/// and the result of PresenceExchange::export_clients().
 class GroupClientFile {
  public:
   /// Restores the clients in the file `path`, unless it is missing, damaged or too old.
