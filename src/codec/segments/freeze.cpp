@@ -231,6 +231,13 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
   GraphCopy copy(make_freeze_policy(kind));
+  // A procedure that was received as a snapshot could otherwise still become outdated in a cell.
+  const SegmentInstance* source = SegmentInstance::find_containing(value);
+  const SegmentFilter is_source = [source](const auto& segment) { return &segment == source; };
+  if (kind == SegmentKind::kFrozen && source != nullptr &&
+      source->get_kind() == SegmentKind::kSnapshot && value.is_closure() &&
+      !ClosureRef(value).get_environment().is_false())
+    copy.set_copy_filter(&is_source);
   return freeze_with_copy(heap, copy, value, kind, subject);
 }
 
