@@ -64,6 +64,17 @@ bool points_into_cell_chain(Value value) {
   return segment != nullptr && is_in_cell_chain(*segment);
 }
 
+/// Whether `graph` keeps all of an earlier content, as a `cons` onto it does.
+bool reuses_whole_content(const FlatGraph& graph) {
+  bool is_found = false;
+  scan_slots(graph.words, [&](Value slot) {
+    if (is_found || !points_into_cell_chain(slot)) return;
+    const SegmentInstance& segment = *SegmentInstance::find_containing(slot);
+    is_found = !segment.get_primary().is_content_part && slot == segment.get_first_object();
+  });
+  return is_found;
+}
+
 class CaptureSplitter {
  public:
   CaptureSplitter(const FlatGraph& graph, std::vector<Value>& storage)
@@ -82,17 +93,17 @@ class CaptureSplitter {
     return segments_.empty() ? graph_ : copy_remainder();
   }
 
-  FlatGraph split_content(std::string_view subject, uint32_t cell_segment_count) {
+  FlatGraph split_content(std::string_view subject, uint32_t cell_segment_count,
+                          bool splits_links) {
     // The parts that extend an earlier content, such as a history, usually outlive the others.
-    const bool is_in_chain = cell_segment_count != 0;
     splits_all_children_ = cell_segment_count >= kMinSplitPathCount && has_direct_link(graph_.root);
     const bool has_links =
-        is_in_chain && try_freeze_parts(subject, cell_segment_count, PartSelection::kLinks);
+        splits_links && try_freeze_parts(subject, cell_segment_count, PartSelection::kLinks);
     const bool has_parts =
         try_freeze_parts(subject, cell_segment_count + has_links,
-                         is_in_chain ? PartSelection::kAll : PartSelection::kData);
+                         splits_links ? PartSelection::kAll : PartSelection::kData);
     const bool has_large_links =
-        is_in_chain && !has_links &&
+        splits_links && !has_links &&
         try_freeze_parts(subject, cell_segment_count + has_parts, PartSelection::kDirectLinks);
     return has_links || has_parts || has_large_links ? copy_remainder() : graph_;
   }
@@ -186,6 +197,7 @@ class CaptureSplitter {
     if (words_.empty()) return false;
     SegmentInstance& segment = SegmentInstance::create(words_, SegmentKind::kCellContent, subject);
     segment.has_identity = true;
+    segment.is_content_part = true;
     segment.reached_cell_segment_count = cell_segment_count;
     for (const size_t index : copied_indexes_)
       replacements_[index] = resolve_offset(replacements_[index], segment.get_base());
@@ -303,13 +315,16 @@ FlatGraph split_capture(const FlatGraph& graph, std::vector<SourceIdentity>& ide
 FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
                         uint32_t cell_segment_count, std::vector<Value>& storage) {
   if (graph.words.empty()) return graph;
-  const size_t min_size = cell_segment_count != 0 ? kMinSplitChainSize : kMinReferencedSize;
+  // If no part is replaced, more segments per store would only reach the limits of a bundle sooner.
+  const bool splits_links = cell_segment_count >= kMinSplitPathCount ||
+                            (cell_segment_count != 0 && !reuses_whole_content(graph));
+  const size_t min_size = splits_links ? kMinSplitChainSize : kMinReferencedSize;
   bool needs_split =
       graph.words.size_bytes() >= min_size || cell_segment_count >= kMinSplitPathCount;
   if (!needs_split)
     scan_slots(graph.words, [&](Value slot) { needs_split |= points_to_large_segment(slot); });
   if (!needs_split || graph.words.size_bytes() > kMaxContentSize) return graph;
-  return CaptureSplitter(graph, storage).split_content(subject, cell_segment_count);
+  return CaptureSplitter(graph, storage).split_content(subject, cell_segment_count, splits_links);
 }
 
 }  // namespace alate

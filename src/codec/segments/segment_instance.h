@@ -152,6 +152,8 @@ class alignas(16) SegmentInstance final : public Segment {
   const Instant creation_time = Clock::now();
   /// Whether the hash covers `id`, so that no node takes equal segments for one object.
   bool has_identity = false;
+  /// Whether split_content on this node has separated it from the root of a cell's content.
+  bool is_content_part = false;
   /// Whether the objects are in the order of a FlatGraph, which the compact encoding needs.
   bool is_in_traversal_order = true;
   /// For the primary; see codec/wire/segment_bundle.h.
