@@ -53,6 +53,10 @@ class Namespace {
   size_t get_retained_bytes() const { return retained_bytes_; }
 
   bool has_migrated() const { return has_migrated_; }
+  /// Whether `code`, which has no CodeLinkage to this namespace, may still have been compiled here.
+  bool may_have_lost_linkage(const Code& code) const {
+    return has_migrated_ || redefinitions_.has_discarded_code(code);
+  }
   bool needs_replay() const { return needs_replay_; }
   void finish_replay(BindingTable bindings);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "codec/wire/code_blob.h"
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
 #include "compiler/exit_guards.h"
@@ -14,6 +15,14 @@ namespace {
 
 constexpr size_t kMaxRecentBytes = size_t{16} << 20;
 
+/// Adds the blob hashes of `code` and its nested lambdas, if they have been sent.
+void add_sent_hashes(const Code& code, std::set<ContentHash>& hashes) {
+  const NodeBlob* blob = find_code_blob(code);
+  if (blob != nullptr && !code.get_definition().global_names.empty())
+    hashes.insert(blob->get_hash());
+  for (const Code* child : code.get_definition().children) add_sent_hashes(*child, hashes);
+}
+
 }  // namespace
 
 void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
@@ -23,6 +32,15 @@ void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
   expansion = defined_variable || may_have_dependent_update(form) ? clone_expression(*arena, form)
                                                                   : nullptr;
   dependent_updates = expansion ? find_dependent_updates() : std::vector<bool>();
+}
+
+bool RedefinitionTracker::FormSource::needs_new_check() const {
+  const std::vector<bool> decisions = find_dependent_updates();
+  for (size_t index = 0; index < decisions.size(); ++index) {
+    if (decisions[index] && (index >= dependent_updates.size() || !dependent_updates[index]))
+      return true;
+  }
+  return false;
 }
 
 std::vector<bool> RedefinitionTracker::FormSource::find_dependent_updates() const {
@@ -79,9 +97,17 @@ void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value pr
     older_sources_.push_back(std::move(recent_sources_.front()));
   }
   std::erase_if(older_sources_,
-                [codes = list_closure_codes(bindings, programs)](const FormSource& source) {
-                  return !contains_any_code(Code::from_value(source.code.get_value()), codes);
+                [this, codes = list_closure_codes(bindings, programs)](const FormSource& source) {
+                  const Code& code = Code::from_value(source.code.get_value());
+                  if (contains_any_code(code, codes)) return false;
+                  add_sent_hashes(code, discarded_code_hashes_);
+                  return true;
                 });
+}
+
+bool RedefinitionTracker::has_discarded_code(const Code& code) const {
+  const NodeBlob* blob = find_code_blob(code);
+  return blob != nullptr && discarded_code_hashes_.contains(blob->get_hash());
 }
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
@@ -105,8 +131,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_affected
   for (std::vector<Denotation> pending = resummarized; !pending.empty();) {
     for (FormSource* source : list_users(std::exchange(pending, {}))) {
       if (!source->expansion || !visited.insert(source).second) continue;
-      if (source->stores_literal || source->find_dependent_updates() != source->dependent_updates)
-        stores.push_back(source);
+      if (source->stores_literal || source->needs_new_check()) stores.push_back(source);
       const auto entry = definitions_.find(source->defined_variable);
       if (entry == definitions_.end() || &entry->second != source) continue;
       const Denotation variable = source->defined_variable;

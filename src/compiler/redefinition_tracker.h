@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/content_hash.h"
 #include "compiler/binding_table.h"
 #include "compiler/definition_context.h"
 
@@ -44,6 +45,9 @@ class RedefinitionTracker {
     }
     /// Returns the value of `dependent_updates` for the present summaries. Needs `expansion`.
     std::vector<bool> find_dependent_updates() const;
+    /// Whether they make one of its atomic updates a checked store. The reverse change is ignored,
+    /// because the definition that it depends on may never run.
+    bool needs_new_check() const;
     /// Call it before `form`, the result of `expand_form`, is compiled.
     void record_expansion(const Expression& form);
   };
@@ -55,6 +59,8 @@ class RedefinitionTracker {
   void add_source(FormSource source);
   /// Once the sources are large, forgets the older ones that have no closures.
   void discard_unused_sources(BindingTable bindings, Value programs);
+  /// Whether `code` is identical to a lambda of such a source that had been sent.
+  bool has_discarded_code(const Code& code) const;
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
@@ -76,6 +82,7 @@ class RedefinitionTracker {
   std::deque<FormSource> recent_sources_;
   size_t recent_bytes_ = 0;
   std::vector<FormSource> older_sources_;  ///< Each had closures when it was last examined.
+  std::set<ContentHash> discarded_code_hashes_;
 };
 
 }  // namespace alate

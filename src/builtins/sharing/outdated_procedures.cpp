@@ -126,8 +126,9 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
   const ProcessTopLevel top_level(call);
   const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
   const bool is_linked = linkage != nullptr && linkage->namespace_id == top_level.get_id();
-  // Code that was compiled before a migration has only the names.
-  if (!is_linked && !top_level.get_namespace().has_migrated()) return kFalse;
+  // Code that was compiled before a migration, or was freed and received again, has only the names.
+  if (!is_linked && !top_level.get_namespace().may_have_lost_linkage(environment.get_code()))
+    return kFalse;
   const BoundObject& target = cell.resolve_moves();
   const bool is_own_cell =
       (!target.is_proxy() &&

@@ -79,7 +79,7 @@ bool may_be_own_code(CallContext& call, Value code) {
   if (!Code::matches(code)) throw_type_error("code", code);
   const ProcessTopLevel top_level(call);
   const CodeLinkage* linkage = CodeLinkage::find_attached(Code::from_value(code));
-  return top_level.get_namespace().has_migrated() ||
+  return top_level.get_namespace().may_have_lost_linkage(Code::from_value(code)) ||
          (linkage != nullptr && linkage->namespace_id == top_level.get_id());
 }
 
