@@ -8,4 +8,5 @@
   `bug-lost-update-through-untracked-paths.md`. A test is still followed into an awaited `lambda`, if it and its branch call only built-ins.
 - **Cost:** `guarded-named-task`, `guarded-named-argument` and `guarded-lambda-argument` are paths of the expected failure `lost_update_through_untracked_paths`.
   They left `procedure_value_reads_test.scm`, as did a check that expected the overwrite of `guarded-setter-value` as the right result.
-- **Tests:** `redefined_callee_receives_wrapped_thunk`, `redefined_callee_rejects_awaited_store`.
+- **Tests:** `redefined_callee_receives_wrapped_thunk`, `redefined_callee_rejects_awaited_store`. Together they cover the tester's find
+  `guarded_thunk_rejects_store_after_redefinition`, which has the same cause.

@@ -1,6 +1,6 @@
 # `migrate!` returned although a draining node had refused the process
 
-- **Found by:** The lead developer, a model, in a review.
+- **Found by:** A model developer, in a review.
 - **Symptom:** `migrate!` to a draining node returned, and the process was still on its old node.
 - **Cause:** The source answered a refusal as a success.
 - **Fix:** It raises a node-down error with the outcome `not-applied`. See [the earlier

@@ -1,6 +1,6 @@
 # A remote `box-update!` gets a copy of an element of another cell (open)
 
-- **Found by:** The developer of [a memory fix](bug-remote-update-retains-whole-source-content.md), as its cost.
+- **Found by:** The model developer of [a memory fix](bug-remote-update-retains-whole-source-content.md), as its cost.
 - **Symptom:** A process reads an element from one cell, and it is stored in another. An update of the second does not find it by `eq?`.
 - **Cause:** Only the segments in replies are recorded as common to the caller and the cell. A reference to every segment is what the memory fix removed.
 - **Failed attempt (5be86c76):** The segments in a store were recorded too. That passed the case, though not if another node stored the element, but

@@ -1,6 +1,6 @@
 # Replaced parts broke the identity of the others in remote reads
 
-- **Found by:** The developer of [a transfer fix](bug-remote-read-transfers-replaced-contents.md), as its cost.
+- **Found by:** The model developer of [a transfer fix](bug-remote-read-transfers-replaced-contents.md), as its cost.
 - **Symptom:** Each store replaced a curve of 24 KB and consed an element. After 32 stores, an element of one read was not in the next.
 - **Cause:** The new pair of the history shared a segment with the curve, so the chain was mostly unreachable, and was merged.
 - **Fix:** A store of 1 KB or more that reuses an earlier content is split. The parts that point to that content get a segment of their own, whatever their size.

@@ -1,6 +1,6 @@
 # Split stores reached the limit on identity early
 
-- **Found by:** The developer who [restored the limits of bundles](bug-larger-bundles-exceed-memory-of-receiver.md).
+- **Found by:** The model developer who [restored the limits of bundles](bug-larger-bundles-exceed-memory-of-receiver.md).
 - **Symptom:** A list lost its identity in remote reads before 1,500 stores that each consed two elements of 1 KB in all. 3,000 had worked.
 - **Cause:** [Such a store was split](bug-replaced-parts-break-identity-in-remote-reads.md) into three segments, all of which count toward the limit.
 - **Fix:** A store that keeps all of an earlier content replaces nothing, so its links are not split off.

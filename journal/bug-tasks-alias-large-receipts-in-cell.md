@@ -1,6 +1,6 @@
 # The receipts that tasks store in a cell become one object (open)
 
-- **Found by:** The developer of [a memory fix](bug-progress-counter-copies-receipt-per-worker.md), as its cost.
+- **Found by:** The model developer of [a memory fix](bug-progress-counter-copies-receipt-per-worker.md), as its cost.
 - **Symptom:** The tasks of two processes each store their copy of a vector of 4 MB. The cell has one object twice.
 - **Cause:** Every task has the low limits that suit one that only adds to a counter.
 - **Failed attempt (83103e0b):** A search of the captured code for a store other than atomic arithmetic gave such a task limits that grew with the memory share.

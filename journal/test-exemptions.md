@@ -90,4 +90,4 @@ A model that had written none of these changes reviewed them.
 | `group_lookup_fails_after_crash_of_second_machine` | No. Its fix was reverted. | The assertions are the same, but it is an expected failure and a known issue. |
 | `kill_after_crash_ends_parent_job_as_done` | New, with 3 rounds where the tester's had 8. | It is less likely to hit the race. It failed on bcb4f0f2 in the one run tried. |
 | `put_fails_after_client_sleep`, `fake_job_host.h`, `job_restarts_only_when_stalled` | Neither: a wrapped line, a changed interface and four more jobs. | Yes. The last is stricter. |
-| `outdated_procedures_test.scm` | No. 7bd89d83 reverted the check of spawned processes. | **No:** it now checks a task. The expected failure `redefinition_misses_spawn_with_remote_box` covers the spawn. |
+| `outdated_procedures_test.scm` | No. 7bd89d83 reverted the check of spawned processes. | **No:** it now checks a task. The case `redefinition_misses_spawn_with_remote_box` covers the spawn, and passes since [a later fix](bug-redefinition-misses-spawn-with-remote-box.md). |
