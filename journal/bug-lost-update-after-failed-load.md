@@ -7,4 +7,4 @@
 - **Cost:** A checked store stays checked until its own procedure is defined again, as before the earlier fix. A form that is compiled after the failed `load`, also because
   another of its stores needs a check, still uses the summaries of the definitions that did not run.
 - **Still open:** So the case loses its updates if `accrue!` is defined after the `load`, as it did before the earlier fix. No fix was attempted.
-- **Test:** `lost_update_after_failed_load`.
+- **Test:** `lost_update_after_failed_load`; `lost_update_entered_after_failed_load` is an expected failure.
