@@ -72,6 +72,20 @@ Without a mutation no seed fails.
 | 7081e4d3 | It only adds a test. | |
 | 7ee2483e | Wrong: it missed the outages since the last sample. | Yes: it adds only outages that are in effect. |
 
+## Tests that changed since a1f25c63
+
+Two models that had written none of these changes reviewed them, up to 0019dcc5.
+
+| Change | Was the old test wrong or outdated? | Is the new one as strict? |
+| --- | --- | --- |
+| `group_workload.cpp`: an even split excuses a lookup | Wrong: it required a join on one side and a lookup on the other to succeed, which forces an omitted member. | No: it also excuses a lookup when that half has crashed, as the manual now does. |
+| `outage_history.cpp`, `cell_history.cpp`, the router check | Too lax | Stricter |
+| `lost_update_through_untracked_paths` | Its fixed paths moved to a passing case. | Yes |
+| `procedure_value_reads_test.scm`, which is newer than a1f25c63 | No: it lost the assertions of rules that were undone. | No: those paths are expected failures again. |
+
+One run of `kill-router` and, 0.6 s later, `kill-machine` on another of three machines had three "no quorum" errors that the checker did not excuse. The killed
+router's catalog member had not been promoted again, so two voters were missing. The checker records no machine for that fault. It is unchanged, and CI does not run that pair.
+
 ## Tests that changed since bcb4f0f2
 
 A model that had written none of these changes reviewed them.
