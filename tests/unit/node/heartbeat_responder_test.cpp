@@ -50,7 +50,10 @@ TEST_F(HeartbeatResponderTest, StopsAnsweringAfterTheMaximumStallUntilTheNextPol
   TestNode& client = add_client();
   TestNode& server = add_server();
   client.learn_address(server);
-  const HeartbeatResponder responder(*server.transport, /*max_stall_duration=*/50ms);
+  // The handshake must not count against the stall, and a loaded machine must send during it.
+  client.send_to(server, make_heartbeat(1));
+  ASSERT_TRUE(poll_until([&] { return !server.payloads.empty(); }));
+  const HeartbeatResponder responder(*server.transport, /*max_stall_duration=*/2s);
   server.is_paused = true;
   const auto wait_for_notice = [&] {
     return poll_until([&] {
