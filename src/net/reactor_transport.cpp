@@ -96,6 +96,14 @@ void ReactorTransport::flush_frames() {
   }
 }
 
+void ReactorTransport::flush_frames_synchronously() {
+  {
+    const std::lock_guard lock(mutex_);
+    transmit_submitted_frames();
+  }
+  flush_frames();
+}
+
 void ReactorTransport::receive_from_router(const RoutedFrame& frame) {
   if (frame.destination != node_id_ && frame.destination != kNoNode) return;
   if (frame.kind == RoutedKind::kNextBatch) {

@@ -20,6 +20,7 @@ class ReactorTransport : public Transport {
   void send_frame(NodeId destination, TransportLane lane, ByteView payload, ByteView payload_suffix,
                   bool is_deferrable) final;
   void flush_frames() final;
+  void flush_frames_synchronously() final;
   bool poll(Duration timeout, TransportHandler& handler) final;
   std::optional<Instant> peek_frames(const std::function<void(const ReceivedFrame&)>& visit) final;
   void interrupt_poll() final { reactor_.interrupt_wait(); }

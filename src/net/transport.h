@@ -99,6 +99,8 @@ class Transport {
   /// atomic load when nothing is queued, and otherwise up to one system call per connection. If
   /// another thread is doing I/O, that thread transmits them instead.
   virtual void flush_frames() = 0;
+  /// Like flush_frames(), but waits for a thread that is doing I/O, so the OS process may then end.
+  virtual void flush_frames_synchronously() = 0;
 
   /// Flushes, waits up to `timeout` for an event or interrupt_poll(), and reports the events.
   /// Returns whether there were any; it may return early with none. A zero timeout never blocks.

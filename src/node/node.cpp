@@ -149,9 +149,11 @@ void Node::stop() {
 }
 
 void Node::announce_exit() {
-  const NodeLock lock;
-  get_endpoint().announce_exit();
-  event_loop_->get_transport().flush_frames();
+  {
+    const NodeLock lock;
+    get_endpoint().announce_exit();
+  }
+  event_loop_->get_transport().flush_frames_synchronously();
 }
 
 void Node::wait_for_acknowledgements() {

@@ -60,7 +60,9 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
     ByteReader context_reader(context);
     return matches(read_owner_id(context_reader));
   });
-  if (round == KillRound::kRelease) end_kill_command(address.node);
+  // An interrupted command continues while it exits, so a round may follow its exit notice.
+  if (round == KillRound::kRelease || get_runtime().owners.is_killed_client(address.node))
+    end_kill_command(address.node);
 
   std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
   std::erase_if(peers, [&](NodeId peer) {

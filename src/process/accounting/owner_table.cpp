@@ -147,6 +147,11 @@ void OwnerTable::record_killed_client(NodeId client) {
   killed_client_expiries_[client] = Clock::now() + kKilledClientRetention;
 }
 
+bool OwnerTable::is_killed_client(NodeId client) {
+  const std::lock_guard guard(mutex_);
+  return killed_client_expiries_.contains(client);
+}
+
 void OwnerTable::add_fence(const Fence& fence) {
   const std::lock_guard guard(mutex_);
   fences_.insert(fence);

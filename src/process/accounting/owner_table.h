@@ -28,6 +28,7 @@ class OwnerTable {
   std::shared_ptr<Account> obtain_account(const OwnerId& id);
   /// For some minutes, new owners with this `client` are born killed.
   void record_killed_client(NodeId client);
+  bool is_killed_client(NodeId client);
   /// New owners that match `fence` are born killed, until remove_fence() has been called as often.
   void add_fence(const Fence& fence);
   void remove_fence(const Fence& fence);
