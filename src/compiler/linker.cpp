@@ -95,6 +95,8 @@ class Namespace::Linker {
     for (const Expression* form : forms) {
       analyze_expression(*form, forms.size() > 1);
       if (form->kind != kGlobalDefinition) continue;
+      if (!names_.replay_ && has_value(*form->global))
+        names_.pending_summaries_.save_summaries(*form->global);
       Expression& value = *form->operands[0];
       const NamedReadAnalysis named_reads(value);
       form->global->call_reads = named_reads.summarize_call(value);
@@ -110,8 +112,11 @@ class Namespace::Linker {
     }
     summarize_exits(forms);
     names_.setter_values_ = summarize_parameter_uses(forms, names_.setter_values_);
-    const Value replacements = recompile_dependents(
-        context.get_replaced_variables(), list_changed_summaries(old_summaries), state.programs);
+    std::vector<Denotation> resummarized = list_changed_summaries(old_summaries);
+    std::ranges::copy(names_.pending_summaries_.changed_variables,
+                      std::back_inserter(resummarized));
+    const Value replacements =
+        recompile_dependents(context.get_replaced_variables(), resummarized, state.programs);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
@@ -139,6 +144,11 @@ class Namespace::Linker {
   void commit_changes(TopLevelContext& context) {
     context.commit_bindings();
     names_.stale_expansion_variables_.clear();
+    names_.pending_summaries_.changed_variables.clear();
+  }
+
+  bool has_value(GlobalVariable& variable) {
+    return variable.binding_index && get_binding(variable).get_content() != kUnbound;
   }
 
   /// In a replay, returns the code that the existing closures of a form have. Otherwise #f.

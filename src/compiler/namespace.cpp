@@ -179,6 +179,7 @@ void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t bindin
     value = make_variable_cell(heap, variable ? variable->name : "", value);
   binding.set_content(heap, value);
   pending_definitions_.extract(binding_index);
+  pending_summaries_.record_definition(variable);
 }
 
 bool Namespace::may_update_environments(BindingTable bindings,
@@ -217,6 +218,7 @@ std::string_view Namespace::get_variable_name(size_t binding_index) const {
 
 void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
   libraries_.roll_back_changes();
+  pending_summaries_.restore_summaries();
   const auto get_content = [&](const GlobalVariable& variable) {
     return variable.binding_index
                ? bindings.get_binding(heap, *variable.binding_index).get_content()

@@ -3,6 +3,7 @@
 #include "compiler/binding_table.h"
 #include "compiler/expression.h"
 #include "compiler/libraries.h"
+#include "compiler/pending_summaries.h"
 #include "compiler/redefinition_tracker.h"
 
 namespace alate {
@@ -75,7 +76,7 @@ class Namespace {
 
   /// Gives the exports of each library version whose body did not finish their previous values.
   /// The next compilation expands the procedures again that have used its macros.
-  /// No library body may be running.
+  /// It also undoes the summaries of definitions that did not run. No file may be running.
   void restore_failed_exports(Heap& heap, BindingTable bindings);
 
   /// Whether the process may refer to a bound copy; see bound_copies.h.
@@ -100,6 +101,7 @@ class Namespace {
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
   RedefinitionTracker redefinitions_;
+  PendingSummaries pending_summaries_;
   /// What the compilations that loaded a library have replaced since restore_failed_exports. They
   /// expanded the users of these variables again.
   std::set<Denotation> import_replaced_variables_;

@@ -91,20 +91,24 @@ struct ParameterSummary {
   std::set<const GlobalVariable*> task_parameter_objects;
 };
 
+/// Describes the latest definition of a top-level variable.
+struct DefinitionSummaries {
+  ReadSummary call_reads{.has_unknown_callee = true};
+  ReadSummary result_reads{.has_unknown_callee = true};   ///< For the result of a call.
+  ReadSummary operand_reads{.has_unknown_callee = true};  ///< The same without reports.
+  ReadSummary value_reads;                                ///< To compute its value.
+  ExitSummary call_exits;
+  ParameterSummary parameter_uses;
+};
+
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
-struct GlobalVariable {
+struct GlobalVariable : DefinitionSummaries {
   std::string name;
   /// Its index in the BindingTable, from the first time that compiled code names it.
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  ReadSummary call_reads{.has_unknown_callee = true};     ///< Of its latest definition.
-  ReadSummary result_reads{.has_unknown_callee = true};   ///< Likewise, for the result of a call.
-  ExitSummary call_exits;                                 ///< Likewise.
-  ParameterSummary parameter_uses;                        ///< Likewise.
-  ReadSummary operand_reads{.has_unknown_callee = true};  ///< The same without reports.
-  ReadSummary value_reads;                                ///< Likewise, to compute its value.
-  bool is_assigned = false;                               ///< By code that has been compiled.
+  bool is_assigned = false;  ///< By code that has been compiled.
 };
 
 /// What an identifier means; std::monostate if it is unbound.
