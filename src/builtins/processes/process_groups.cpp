@@ -1,6 +1,7 @@
 #include "builtins/tasks/task_support.h"
 #include "data/lists.h"
 #include "node/components/group_component.h"
+#include "node/components/startup_component.h"
 #include "process/accounting/memory_quota.h"
 
 namespace alate {
@@ -46,8 +47,13 @@ Value set_membership(CallContext& call, Value name) {
 
 Value list_members(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
+  // A --load program runs before the next machine starts, and its error would fail the start.
+  const bool needs_restart_quorum =
+      !is_startup_owner(get_worker(call).get_process().owner->get_id());
   const auto result = await_result<GroupComponent::MemberList>(
-      [&](auto on_done) { get_group_component().list_members(written_name, on_done); },
+      [&](auto on_done) {
+        get_group_component().list_members(written_name, needs_restart_quorum, on_done);
+      },
       {.is_restartable = true});
   if (!result) return call.suspend();
   const auto& members = *result;

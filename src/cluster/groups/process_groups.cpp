@@ -33,6 +33,8 @@ enum class ReplyEntry : uint8_t {
 
 constexpr std::string_view kLookupMethod = "groups.lookup";
 constexpr std::string_view kPublishArrivalMethod = "groups.publish_arrival";
+/// The host that stands for the clients that only stopped stores may have saved. It never answers.
+constexpr NodeId kUnknownHost = kNoNode;
 constexpr Duration kLookupTimeout = 20s;
 /// The time in which the destination of a member announces it to the servers that it reaches.
 constexpr Duration kMaxAnnouncementDelay = 500ms;
@@ -90,6 +92,7 @@ struct ProcessGroups::Lookup {
   std::string name;
   MembersCallback on_done;
   Instant deadline;
+  bool needs_restart_quorum = true;
   std::map<GlobalId, Observation> observations;
   std::set<NodeId> answered_nodes;
   std::set<NodeId> sources;
@@ -343,6 +346,9 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
     if (!needs_all_hosts && membership_.may_answer(host)) continue;
     writer.write_raw(encode_fields(host, ReplyEntry::kHost, version));
   }
+  restart_quorum_.update_state();
+  if (restart_quorum_.is_pending())
+    writer.write_raw(encode_fields(kUnknownHost, ReplyEntry::kHost, kUnknownPresenceVersion));
   for (const auto& [node, version] : presence_.list_empty_nodes(name))
     writer.write_raw(encode_fields(node, ReplyEntry::kEmpty, version));
   if (is_registrar && exchange_.is_importing()) {
@@ -373,9 +379,10 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
   requests_.send_reply(address, reply);
 }
 
-void ProcessGroups::list_members(const std::string& name, MembersCallback on_done) {
+void ProcessGroups::list_members(const std::string& name, MembersCallback on_done,
+                                 bool needs_restart_quorum) {
   const auto lookup = std::make_shared<Lookup>(
-      Lookup{name, std::move(on_done), endpoint_.get_now() + kLookupTimeout});
+      Lookup{name, std::move(on_done), endpoint_.get_now() + kLookupTimeout, needs_restart_quorum});
   const NodeId registrar = select_registrar(name);
   if (registrar == kNoNode) return continue_lookup(lookup);
   request_records(lookup, registrar, /*is_registrar=*/true, {});
@@ -444,6 +451,7 @@ void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   if (lookup->pending_count > 0) return;
   for (const auto& [node, version] : presence_.list_empty_nodes(lookup->name))
     merge_version(lookup->empty_nodes, node, version);
+  if (!lookup->needs_restart_quorum) lookup->hosts.erase(kUnknownHost);
   lookup->on_done(has_all_hosts(*lookup, lookup->hosts) && has_enough_servers(*lookup)
                       ? std::optional(lookup->list_members())
                       : std::nullopt);
@@ -525,6 +533,7 @@ void ProcessGroups::handle_peer_reachable(NodeId peer) {
 void ProcessGroups::handle_member_change(const Member& member) {
   has_seen_server_ |= !member.is_client;
   presence_.record_server_state(member);
+  restart_quorum_.update_state();
   if (member.is_live()) exchange_.handle_live_server(member.id);
   if (member.id == endpoint_.get_node_id()) {
     last_change_time_ = endpoint_.get_now();

@@ -12,6 +12,7 @@
 #include "cluster/groups/group_cache.h"
 #include "cluster/groups/group_presence.h"
 #include "cluster/groups/presence_exchange.h"
+#include "cluster/groups/restart_quorum.h"
 #include "cluster/request_service.h"
 #include "cluster/routing/signal_service.h"
 
@@ -40,6 +41,7 @@ namespace alate {
 ///    had no members since.
 /// 10. A migration needs no quorum. So once a server with members is gone, a lookup needs the
 ///     servers that became unreachable together with it.
+/// 11. After a restart of every server, a lookup needs the RestartQuorum of each server it asks.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
@@ -57,11 +59,13 @@ class ProcessGroups final : public Service {
   /// A member has migrated to `location`.
   void record_departure(const std::string& name, const Location& location);
 
-  void list_members(const std::string& name, MembersCallback on_done);
+  void list_members(const std::string& name, MembersCallback on_done,
+                    bool needs_restart_quorum = true);
 
   // For a server that saves which clients have members.
   GroupPresence& get_presence() { return presence_; }
   PresenceExchange& get_exchange() { return exchange_; }
+  RestartQuorum& get_restart_quorum() { return restart_quorum_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -112,6 +116,7 @@ class ProcessGroups final : public Service {
   ArrivalTable arrival_table_;
   GroupPresence presence_;
   PresenceExchange exchange_;
+  RestartQuorum restart_quorum_{endpoint_, membership_};
   std::map<GroupBucket, size_t> member_counts_;  // Of this node. None is zero.
   std::set<GroupBucket> announced_buckets_;  // Those keys for which relay_bucket() has finished.
   uint64_t presence_version_ = 0;            // Increases with each new key of member_counts_.

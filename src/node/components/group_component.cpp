@@ -1,8 +1,10 @@
 #include "node/components/group_component.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "etcd/store_directory.h"
+#include "node/components/catalog_component.h"
 #include "node/components/signal_component.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -16,14 +18,29 @@ size_t estimate_membership_bytes(const std::string& name) {
   return kRecordBytes + kNameCopyCount * name.size();
 }
 
+/// A majority of the catalog's voters, but at most the store of `member` and those that the
+/// operator had not stopped or drained before it.
+size_t compute_required_store_count(const LocalMemberState& member) {
+  const size_t active_peer_count =
+      std::ranges::count_if(member.member_list.members, [&](const CatalogMember& peer) {
+        const auto record = member.records.find(peer.store_id);
+        return record != member.records.end() && !record->second.is_inactive;
+      });
+  return 1 + std::min(member.member_list.count_voters() / 2, active_peer_count);
+}
+
 }  // namespace
 
 GroupComponent::GroupComponent(Node& node)
     : groups_(node.get_endpoint(), node.get_membership(), node.get_requests(),
               node.get_component<SignalComponent>().get_signal_service()) {
   const std::string& state_directory = node.get_options().state_directory;
-  if (!state_directory.empty())
-    client_file_.emplace(node, groups_, StoreDirectory(state_directory).get_group_clients_path());
+  if (state_directory.empty()) return;
+  const StoreDirectory directory(state_directory);
+  client_file_.emplace(node, groups_, directory.get_group_clients_path());
+  groups_.get_restart_quorum().require_stores(
+      compute_required_store_count(directory.read_optional_member()),
+      [&node] { return node.get_component<CatalogComponent>().get_status().has_quorum; });
 }
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid,
@@ -50,29 +67,33 @@ void GroupComponent::leave_group(const std::string& name, GlobalId pid,
   groups_.remove_member(name, pid, std::move(on_done));
 }
 
-void GroupComponent::list_members(const std::string& name, MembersCallback on_done) {
-  lookup_queues_[name].callbacks.push_back(std::move(on_done));
-  start_lookup(name);
+void GroupComponent::list_members(const std::string& name, bool needs_restart_quorum,
+                                  MembersCallback on_done) {
+  const LookupKey key(name, needs_restart_quorum);
+  lookup_queues_[key].callbacks.push_back(std::move(on_done));
+  start_lookup(key);
 }
 
-void GroupComponent::start_lookup(const std::string& name) {
+void GroupComponent::start_lookup(const LookupKey& key) {
   // Several, so that one that waits for a failed node does not double the delay of the next.
   constexpr size_t kMaxLookupCount = 4;
-  LookupQueue& queue = lookup_queues_[name];
+  LookupQueue& queue = lookup_queues_[key];
   if (queue.callbacks.empty() || queue.lookup_count == kMaxLookupCount) {
-    if (queue.lookup_count == 0) lookup_queues_.erase(name);
+    if (queue.lookup_count == 0) lookup_queues_.erase(key);
     return;
   }
   ++queue.lookup_count;
   groups_.list_members(
-      name, [this, name, callbacks = std::exchange(queue.callbacks, {})](const auto& members) {
+      key.first,
+      [this, key, callbacks = std::exchange(queue.callbacks, {})](const auto& members) {
         const MemberList list =
             members ? std::make_shared<MemberList::element_type>(members->begin(), members->end())
                     : nullptr;
         for (const MembersCallback& callback : callbacks) callback(list);
-        --lookup_queues_[name].lookup_count;
-        start_lookup(name);
-      });
+        --lookup_queues_[key].lookup_count;
+        start_lookup(key);
+      },
+      key.second);
 }
 
 void GroupComponent::leave_all_groups(GlobalId pid) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/groups/process_groups.h"
@@ -24,7 +25,7 @@ class GroupComponent {
   explicit GroupComponent(Node& node);
 
   /// Calls that wait together share the next lookup, which starts after all of them.
-  void list_members(const std::string& name, MembersCallback on_done);
+  void list_members(const std::string& name, bool needs_restart_quorum, MembersCallback on_done);
 
   // `pid` is a process of this node. `on_done` is as in ProcessGroups.
   void join_group(const std::string& name, GlobalId pid, ProcessGroups::JoinCallback on_done);
@@ -40,12 +41,13 @@ class GroupComponent {
 
  private:
   using ChargesByName = std::map<std::string, MemoryCharge>;
+  using LookupKey = std::pair<std::string, bool>;  ///< The name, and `needs_restart_quorum`.
   struct LookupQueue {
     std::vector<MembersCallback> callbacks;  ///< Those of the next lookup.
     size_t lookup_count = 0;                 ///< In flight.
   };
 
-  void start_lookup(const std::string& name);
+  void start_lookup(const LookupKey& key);
   /// Runs without the NodeLock, on the worker of the exiting process.
   void leave_all_groups(GlobalId pid);
 
@@ -54,7 +56,7 @@ class GroupComponent {
   std::optional<GroupClientFile> client_file_;
   std::map<GlobalId, ChargesByName> memberships_;  // Each of these processes has an exit handler.
   size_t membership_bytes_ = 0;
-  std::map<std::string, LookupQueue> lookup_queues_;
+  std::map<LookupKey, LookupQueue> lookup_queues_;
 };
 
 }  // namespace alate

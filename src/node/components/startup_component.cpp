@@ -31,10 +31,6 @@ enum class RunState : uint8_t { kAbsent, kAdoptable, kObsolete };
 
 uint64_t compute_hash(ByteView text) { return ContentHashHasher()(compute_content_hash(text)); }
 
-bool is_startup_owner(const OwnerId& owner) {
-  return owner.client == kNoNode && owner.job.empty() && owner.scope != 0;
-}
-
 /// Whether a drain has moved the processes of `owner` from the node of `scope`.
 bool is_moved_from(uint64_t scope, const OwnerId& owner) {
   return is_startup_owner(owner) &&
@@ -55,6 +51,10 @@ bool is_outdated(uint64_t scope, const OwnerId& owner) {
 }
 
 }  // namespace
+
+bool is_startup_owner(const OwnerId& owner) {
+  return owner.client == kNoNode && owner.job.empty() && owner.scope != 0;
+}
 
 StartupComponent::StartupComponent(Node& node)
     : node_(node), node_hash_(compute_hash(node.get_name()) & kNodeMask) {

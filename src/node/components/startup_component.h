@@ -11,6 +11,9 @@
 
 namespace alate {
 
+/// Whether the processes of `owner` belong to a --load program.
+bool is_startup_owner(const OwnerId& owner);
+
 /// Keeps a restart from duplicating the processes of a --load program that a drain has moved away.
 ///
 /// 1. The program's processes and their descendants have an OwnerId::scope that identifies the
