@@ -182,7 +182,6 @@ bool is_checking_boxes(CallContext& call) {
 
 bool await_box_checks(CallContext& call, std::span<BoundObject* const> proxies,
                       std::optional<Duration> timeout) {
-  if (!can_suspend()) return true;
   if (!await_results(call, proxies, std::min(kCheckTimeout, timeout.value_or(kCheckTimeout)),
                      /*repeats_failures=*/true))
     return false;
@@ -195,8 +194,7 @@ bool await_box_checks(CallContext& call, std::span<BoundObject* const> proxies,
 
 std::optional<Value> await_outdated_versions(CallContext& call,
                                              std::span<BoundObject* const> proxies) {
-  if (can_suspend() && !await_results(call, proxies, kCheckTimeout, /*repeats_failures=*/false))
-    return std::nullopt;
+  if (!await_results(call, proxies, kCheckTimeout, /*repeats_failures=*/false)) return std::nullopt;
   Heap& heap = call.get_heap();
   Value checks = kNull;
   for (BoundObject* cell : proxies) {

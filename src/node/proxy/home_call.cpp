@@ -62,7 +62,8 @@ Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
 }
 
 Value begin_home_calls(Heap& heap, std::span<const HomeCall> calls, Duration timeout) {
-  const RequestToken token = begin_request({.timeout = timeout, .is_restartable = true});
+  const RequestToken token =
+      begin_request({.timeout = timeout, .is_restartable = true, .is_allowed_in_update = true});
   const auto replies = std::make_shared<std::vector<ProxyReply>>();
   const auto add_reply = [token, replies, call_count = calls.size()](const ProxyReply& reply) {
     replies->push_back(reply);

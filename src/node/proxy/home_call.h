@@ -19,7 +19,8 @@ struct HomeCall {
   Value start;  ///< A list of a procedure, the parameter bindings and the arguments.
 };
 
-/// Begins one request for all of `calls`, which is not empty, and returns its ref.
+/// Begins one request for all of `calls`, which is not empty, and returns its ref. It is allowed in
+/// a `box-update!`, whose other writers then wait for up to `timeout`.
 Value begin_home_calls(Heap& heap, std::span<const HomeCall> calls, Duration timeout);
 /// Returns nothing until that request has ended, and then the results of the calls that returned
 /// before its timeout, in any order.
