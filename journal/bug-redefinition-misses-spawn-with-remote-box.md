@@ -13,7 +13,9 @@
 - **Tests:** `redefinition_misses_spawn_with_remote_box`, `redefinition_misses_message_with_remote_box` and
   `tests/scheme/cluster/outdated_procedures_test.scm`. The cases `spawn_after_define_fetches_all_remote_boxes`, `spawn_after_define_waits_for_paused_home` and `reverted_define_blocks_spawned_process` cover the regressions.
 - **Still open:** `redefinition_misses_box_on_paused_node`. After the timeout the box counts as current.
-  `redefinition_misses_send_in_box_update`: a send in a `box-update!` cannot suspend, so it does not ask. No attempt was coded for that.
+  `redefinition_misses_send_in_remote_box_update`: that procedure runs in a process at the home, which has no record of the definitions. No attempt was coded for that.
+- **Later fix:** A send or spawn in a `box-update!` did not ask, because an update may not block. This request is now allowed there: it has a timeout, and the home
+  takes no lock for it. The other writers of the updated box wait for it too. The tests are `redefinition_misses_send_in_box_update` and `send_in_box_update_with_paused_home`.
 - **Failed attempt for the paused node:** A message, but not a spawn, raised if no home had answered. That passed the case and `spawn_after_define_waits_for_paused_home`.
   But after an unrelated `define`, the `send` of a box with a number raised while its home was paused. The sender cannot tell the two contents apart, so the
   check would have to travel in the message and run at the receiver's read. That was not coded.
