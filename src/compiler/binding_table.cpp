@@ -1,5 +1,7 @@
 #include "compiler/binding_table.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "codec/segments/snapshot.h"
 #include "data/lists.h"
 #include "value/symbol.h"
@@ -127,6 +129,17 @@ void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
     initialize_slot(bindings, index, binding);
     initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
     binding.add_dependent(heap, environment, EnvironmentRef::kFirstGlobalSlot + index);
+  }
+}
+
+void BindingTable::restore_listings(Heap& heap, std::span<const Value> objects) const {
+  const boost::unordered_flat_set<Value> candidates(objects.begin(), objects.end());
+  for (const Value binding : get_elements()) {
+    if (binding.is_false()) continue;
+    for (const Value dependent : BindingRef(binding).list_dependents()) {
+      if (candidates.contains(dependent) && !is_in_shared_space(dependent))
+        BindingRef(binding).restore_listing(heap, EnvironmentRef(dependent));
+    }
   }
 }
 

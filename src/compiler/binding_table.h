@@ -116,6 +116,9 @@ class BindingTable : public ValueRef {
   /// Makes the globals of the new `environment` follow the bindings at `indexes`.
   void bind_environment(Heap& heap, EnvironmentRef environment,
                         std::span<const size_t> indexes) const;
+  /// Applies BindingRef::restore_listing to each private dependent among `objects`. Needs no
+  /// CodeLinkage, but visits the dependents of every binding.
+  void restore_listings(Heap& heap, std::span<const Value> objects) const;
 };
 
 }  // namespace alate

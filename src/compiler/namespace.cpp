@@ -210,7 +210,7 @@ void Namespace::restore_listings(Heap& heap, BindingTable bindings, Value object
     for (const size_t index : linkage->binding_indexes)
       restore_listing(bindings.get_elements()[index]);
   } else if (has_migrated_) {
-    std::ranges::for_each(bindings.get_elements(), restore_listing);
+    bindings.restore_listings(heap, {&object, 1});
   }
 }
 

@@ -254,10 +254,14 @@ EnvironmentUpdates ProcessTopLevel::predict_updates(Heap& heap,
   const Value state = worker->get_machine().get_process_local(get_top_level_key());
   if (state.is_false()) return kBeforeMigration;
   Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
-  if (names == nullptr) return kUnknown;
-  names->may_have_bound_copy = true;
   const BindingTable bindings(load_slot(state, kBindings));
   const UnlimitedAllocation allocation(heap);
+  // The process has not used its top level since it migrated, or it is exiting.
+  if (names == nullptr) {
+    bindings.restore_listings(heap, environments);
+    return kAfterMigration;
+  }
+  names->may_have_bound_copy = true;
   for (const Value object : environments) names->restore_listings(heap, bindings, object);
   return worker->get_process().can_migrate() &&
                  names->may_update_environments(bindings, environments)

@@ -11,7 +11,7 @@ enum class ProgramOrigin : uint8_t { kEvaluation, kLoadedFile };
 enum class EnvironmentUpdates : uint8_t {
   kBeforeMigration,  ///< Or never.
   kAfterMigration,
-  kUnknown,  ///< The process has not used its top level since it migrated.
+  kUnknown,  ///< No process is running.
 };
 
 /// The arguments of `eval` or `load`.
