@@ -18,6 +18,7 @@
 - **Second attempt, undone:** The size limit applied only to definitions that refer to a shared cell. `spawn-daemon` then refused an unrelated procedure if they had a port.
   With ports included, it did so if they had a frozen list with a box. With every segment but a literal included too, those programs, `sent_cell_blocks_unrelated_daemon` and
   `sent_cell_changes_many_procedures` passed, but the last failed again once one of its 900 procedures counted its calls in a variable. So it would help few programs of that size.
-- **Still open:** `sent_cell_changes_many_procedures`, and `sent_cell_changes_procedure_after_migration`, which sends between a migration and the next use of the top level.
-  No attempt was coded for the latter.
+- **Directly after a migration:** The new node had no `Namespace` until the next use of the top level, so the closures were not redirected. Their lists of bindings
+  are now completed from the binding table alone. 1,000 first sends with 3,000 definitions take 29 ms, as before. The test is `sent_cell_changes_procedure_after_migration`.
+- **Still open:** `sent_cell_changes_many_procedures`.
 - **Test:** The case `sent_cell_changes_owner_procedures`, and `tests/scheme/cluster/cell_procedures_test.scm`.
