@@ -486,6 +486,26 @@ TEST_F(GroupScenario, RestoredClientFailsLookupsUntilItIsAbandoned) {
   network_.resume_node(get_node(second_client_).get_node());
 }
 
+TEST_F(GroupScenario, MissingRestartQuorumFailsLookupsUntilTheAbandonmentTimeout) {
+  for (size_t index = 0; index < 4; ++index) {
+    RestartQuorum& quorum = get_node(get_server(index)).get_groups().get_restart_quorum();
+    quorum.require_stores(9, [] { return false; });
+  }
+  network_.run_for(kAbandonmentTimeout - 10s);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  EXPECT_EQ(list_members(get_server(0)), std::nullopt);
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(first_client_), Members());
+}
+
+TEST_F(GroupScenario, CatalogQuorumOverridesAnOutdatedStoreCount) {
+  for (size_t index = 0; index < 4; ++index) {
+    RestartQuorum& quorum = get_node(get_server(index)).get_groups().get_restart_quorum();
+    quorum.require_stores(9, [] { return true; });
+  }
+  EXPECT_EQ(list_members(first_client_), Members());
+}
+
 // An expected failure: no server has any record of the client.
 TEST_F(GroupScenario, LossOfTheSavedClientsHidesNoMember) {
   create_member(second_client_);
