@@ -8,9 +8,7 @@
   skips a client that has sent it a snapshot or is known to have exited. An older entry does not shorten the lifetime of a newer one.
 - **Cost:** A new request method, and one request to each server from each server with such entries. A stale entry now fails the lookups of
   all the client's groups, not only those of one registrar: see `bug-restart-revives-exited-group-client.md`.
-- **Still open:** Until a machine that saved the client has restarted and sent its entries, the running servers know neither the client nor
-  the other machines, and omit the members. They would have to save the list of machines and refuse lookups without most of them, which was not coded.
+- **Still open:** Until a machine that saved the client has restarted, see [the lone machine](bug-lone-restarted-machine-omits-client-group-members.md).
 - **Not reproduced:** A new machine that starts first. Without `--join`, the former machines then failed to start; with it, its own start failed
   after 30 s. A reset machine was not run.
 - **Tests:** `staggered_restart_omits_client_group_members.py` and `lost_group_client_file_omits_members.py` in `tests/cases/messages`.
-  `lone_restarted_machine_omits_client_group_members.py` is an expected failure.
