@@ -1,5 +1,6 @@
 #include "builtins/language/top_level.h"
 
+#include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <unordered_map>
@@ -41,25 +42,30 @@ class NamespaceTable {
 
   Namespace& find_or_create(Value id, BindingTable bindings) {
     const std::lock_guard lock(mutex_);
-    const auto [entry, is_new] = namespaces_.try_emplace(id.get_bits(), id, bindings);
+    const auto [entry, is_new] = namespaces_.try_emplace(make_key(id), id, bindings);
     if (is_new) add_exit_handler([this, id] { erase_namespace(id); });
     return entry->second;
   }
 
   Namespace* find_namespace(Value id) {
     const std::lock_guard lock(mutex_);
-    const auto entry = namespaces_.find(id.get_bits());
+    const auto entry = namespaces_.find(make_key(id));
     return entry == namespaces_.end() ? nullptr : &entry->second;
   }
 
   void erase_namespace(Value id) {
     const std::lock_guard lock(mutex_);
-    namespaces_.erase(id.get_bits());
+    namespaces_.erase(make_key(id));
   }
 
  private:
+  using Key = std::pair<uint64_t, const Process*>;
+
+  /// A process may migrate back before the exit handlers of its previous record have run.
+  static Key make_key(Value id) { return {id.get_bits(), &Worker::get_current().get_process()}; }
+
   std::mutex mutex_;
-  std::unordered_map<uint64_t, Namespace> namespaces_;
+  std::unordered_map<Key, Namespace, boost::hash<Key>> namespaces_;
 };
 
 Value get_top_level_key() {
