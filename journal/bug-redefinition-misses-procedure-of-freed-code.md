@@ -6,8 +6,7 @@
 - **Fix:** The tracker keeps the hash of each sent lambda that it discards. Such code is checked by the names of its variables, as after a migration.
 - **Cost:** About 64 bytes for each distinct one.
 - **Test:** `redefinition_misses_procedure_of_freed_code`.
-- **Later fix:** The tracker does not keep the expressions of `eval`, because their literals may be large. Their hashes and binding indexes are now recorded when the code
-  is first sent, and a copy that returns gets that linkage, so it is checked as if the code had not been freed. An entry takes about 160 bytes.
-  The test is `redefinition_misses_freed_code_of_eval`. The [false error for another client's identical lambda](bug-freed-code-blocks-other-clients-procedure.md)
-  used to end when the code from `eval` was freed, and now persists.
-- **Still open:** `redefinition_misses_freed_code_of_many_evals`. A process keeps the latest 16,384 entries, so that a service that evaluates formulas does not grow without bound.
+- **Still open:** `redefinition_misses_freed_code_of_eval`, which fails with this fix too. The tracker does not keep the expressions of `eval`, because their literals may be large.
+- **Failed attempt:** The hashes and binding indexes of such lambdas were recorded at their first send, for the latest 16,384, and a copy that returned got that linkage. The case passed.
+  A model tester then showed a new wrong answer after a migration, a lasting false error for another client's identical lambda, and 110 MB that 16 processes were not charged for.
+  It was undone. `migrated_process_misses_define_of_identical_lambda` and `freed_eval_blocks_other_clients_procedure` guard against the first two.

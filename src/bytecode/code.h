@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/content_hash.h"
 #include "bytecode/instruction.h"
 #include "value/node_object.h"
 
@@ -58,9 +57,6 @@ class CodeAttachment {
   virtual ~CodeAttachment() = default;
   /// As NodeObject::trace.
   virtual void trace() const {}
-  /// Called on the kLinkage attachment if its Code is the first on this node to get a blob with
-  /// `hash`, so that every copy that arrives resolves to that Code until it is freed.
-  virtual void record_blob_hash(const ContentHash& /*hash*/) const {}
 };
 
 /// Verified bytecode with its liveness maps. Immutable apart from its atomic members.

@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "codec/segments/snapshot.h"
-#include "compiler/sent_linkage_table.h"
 #include "data/lists.h"
 #include "value/symbol.h"
 
@@ -24,10 +23,6 @@ void BindingRef::restore_listing(Heap& heap, EnvironmentRef environment) const {
   }
   heap.store_slot(environment, EnvironmentRef::kBindingsSlot,
                   heap.make_object(ObjectType::kVector, bindings));
-}
-
-void CodeLinkage::record_blob_hash(const ContentHash& hash) const {
-  if (const auto table = sent_linkages.lock()) table->add_linkage(hash, binding_indexes);
 }
 
 Value make_variable_cell(Heap& heap, std::string_view name, Value content) {

@@ -5,8 +5,6 @@
 
 namespace alate {
 
-class SentLinkageTable;
-
 /// The run-time state of a top-level variable, in the heap of the process that defines it. Code
 /// never reads a binding: each environment has a copy of the content, which set_content updates.
 class BindingRef : public VectorRef {
@@ -89,12 +87,8 @@ struct CodeLinkage final : CodeAttachment {
     return static_cast<const CodeLinkage*>(code.get_attachment(Code::AttachmentKind::kLinkage));
   }
 
-  void record_blob_hash(const ContentHash& hash) const override;
-
   Value namespace_id;
   std::vector<size_t> binding_indexes;  ///< One per global name.
-  /// Set if the code is from `eval`, whose expressions the RedefinitionTracker does not keep.
-  std::weak_ptr<SentLinkageTable> sent_linkages;
 };
 
 /// Returns the cell of an assigned variable that has not been sent.

@@ -371,8 +371,7 @@ class Namespace::Linker {
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
     lower_expression(*form);
-    const bool is_from_eval = !form->position.file;
-    if (!is_from_eval) {
+    if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.
       Variable* result = builder.make_variable("result");
       form = builder.make_let({result}, {form}, builder.make_reference(result));
@@ -380,14 +379,14 @@ class Namespace::Linker {
     const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form),
                                                    CodeOrigin::kProgram, names_.setter_values_);
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
-    std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled, is_from_eval)};
+    std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
     }
     return heap_.make_object(ObjectType::kClosure, slots);
   }
 
-  Value make_environment(const CompiledLambda& lambda, bool is_from_eval) {
+  Value make_environment(const CompiledLambda& lambda) {
     const Code& code = *lambda.code;
     if (!code.needs_environment()) return kFalse;
     const EnvironmentRef environment(
@@ -396,14 +395,13 @@ class Namespace::Linker {
     initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
     auto linkage = std::make_unique<CodeLinkage>();
     linkage->namespace_id = names_.id_;
-    if (is_from_eval && !lambda.globals.empty()) linkage->sent_linkages = names_.sent_linkages_;
     for (GlobalVariable* global : lambda.globals)
       linkage->binding_indexes.push_back(get_binding_index(*global));
     bindings_.bind_environment(heap_, environment, linkage->binding_indexes);
     code.attach(Code::AttachmentKind::kLinkage, std::move(linkage));
     for (size_t index = 0; index < lambda.children.size(); ++index) {
       initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
-                      make_environment(lambda.children[index], is_from_eval));
+                      make_environment(lambda.children[index]));
     }
     return environment;
   }

@@ -3,7 +3,6 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "codec/wire/code_blob.h"
 #include "compiler/builtin_library.h"
 #include "compiler/top_level_context.h"
 #include "value/generated_symbol.h"
@@ -87,18 +86,6 @@ void Namespace::bind_variable_names(BindingTable bindings, int64_t serial) {
     if (named_variable == variable && !is_bound(main_scope_.find_denotation(identifier)))
       main_scope_.bind_identifier(identifier, named_variable);
   }
-}
-
-const CodeLinkage* Namespace::find_own_linkage(const Code& code) const {
-  const NodeBlob* blob = CodeLinkage::find_attached(code) ? nullptr : find_code_blob(code);
-  if (auto indexes = blob ? sent_linkages_->find_binding_indexes(blob->get_hash()) : std::nullopt) {
-    auto restored = std::make_unique<CodeLinkage>();
-    restored->namespace_id = id_;
-    restored->binding_indexes = std::move(*indexes);
-    code.attach(Code::AttachmentKind::kLinkage, std::move(restored));
-  }
-  const CodeLinkage* linkage = CodeLinkage::find_attached(code);
-  return linkage != nullptr && linkage->namespace_id == id_ ? linkage : nullptr;
 }
 
 void Namespace::finish_replay(BindingTable bindings) {

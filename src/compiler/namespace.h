@@ -5,7 +5,6 @@
 #include "compiler/libraries.h"
 #include "compiler/pending_summaries.h"
 #include "compiler/redefinition_tracker.h"
-#include "compiler/sent_linkage_table.h"
 
 namespace alate {
 
@@ -55,9 +54,6 @@ class Namespace {
   size_t get_retained_bytes() const { return retained_bytes_; }
 
   bool has_migrated() const { return has_migrated_; }
-  /// Returns the linkage of `code` if that is to this namespace, or else null. A copy of a lambda
-  /// from `eval` that has been freed first gets the linkage of the original.
-  const CodeLinkage* find_own_linkage(const Code& code) const;
   /// Whether `code`, which has no CodeLinkage to this namespace, may still have been compiled here.
   bool may_have_lost_linkage(const Code& code) const {
     return has_migrated_ || redefinitions_.has_discarded_code(code);
@@ -106,7 +102,6 @@ class Namespace {
   std::map<std::string, TopLevelScope*> environment_scopes_;
   RedefinitionTracker redefinitions_;
   PendingSummaries pending_summaries_;
-  std::shared_ptr<SentLinkageTable> sent_linkages_ = std::make_shared<SentLinkageTable>();
   /// What the compilations that loaded a library have replaced since restore_failed_exports. They
   /// expanded the users of these variables again.
   std::set<Denotation> import_replaced_variables_;

@@ -124,8 +124,8 @@ Value find_replaced_name(CallContext& call, EnvironmentRef environment, Value st
                          BoundObject& cell, int64_t version) {
   Heap& heap = call.get_heap();
   const ProcessTopLevel top_level(call);
-  const CodeLinkage* linkage = top_level.get_namespace().find_own_linkage(environment.get_code());
-  const bool is_linked = linkage != nullptr;
+  const CodeLinkage* linkage = CodeLinkage::find_attached(environment.get_code());
+  const bool is_linked = linkage != nullptr && linkage->namespace_id == top_level.get_id();
   // Code that was compiled before a migration, or was freed and received again, has only the names.
   if (!is_linked && !top_level.get_namespace().may_have_lost_linkage(environment.get_code()))
     return kFalse;

@@ -77,9 +77,10 @@ Value find_result(CallContext& call, Value key) {
 /// Another process may have a variable with the name and the value of a replaced definition.
 bool may_be_own_code(CallContext& call, Value code) {
   if (!Code::matches(code)) throw_type_error("code", code);
-  const Namespace& names = ProcessTopLevel(call).get_namespace();
-  return names.may_have_lost_linkage(Code::from_value(code)) ||
-         names.find_own_linkage(Code::from_value(code)) != nullptr;
+  const ProcessTopLevel top_level(call);
+  const CodeLinkage* linkage = CodeLinkage::find_attached(Code::from_value(code));
+  return top_level.get_namespace().may_have_lost_linkage(Code::from_value(code)) ||
+         (linkage != nullptr && linkage->namespace_id == top_level.get_id());
 }
 
 Value make_home_key(NodeId home) { return make_hash_key(0, home); }

@@ -80,9 +80,6 @@ void encode_code_blob(const Code& code) {
   writer.write_varint(definition.children.size());
   for (const Code* child : definition.children) values.write_external_value(child->get_value());
   content.compute_hashes();
-  const CodeAttachment* linkage = code.get_attachment(Code::AttachmentKind::kLinkage);
-  if (linkage != nullptr && !NodeBlob::is_published(content.hash))
-    linkage->record_blob_hash(content.hash);
   attach_blob(code, std::move(content));
 }
 
