@@ -1,13 +1,10 @@
-# A reimport misses a helper that moved into the macro's library
+# A reimport misses a helper that moved into the macro's library (open)
 
 - **Found by:** A model.
 - **Symptom:** An existing procedure keeps calling the imported helper that an unchanged macro names, after the macro's library has got its own definition.
 - **Cause:** `record_macros` records only the library's own variables. The old expansion names the other library's variable, which must keep its value for its other users.
-- **Fix:** `record_moved_variables` looks each such name up in the scope of the previous version. A form of the program that uses the old helper is expanded again,
-  and replaced only if it then names the new one. The new variable has the old value until its definition runs; without that, a procedure raised
-  for an unbound variable after a caught failure of the import.
-- **Cost:** The import that moves the helper expands its users once or twice. As after any import of a new variable, a replaced form also gets the latest version of its other macros.
-- **Failed attempt:** The forms of libraries are not kept, so the library was added to `incompatible_libraries`, which loads its importers again. They used
-  the new helper, but their bodies ran again: a counter in one went from 2 back to 0. It was undone.
-- **Still open:** So a procedure of another library keeps the old helper until that library is imported again.
-- **Tests:** `reimport_misses_helper_moved_into_library`, `reimport_moves_macro_helper`; `reimport_misses_moved_helper_in_importer` is an expected failure.
+- **Failed attempt:** Each such name was looked up in the scope of the previous version, and a form that used the old helper was expanded again and replaced if it then named the new one.
+  The case passed. A model tester then showed a segmentation fault for a direct user of the old helper, a lost update, an unbound variable after a failed import,
+  and a quadratic cost. It was undone. `moved_helper_crashes_direct_user`, `moved_helper_makes_checked_store_atomic`, `failed_import_of_moved_helper_breaks_procedure`
+  and `moved_helpers_exhaust_expansion_limit` guard against these. Loading the library's importers again reset their state, and was undone too.
+- **Test:** The expected failure `reimport_misses_helper_moved_into_library`.

@@ -1,6 +1,5 @@
 #include "compiler/libraries.h"
 
-#include <boost/range/adaptor/reversed.hpp>
 #include <filesystem>
 
 #include "compiler/builtin_library.h"
@@ -272,23 +271,6 @@ void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMa
   }
 }
 
-/// Compares `version` with the last of `versions` that is complete, and with those after it. An
-/// import keeps its value for its other users, so it cannot become an alias.
-void record_moved_variables(LibraryRegistry& registry, const std::vector<LibraryVersion>& versions,
-                            const LibraryVersion& version) {
-  for (const LibraryVersion& earlier : boost::adaptors::reverse(versions)) {
-    if (!earlier.has_same_origin(version.path)) continue;
-    for (const auto& [name, current] : version.macro_variables) {
-      const Denotation previous = earlier.scope->find_denotation(make_identifier(name));
-      if (is_bound(previous) && !is_keyword_denotation(previous) &&
-          !earlier.macro_variables.contains(name) &&
-          current.has_unchanged_macro(earlier.macro_rules))
-        registry.moved_variables.emplace(previous, current.variable);
-    }
-    if (registry.is_defined(*earlier.completion_flag)) return;
-  }
-}
-
 }  // namespace
 
 bool LibraryRegistry::is_alias(GlobalVariable* variable, Denotation source) const {
@@ -386,7 +368,6 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
     }
   }
   record_macros(version, scope, exports);
-  record_moved_variables(registry, registry.versions[key], version);
   for (const LibraryVersion& earlier : registry.versions[key]) {
     if (!earlier.has_same_origin(version.path)) continue;
     for (const auto& [name, previous] : earlier.macro_variables) {
@@ -402,7 +383,6 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
   GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
   context.add_expanded_forms({make_definition(builder, flag, builder.make_constant(kTrue))});
   version.completion_flag = &flag;
-  version.scope = &scope;
   version.exports = exports;
   registry.versions[key].push_back(std::move(version));
   registry.exports[key] = std::move(exports);

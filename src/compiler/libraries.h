@@ -34,7 +34,6 @@ struct LibraryVersion {
   /// Its own variables that the expansions of its exported macros may refer to, by name.
   std::map<std::string, MacroVariable> macro_variables;
   std::set<std::string> macro_rules;  ///< The text of each macro that its exports reach.
-  TopLevelScope* scope = nullptr;
   ExportMap exports;
   VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.
@@ -89,9 +88,6 @@ struct LibraryRegistry : LibraryDefinitions {
   std::list<TopLevelScope> scopes;
   /// Each variable whose name an import of the latest compilation took, and the imported one.
   std::vector<std::pair<const GlobalVariable*, const GlobalVariable*>> replaced_variables;
-  /// Each import that an unchanged macro named, and the variable of its library that it names in a
-  /// version of the latest compilation.
-  std::set<std::pair<Denotation, GlobalVariable*>> moved_variables;
   std::vector<ReplacedName> replaced_names;  ///< By the latest compilation, in order.
   /// The variables that a form outside their library assigns, directly or through a macro.
   std::set<const GlobalVariable*> externally_assigned_variables;

@@ -169,39 +169,21 @@ class Namespace::Linker {
     }
   }
 
-  /// Whether `source` uses one of LibraryRegistry::moved_variables through a macro.
-  bool uses_moved_variable(const FormSource& source) const {
-    return std::ranges::any_of(names_.libraries_.moved_variables, [&](const auto& move) {
-      if (!source.references.contains(move.first)) return false;
-      std::set<Denotation> references;
-      if (Expression* form = expand_source(source, true))
-        RedefinitionTracker::add_references(*form, references);
-      return references.contains(move.second);
-    });
-  }
-
   /// Returns CompiledForms::replacements.
   Value recompile_dependents(const std::vector<Denotation>& replaced,
                              const std::vector<Denotation>& resummarized, Value programs) {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
-    std::vector<Denotation> candidates = reexpanded;
-    for (const auto& [previous, current] : names_.libraries_.moved_variables) {
-      candidates.push_back(previous);
-      // The new expansions use the previous value if the body of the library raises.
-      initial_forms_.push_back(
-          make_alias_definition(ExpressionBuilder(arena_, {}), *current, previous));
-    }
     Value replacements = kNull;
     for (FormSource* original :
-         names_.redefinitions_.list_dependents(bindings_, programs, candidates, resummarized)) {
+         names_.redefinitions_.list_dependents(bindings_, programs, reexpanded, resummarized)) {
       FormSource* source = &updated_sources_.emplace_back(original, *original).second;
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
       const bool is_optional = !source->uses_any(replaced);
       if (!source->expand_form && is_optional) continue;
       if (source->expand_form) {
-        const bool has_replaced_name = source->uses_any(reexpanded) || uses_moved_variable(*source);
+        const bool has_replaced_name = source->uses_any(reexpanded);
         Arena scratch_arena;  // The new definition would keep `arena_` alive.
         Expression* form = has_replaced_name ? expand_source(*source, is_optional)
                                              : clone_expression(scratch_arena, *source->expansion);

@@ -130,7 +130,6 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   libraries_.roll_back_changes();
   libraries_.replaced_variables.clear();
   libraries_.replaced_names.clear();
-  libraries_.moved_variables.clear();
   libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
     return !variable.binding_index ||
            bindings.get_binding(heap, *variable.binding_index).get_content() != kUnbound;
@@ -167,8 +166,6 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   if (compiled.has_library) {
     const std::vector<Denotation>& replaced = context.get_replaced_variables();
     import_replaced_variables_.insert(replaced.begin(), replaced.end());
-    for (const auto& [previous, current] : libraries_.moved_variables)
-      import_replaced_variables_.insert(current);
   }
   return compiled;
 }
