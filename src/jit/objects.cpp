@@ -105,9 +105,11 @@ bool compile_record_constructor(Compiler& compiler, const Operation& operation) 
 }
 
 /// `(%record? value type)`
+template <RecordTypeMatch kMatch>
 bool compile_record_predicate(Compiler& compiler, const Operation& operation) {
   emit_record_test(compiler, operation.result, operation[0],
-                   expect_record_type(compiler, operation[1]), compiler.samples[operation[1]], 0);
+                   expect_record_type(compiler, operation[1]), compiler.samples[operation[1]], 0,
+                   kMatch);
   return true;
 }
 
@@ -364,8 +366,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"vector", Intrinsic::kAnyCount, compile_constructor<ObjectType::kVector>},
     {"values", Intrinsic::kAnyCount, compile_values},
     {"%make-record", Intrinsic::kAnyCount, compile_record_constructor},
-    {"%record?", 2, compile_record_predicate},
-    {"%unqualified-record?", 2, compile_record_predicate},
+    {"%record?", 2, compile_record_predicate<RecordTypeMatch::kQualifiedAndUnqualifiedForms>},
+    {"%unqualified-record?", 2, compile_record_predicate<RecordTypeMatch::kExact>},
     {"%values-ref", 3, compile_values_load},
     {"%values->list", 1, compile_values_list},
     {"box", 1, compile_constructor<ObjectType::kBox>},

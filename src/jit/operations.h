@@ -36,10 +36,12 @@ Type specialize_type(Compiler& compiler, int slot);
 CodeInfo* specialize_code(Compiler& compiler, int slot);
 
 void compile_record_test(Compiler& compiler, int result, int slot, Value record_type);
+/// The types that a record test accepts besides the expected one.
+enum class RecordTypeMatch : uint8_t { kExact, kQualifiedForms, kQualifiedAndUnqualifiedForms };
 /// Tests for the record type in `type`, a register or memory operand. A match teaches the compiler
 /// the Slot::detail `detail`, unless that is zero.
 void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Operand& type,
-                      Value type_sample, uint64_t detail);
+                      Value type_sample, uint64_t detail, RecordTypeMatch match);
 
 // objects.cpp
 

@@ -255,11 +255,11 @@ void compile_record_test(Compiler& compiler, int result, int slot, Value record_
                                                 Value::from_bits(known.detail), record_type)));
   }
   emit_record_test(compiler, result, slot, compiler.cache.intern_constant(record_type.get_bits()),
-                   record_type, record_type.get_bits());
+                   record_type, record_type.get_bits(), RecordTypeMatch::kQualifiedForms);
 }
 
 void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Operand& type,
-                      Value type_sample, uint64_t detail) {
+                      Value type_sample, uint64_t detail, RecordTypeMatch match) {
   const Slot known = compiler.state[slot];
   const bool is_record = known.type == Type::kRecord;
   if (!is_record && known.type != Type::kUnknown) return compiler.define_constant(result, kFalse);
@@ -272,7 +272,12 @@ void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Op
   }
   code.emit(x86::Inst::kIdMov, rax, type);
   code.cmp(rax, address_word(value, Value::kObjectTag, 1));
-  if (detail != 0) {
+  if (match == RecordTypeMatch::kQualifiedAndUnqualifiedForms) {
+    code.short_().je(done);
+    code.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
+    code.cmp(rax, address_word(value, Value::kObjectTag, 1));
+  }
+  if (match != RecordTypeMatch::kExact) {
     code.short_().je(done);
     code.mov(rax, address_word(value, Value::kObjectTag, 1));
     code.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));

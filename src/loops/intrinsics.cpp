@@ -85,12 +85,15 @@ Term make_record(IntrinsicCall& call) {
                                 {call.arguments.begin(), call.arguments.end()});
 }
 
+template <bool kIsExact>
 Term test_record_type(IntrinsicCall& call) {
   Graph& graph = call.graph;
   const Term& record = call.arguments[0];
   const NodeId expected = convert_to_tagged_node(graph, call.arguments[1]);
   graph.add_check(test_object_type(graph, expected, kRecordType));
-  return Term::make_boolean(call.model.test_first_slot(call.state, record, kRecord, expected));
+  return Term::make_boolean(kIsExact
+                                ? call.model.test_first_slot(call.state, record, kRecord, expected)
+                                : call.model.test_record_forms(call.state, record, expected));
 }
 
 Term test_shared_cell(IntrinsicCall& call) {
@@ -183,8 +186,8 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"f64vector?", test_type<kF64Vector>},
     {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
     {"%make-record", make_record},
-    {"%record?", test_record_type},
-    {"%unqualified-record?", test_record_type},
+    {"%record?", test_record_type<false>},
+    {"%unqualified-record?", test_record_type<true>},
     {"%unshared-variable?", test_type<kVariable>},
     {"%shared-cell?", test_shared_cell},
     {"cons", make_object<kPairType>},

@@ -4,6 +4,7 @@
 
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
+#include "vm/machine_layout.h"
 
 namespace alate::loops {
 namespace {
@@ -95,6 +96,27 @@ NodeId ObjectModel::test_first_slot(const State& state, const Term& term, Object
                                                : load_word(graph_, choice.get_node(), get_tag(type),
                                                            Graph::kFalseNode, has_type),
                            expected);
+  });
+}
+
+NodeId ObjectModel::test_record_forms(const State& state, const Term& term, NodeId expected) {
+  const auto load_unqualified_type = [&](NodeId type, NodeId is_valid) {
+    return graph_.add_node(
+        {kLoad, {type, kNoNode, kNoNode}, is_valid, RecordTypeLayout::kUnqualifiedType});
+  };
+  const NodeId unqualified_type =
+      load_unqualified_type(expected, test_object_type(graph_, expected, ObjectType::kRecordType));
+  return test_choices(state, term, [&](const Term& choice) {
+    const NodeId is_record = test_type(state, choice, ObjectType::kRecord);
+    if (is_record == Graph::kFalseNode) return is_record;
+    const NodeId actual =
+        choice.is_virtual()
+            ? state.get_fields(choice)[0].get_node()
+            : load_word(graph_, choice.get_node(), Value::kObjectTag, Graph::kFalseNode, is_record);
+    return graph_.add_or(
+        graph_.add_or(graph_.add_node(kEqual, actual, expected),
+                      graph_.add_node(kEqual, actual, unqualified_type)),
+        graph_.add_node(kEqual, load_unqualified_type(actual, is_record), expected));
   });
 }
 

@@ -141,6 +141,9 @@ class ObjectModel {
   NodeId test_truth(const State& state, const Term& term);
   /// Tests the type of a record or the code of a closure. `expected` is not 0.
   NodeId test_first_slot(const State& state, const Term& term, ObjectType type, NodeId expected);
+  /// Whether `term` is a record of the type `expected`, or of a qualified or unqualified form of
+  /// it.
+  NodeId test_record_forms(const State& state, const Term& term, NodeId expected);
   /// Searches the virtual pairs at the start of the association list `list`, expecting `key` at
   /// `position`. Returns the entry, or else nothing, with `list` advanced past those pairs.
   std::optional<Term> find_association(const State& state, Term& list, const Term& key,

@@ -29,8 +29,15 @@ Value make_record(Heap& heap, RecordType& type, RestArguments fields) {
   return record;
 }
 
-bool is_record_of_type(Value value, RecordType& type) {
+bool is_record_of_exact_type(Value value, RecordType& type) {
   return RecordRef::matches(value) && load_slot(value, 0) == type.get_value();
+}
+
+bool is_record_of_type(Value value, RecordType& type) {
+  if (!RecordRef::matches(value)) return false;
+  const Value actual_type = load_slot(value, 0);
+  return is_record_type_accepted(actual_type, type.get_value()) ||
+         actual_type == type.get_unqualified_type();
 }
 
 std::string describe_record_type(const RecordType& type) {
@@ -57,8 +64,8 @@ constexpr Builtin kRecordBuiltins[] = {
     {"(%make-record-type name fields)", "", invoke_builtin<make_record_type>},
     {"(%make-record type field ...)", "", invoke_builtin<make_record>},
     {"(%record? value type)", "", invoke_builtin<is_record_of_type>},
-    {"(%unqualified-record? value type)", "As `%record?`, but never compiled to IsRecord.",
-     invoke_builtin<is_record_of_type>},
+    {"(%unqualified-record? value type)", "As `%record?`, but only for exactly `type`.",
+     invoke_builtin<is_record_of_exact_type>},
     {"(%raise-record-type-error procedure type value)", "",
      invoke_builtin<raise_record_type_error>},
 };
