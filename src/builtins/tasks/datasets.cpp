@@ -4,6 +4,7 @@
 #include "builtins/tasks/task_support.h"
 #include "codec/stored/dataset_layout.h"
 #include "codec/stored/equality_digest.h"
+#include "codec/stored/stored_format.h"
 #include "codec/wire/wire.h"
 #include "data/equality.h"
 #include "data/lists.h"
@@ -62,6 +63,8 @@ struct PutAnswer {
   Completion completion;
   /// After a conflict of ambiguous digests: the stored value, which may be `equal?` all the same.
   std::optional<Payload> stored_value;
+  /// After a conflict of a value with qualified record types: the request to repeat without them.
+  std::optional<PutRequest> qualified_request;
 };
 
 void start_put(PutRequest request, RequestToken token) {
@@ -83,6 +86,11 @@ void start_put(PutRequest request, RequestToken token) {
       request.digest.former_hashes.pop_back();
       return start_put(request, token);
     }
+    if (request.digest.has_qualified_type) {
+      request.check_caller = nullptr;  // It holds the token, which holds the answer.
+      token.complete({.data = PutAnswer{.completion = completion, .qualified_request = request}});
+      return;
+    }
     get_datasets().fetch_dataset(request.name, [=](const DatasetStore::FetchResult& result) {
       PutAnswer answer{completion};
       if (const auto* payload = std::get_if<Payload>(&result)) {
@@ -97,6 +105,25 @@ void start_put(PutRequest request, RequestToken token) {
                              request.holders, handle_completion, request.check_caller);
 }
 
+/// The digest that version 0.2.0 stored is shared by the types of every use of a macro, so only the
+/// unqualified value, which is `equal?` to each of theirs, may be stored under it.
+void remove_type_qualifiers(Heap& heap, Value value, PutRequest& request) {
+  request.digest.has_qualified_type = false;
+  try {
+    const Value unqualified = decode_frozen(
+        decode_unqualified_dataset(encode_stored_value(request.payload), request.name),
+        SegmentKind::kDataset);
+    // Distinct keys of a hash table may have become `equal?`.
+    if (!is_equal(heap, value, unqualified)) return;
+    request.payload = encode_frozen(unqualified);
+    request.digest = compute_equality_digest(unqualified);
+    request.digest.is_ambiguous = true;
+  } catch (const DecodeError&) {
+    // The unchanged request reports the conflict.
+    return;
+  }
+}
+
 Value put_dataset(CallContext& call, Value name, Value value, std::optional<Value> node_names) {
   Heap& heap = call.get_heap();
   PutRequest request{format_datum_name(name), get_current_owner().get_id().user};
@@ -107,16 +134,21 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
     request.payload = encode_frozen(frozen);
     request.digest = compute_equality_digest(frozen);
   }
-  std::optional<Answer> answer = await_request([&](RequestToken token) {
-    request.check_caller = make_caller_check(token);
-    const NodeLock lock;
-    start_put(std::move(request), token);
-  });
-  if (!answer) return call.suspend();
-  const auto& [completion, stored_value] = std::any_cast<const PutAnswer&>(answer->data);
-  if (stored_value && is_equal(heap, value, decode_frozen(*stored_value, SegmentKind::kDataset)))
-    return kUnspecified;
-  return return_completion(call, completion);
+  while (true) {
+    std::optional<Answer> answer = await_request([&](RequestToken token) {
+      request.check_caller = make_caller_check(token);
+      const NodeLock lock;
+      start_put(std::move(request), token);
+    });
+    if (!answer) return call.suspend();
+    const auto& [completion, stored_value, qualified_request] =
+        std::any_cast<const PutAnswer&>(answer->data);
+    if (stored_value && is_equal(heap, value, decode_frozen(*stored_value, SegmentKind::kDataset)))
+      return kUnspecified;
+    if (!qualified_request) return return_completion(call, completion);
+    request = *qualified_request;
+    remove_type_qualifiers(heap, value, request);
+  }
 }
 
 /// The values that this thread has just fetched, which it may use again without the NodeLock. It

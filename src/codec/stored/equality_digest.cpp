@@ -106,7 +106,6 @@ struct NanCanonicalizer {
   bool has_found_nan = false;
   bool has_changed_bits = false;
   bool has_found_qualified_type = false;
-  bool omits_type_qualifiers = false;
   Bytes buffer;
 };
 
@@ -124,10 +123,9 @@ std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Va
   } else if (is_symbol(value)) {
     write_text(writer, Tag::kSymbol, export_symbol_key(Symbol::from_value(value)));
   } else if (RecordType::matches(value)) {
-    const Value unqualified_type = RecordType::from_value(value).get_unqualified_type();
-    nans.has_found_qualified_type |= !unqualified_type.is_false();
-    if (nans.omits_type_qualifiers && !unqualified_type.is_false()) value = unqualified_type;
-    write_text(writer, Tag::kRecordType, RecordType::from_value(value).get_key());
+    const RecordType& type = RecordType::from_value(value);
+    nans.has_found_qualified_type |= !type.get_unqualified_type().is_false();
+    write_text(writer, Tag::kRecordType, type.get_key());
   } else if (is_named_procedure(value)) {
     write_text(writer, Tag::kNamedProcedure,
                static_cast<const NamedProcedure&>(find_owner(value)).get_name());
@@ -447,15 +445,13 @@ EqualityDigest compute_equality_digest(Value value) {
       digest.former_hashes.push_back(std::exchange(digest.hash, hasher.compute_minimal_digest()));
   }
   digest.is_ambiguous = !tree_hash || nans.has_found_nan || nans.has_found_qualified_type;
-  nans.is_enabled = false;
-  const auto add_former_hash = [&] {
+  digest.has_qualified_type = nans.has_found_qualified_type;
+  if (nans.has_changed_bits || has_cyclic_keys) {
+    nans.is_enabled = false;
     const std::optional<ContentHash> hash = TreeHasher(nans).compute_digest(value);
     digest.former_hashes.push_back(
         hash ? *hash : GraphHasher(nans, /*sorts_cyclic_keys=*/false).compute_digest(value));
-  };
-  if (nans.has_changed_bits || has_cyclic_keys) add_former_hash();
-  nans.omits_type_qualifiers = true;
-  if (nans.has_found_qualified_type) add_former_hash();
+  }
   return digest;
 }
 

@@ -22,5 +22,7 @@ inline std::string format_dataset_subject(std::string_view name) {
 /// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version. The
 /// values of two datasets are distinct objects if their `dataset_name` differs.
 Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name = {});
+/// As decode_stored_value with SegmentKind::kDataset, but each record type is unqualified.
+Payload decode_unqualified_dataset(ByteView bytes, std::string_view dataset_name);
 
 }  // namespace alate

@@ -63,11 +63,13 @@ struct ObjectShape {
 
 class StoredReader {
  public:
-  StoredReader(ByteView bytes, SegmentKind default_kind, std::string_view dataset_name = {})
+  StoredReader(ByteView bytes, SegmentKind default_kind, std::string_view dataset_name = {},
+               bool omits_type_qualifiers = false)
       : size_(bytes.size()),
         reader_(bytes),
         default_kind_(default_kind),
-        dataset_name_(dataset_name) {}
+        dataset_name_(dataset_name),
+        omits_type_qualifiers_(omits_type_qualifiers) {}
 
   Value read_file() {
     if (reader_.read_raw(kStoredMagic.size()) != kStoredMagic) {
@@ -146,8 +148,12 @@ class StoredReader {
           annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
         return kFalse;
       }
-      case StoredDefinition::kRecordType:
-        return RecordType::intern_key(reader_.read_bytes()).get_value();
+      case StoredDefinition::kRecordType: {
+        const RecordType& type = RecordType::intern_key(reader_.read_bytes());
+        const Value unqualified_type = type.get_unqualified_type();
+        return omits_type_qualifiers_ && !unqualified_type.is_false() ? unqualified_type
+                                                                      : type.get_value();
+      }
       case StoredDefinition::kNamedProcedure:
         return get_named_procedure(reader_.read_bytes());
       case StoredDefinition::kCode:
@@ -326,6 +332,7 @@ class StoredReader {
   ByteReader reader_;
   const SegmentKind default_kind_;
   const std::string_view dataset_name_;
+  bool omits_type_qualifiers_;
   std::vector<Value> definitions_;
   std::optional<uint64_t> annotated_id_;  ///< From a kDatasetAnnotation, for the next graph.
   size_t next_index_ = 0;                 ///< What StoredReference::kNextObject names.
@@ -343,6 +350,13 @@ Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view d
                    {.moves_large_graphs = false});
   scratch_heap.discard();
   return payload;
+}
+
+Payload decode_unqualified_dataset(ByteView bytes, std::string_view dataset_name) {
+  const MutatorScope scope;
+  return encode_frozen(
+      StoredReader(bytes, SegmentKind::kDataset, dataset_name, /*omits_type_qualifiers=*/true)
+          .read_file());
 }
 
 }  // namespace alate
