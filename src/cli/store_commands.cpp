@@ -98,6 +98,13 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
   if (!catalog) return "";
   std::string text = describe_catalog(*catalog, status["catalog"]);
   if (catalog->usage) text += describe_usage(*catalog->usage, status["storage"]);
+  for (const CatalogStatus::Member& member : catalog->members) {
+    if (!member.has_stalled_replica()) continue;
+    text += fmt::format(
+        "The catalog counts as an under-replicated file: its replica on {} is not current, so a "
+        "copy of that machine's data is not a backup.\n",
+        member.machine);
+  }
   return text;
 }
 

@@ -53,6 +53,8 @@ struct CatalogStatus {
     /// have confirmed an undrain.
     bool is_inactive = false;
 
+    /// Its store runs, but its replica of the catalog gets no changes, as on a full or failed disk.
+    bool has_stalled_replica() const { return contact == Contact::kLive && !is_up; }
     bool operator==(const Member&) const = default;
   };
 

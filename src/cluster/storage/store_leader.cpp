@@ -77,8 +77,11 @@ void StoreLeader::reassign_datasets(NodeId node) {
 
 std::optional<StoreUsage> StoreLeader::get_usage() const {
   if (!reconciler_.has_scanned()) return std::nullopt;
+  // The catalog counts as a file, because a backup needs its names and inline values.
+  const bool is_catalog_under_replicated = std::ranges::any_of(
+      context_.host.get_catalog_members(), &CatalogStatus::Member::has_stalled_replica);
   return StoreUsage{collector_.get_used_bytes(), free_bytes_, index_.get_entries().size(),
-                    reconciler_.get_under_replicated_count(),
+                    reconciler_.get_under_replicated_count() + is_catalog_under_replicated,
                     stores_.get_state(context_.get_store()) == StoreState::kDecommissioned};
 }
 
