@@ -281,6 +281,12 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
       relay_.remove_attempt(id);
       ByteReader failure_reader(result.bytes);
       handle_misplaced_attempt(location, source, read_completion(failure_reader));
+    } else if (kind == ResultKind::kAbandoned && has_survivors) {
+      // The attempt still runs on a draining node. It finishes there if its permit has been sent.
+      if (location.group->tasks[location.index].is_claimed && !location.group->request_parent_claim)
+        continue;
+      send_attempt_frame(services_.endpoint, source, ExecutorFrame::kCancel, id);
+      handle_lost_attempt(location, kind, source);
     } else if (kind >= ResultKind::kAbandoned) {
       handle_lost_attempt(location, kind, source);
     } else {

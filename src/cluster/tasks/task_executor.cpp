@@ -334,6 +334,17 @@ bool TaskExecutor::may_abandon_attempt(const AttemptId& id) const {
          !attempt.has_requested_claim && !attempt.is_permitted;
 }
 
+void TaskExecutor::request_rerun(const AttemptId& id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end() || !entry->second.has_dependents ||
+      services_.endpoint.is_unreachable(id.task.node)) {
+    return abandon_attempt({id, ResultKind::kAbandoned});
+  }
+  // Its process on another node may have the claim, so it runs until the caller cancels it.
+  if (!std::exchange(entry->second.has_requested_rerun, true))
+    queue_result({.id = id, .kind = ResultKind::kAbandoned, .has_survivors = true});
+}
+
 void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   const bool has_other_server =
       !std::ranges::all_of(services_.servers.list_reachable_servers(), &Member::is_draining);
@@ -352,7 +363,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
       abandoned.insert(id);
     }
   }
-  for (const AttemptId& id : abandoned) abandon_attempt({id, ResultKind::kAbandoned});
+  for (const AttemptId& id : abandoned) request_rerun(id);
   resend_results_to_reachable_clients();
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));

@@ -74,6 +74,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     bool is_permitted = false;
     bool is_exclusive = false;
     bool has_requested_claim = false;
+    bool has_requested_rerun = false;
     bool has_dependents = false;
     bool has_migrated_loss = false;
   };
@@ -106,6 +107,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void permit_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
   void abandon_attempt(Result result);
+  /// Has the caller run the attempt `id` elsewhere, unless it has granted the claim meanwhile.
+  void request_rerun(const AttemptId& id);
   void forget_attempt(const AttemptId& id);
   void queue_result(Result result);
   void flush_results(NodeId caller);
