@@ -30,7 +30,8 @@ def is_replicated() -> bool:
     return storage is not None and storage["under_replicated_files"] == 0
 
 
-if not wait_until(is_replicated, 5) or cluster.run_command("drain", "c0", "--timeout=20").returncode:
+if (not wait_until(is_replicated, 5)
+        or cluster.run_command("drain", "c0", "--timeout=20").returncode):
     raise SystemExit(1 if IS_CONTROL else 0)
 cluster.stop_machines("c")
 shutil.copytree(mounted_directory / "data", TEMPORARY_DIRECTORY / "backup")
