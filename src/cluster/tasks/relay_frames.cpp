@@ -59,7 +59,8 @@ Duration read_service(ByteReader& reader) {
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
   writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.is_pinned,
-                                 batch.is_permitted, batch.is_sum, batch.ends_with_caller));
+                                 batch.is_permitted, batch.is_sum, batch.ends_with_caller,
+                                 batch.is_idempotent));
   writer.write_bytes(batch.context);
   transfer.write_payload(writer, destination, batch.procedure);
 }
@@ -74,6 +75,7 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
                    .is_permitted = reader.read_byte() != 0,
                    .is_sum = reader.read_byte() != 0,
                    .ends_with_caller = reader.read_byte() != 0,
+                   .is_idempotent = reader.read_byte() != 0,
                    .context = Bytes(reader.read_bytes()),
                    .procedure = transfer.read_payload(reader, source)});
 }

@@ -64,6 +64,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
                    .is_permitted = is_pinned && !group->request_parent_claim,
                    .is_sum = group->is_sum,
                    .ends_with_caller = group->ends_with_caller,
+                   .is_idempotent = group->is_idempotent,
                    .context = group->context,
                    .procedure = std::exchange(group->procedure, {}),
                    .account = host_.open_account(group->context, 0)});

@@ -45,6 +45,7 @@ struct AttemptBatch {
   bool is_permitted = false;
   bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
   bool ends_with_caller = false;
+  bool is_idempotent = false;
   Bytes context;
   Payload procedure;
   std::unique_ptr<BatchAccount> account;

@@ -68,7 +68,8 @@ void TaskExecutor::review_attempt(const AttemptId& id) {
   const bool ends_with_caller = !is_client && attempt.batch && attempt.batch->ends_with_caller;
   if (attempt.is_permitted && ends_with_caller) {
     if (!endpoint.is_abandoned(peer)) return;  // If the caller returns, it decides.
-    host_.fence_task(id.task);
+    // A fence would also kill the rerun that a live caller has started.
+    if (!attempt.batch->is_idempotent || endpoint.has_exited(peer)) host_.fence_task(id.task);
     cancel_attempt(id);
   } else if (attempt.is_permitted && (!is_client || endpoint.has_exited(peer))) {
     forget_attempt(id);  // It runs on, so that its effects are not cut short.
