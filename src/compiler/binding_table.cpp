@@ -25,6 +25,13 @@ void BindingRef::restore_listing(Heap& heap, EnvironmentRef environment) const {
                   heap.make_object(ObjectType::kVector, bindings));
 }
 
+bool has_incomplete_listing(Value object) {
+  if (!EnvironmentRef::matches(object) || is_in_shared_space(object)) return false;
+  const EnvironmentRef environment(object);
+  return environment.get_code().get_definition().global_names.size() >
+         environment.get_bindings().size();
+}
+
 Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
   return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
 }
@@ -133,11 +140,15 @@ void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
 }
 
 void BindingTable::restore_listings(Heap& heap, std::span<const Value> objects) const {
-  const boost::unordered_flat_set<Value> candidates(objects.begin(), objects.end());
+  boost::unordered_flat_set<Value> candidates;
+  for (const Value object : objects) {
+    if (has_incomplete_listing(object)) candidates.insert(object);
+  }
+  if (candidates.empty()) return;
   for (const Value binding : get_elements()) {
     if (binding.is_false()) continue;
     for (const Value dependent : BindingRef(binding).list_dependents()) {
-      if (candidates.contains(dependent) && !is_in_shared_space(dependent))
+      if (candidates.contains(dependent))
         BindingRef(binding).restore_listing(heap, EnvironmentRef(dependent));
     }
   }

@@ -91,6 +91,9 @@ struct CodeLinkage final : CodeAttachment {
   std::vector<size_t> binding_indexes;  ///< One per global name.
 };
 
+/// Whether `object` is a private environment that lists fewer bindings than its code has globals.
+bool has_incomplete_listing(Value object);
+
 /// Returns the cell of an assigned variable that has not been sent.
 Value make_variable_cell(Heap& heap, std::string_view name, Value content);
 

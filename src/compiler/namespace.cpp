@@ -193,10 +193,9 @@ bool Namespace::may_update_environments(BindingTable bindings,
 }
 
 void Namespace::restore_listings(Heap& heap, BindingTable bindings, Value object) const {
-  if (!EnvironmentRef::matches(object) || is_in_shared_space(object)) return;
+  if (!has_incomplete_listing(object)) return;
   const EnvironmentRef environment(object);
   const Code& code = environment.get_code();
-  if (code.get_definition().global_names.size() <= environment.get_bindings().size()) return;
   const auto restore_listing = [&](Value binding) {
     if (!binding.is_false() &&
         std::ranges::count(BindingRef(binding).list_dependents(), object) != 0)
