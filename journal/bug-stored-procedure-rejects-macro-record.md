@@ -6,5 +6,6 @@
 - **Fix:** `IsRecord` accepts the qualified forms of its type. The procedures of a qualified type test for the unqualified one exactly, so the uses of
   a macro stay distinct.
 - **Cost:** A load and a comparison per failed record test. A loop that tests for the unqualified type is not vectorized once a qualified form exists.
-- **Limits:** A loop that a node had vectorized before it met any qualified form still tests exactly.
+- **Limits:** A loop that a node had vectorized before it met any qualified form needed
+  [another fix](bug-vectorized-stored-procedure-rejects-macro-record.md).
 - **Test:** The case `stored_procedure_rejects_macro_record`, which has the bytes that 0.2.0 stored.

@@ -152,6 +152,7 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
     case Opcode::kIsRecord:
       if (RecordType::from_value(code.constants[c]).has_qualified_form())
         throw Unsupported{"tests for a record type that a macro also names"};
+      model_.check_no_qualified_form(operands[1].get_node());
       return Term::make_boolean(
           model_.test_first_slot(state, operands[0], ObjectType::kRecord, operands[1].get_node()));
     case Opcode::kRecordRef:

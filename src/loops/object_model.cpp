@@ -99,6 +99,13 @@ NodeId ObjectModel::test_first_slot(const State& state, const Term& term, Object
   });
 }
 
+void ObjectModel::check_no_qualified_form(NodeId type) {
+  const NodeId word = graph_.add_node(
+      {kLoad, {type, kNoNode, kNoNode}, Graph::kTrueNode, RecordTypeLayout::kHasQualifiedForm});
+  graph_.add_check(graph_.add_node(kEqual, graph_.add_node(kAnd, word, graph_.add_constant(0xff)),
+                                   graph_.add_constant(0)));
+}
+
 NodeId ObjectModel::test_record_forms(const State& state, const Term& term, NodeId expected) {
   const auto load_unqualified_type = [&](NodeId type, NodeId is_valid) {
     return graph_.add_node(

@@ -141,6 +141,8 @@ class ObjectModel {
   NodeId test_truth(const State& state, const Term& term);
   /// Tests the type of a record or the code of a closure. `expected` is not 0.
   NodeId test_first_slot(const State& state, const Term& term, ObjectType type, NodeId expected);
+  /// Checks at each run of the loop that the node has no qualified form of the record type `type`.
+  void check_no_qualified_form(NodeId type);
   /// Whether `term` is a record of the type `expected`, or of a qualified or unqualified form of
   /// it.
   NodeId test_record_forms(const State& state, const Term& term, NodeId expected);

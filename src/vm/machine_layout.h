@@ -43,6 +43,10 @@ struct RecordTypeLayout {
   static constexpr int kFieldCount = offsetof(RecordType, field_count_) - CodeLayout::kValueOffset;
   static constexpr int kUnqualifiedType =
       offsetof(RecordType, unqualified_type_) - CodeLayout::kValueOffset;
+  /// The flag is the low byte of the word at this offset.
+  static constexpr int kHasQualifiedForm =
+      offsetof(RecordType, has_qualified_form_) - CodeLayout::kValueOffset;
+  static_assert(offsetof(RecordType, has_qualified_form_) % sizeof(Value) == 0);
 };
 
 #pragma GCC diagnostic pop
