@@ -179,7 +179,7 @@ constexpr SpecialForm kRecordForms[] = {
     {.signature = "(define-record-type name (constructor field ...) predicate "
                   "(field accessor [modifier]) ...)",
      .summary = "Defines a record type. A top-level type is identified on every node by its "
-                "library, name and fields.",
+                "library, name and fields, and by the use of a macro whose template has its name.",
      .min_operand_count = 3,
      .scan = scan_record_definition},
 };
