@@ -12,6 +12,8 @@ machine with a load of 20 to 60, and each failure was traced instead of rerun. M
 | A drained machine of two was no catalog member | Between its removal and its return as the learner, the one-member list looked like a lone machine's. Read from the code, not reproduced. | The system |
 | A broadcast sent 7 copies under ThreadSanitizer | A timed fallback to the sender ([job latency](job-latency.md)) | The system |
 | Two tests of the limit on names timed out under ThreadSanitizer | Thousands of serial durable puts. Names ten times as long reach the same limit. | The test |
+| A case's `cluster start` found its reserved port in use, in 3 of 2,500 starts | The previous case's cleanup killed the router before its nodes, so one of them started another router. The nodes are now killed first. | The harness |
+| `wide_sum_exceeds_max_memory` had no result within 50 s, in 2 of 60 runs | Only during a load peak, when the runs beside it took 48 and 52 s in place of 10 to 20. The highest of 116 memory peaks was 227 of 256 MiB. It is unchanged. | The load |
 
 ## The duration of CI
 
