@@ -41,6 +41,7 @@ struct SampleRow {
   ColumnMask number_mask;
   ColumnMask date_mask;
   ColumnMask common_name_mask;
+  ColumnMask key_mask;  // The cells that end with a colon.
   bool follows_blank_row = false;
   bool is_comment = false;
   bool has_duplicates = false;
@@ -111,6 +112,7 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     row.starts_with_label |= index == 0 && (traits & kCellText) != 0 && !is_date_cell;
     if (is_date_cell) row.date_mask.set(index % row.date_mask.size());
     const bool ends_with_colon = fields[index].text.ends_with(':');
+    if (ends_with_colon) row.key_mask.set(index % row.key_mask.size());
     row.starts_with_key |= index == 0 && ends_with_colon;
     row.has_colon = row.filled_count > 1 ? row.has_colon && !ends_with_colon
                                          : ends_with_colon || is_key_and_value(fields[index].text);
@@ -338,12 +340,29 @@ size_t find_unlabelled_header(std::span<const SampleRow> rows, size_t index) {
   return 0;
 }
 
+/// Whether `row` alternates several keys and values, as "Desk:,FX,Book:,G10" does. It needs two of
+/// these: colons, a date or number, and a name such as "Date" at the start of `lower`.
+bool has_key_value_pairs(const SampleRow& row, const SampleRow& lower) {
+  if (row.width < 4 || row.width % 2 != 0 || row.width > row.key_mask.size()) return false;
+  ColumnMask keys;
+  for (size_t index = 0; index < row.width; index += 2) keys.set(index);
+  if (row.key_mask == keys) return row.has_values() || lower.starts_with_date_name;
+  return lower.starts_with_date_name && row.has_dates() &&
+         (row.text_mask & ~row.date_mask & keys) == keys;
+}
+
 /// Returns the index of the header where no numbers show it, as in a table of text or one with
 /// numeric names. `rows` start with the first that has several cells.
 size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
   if (rows.size() < 2) return 0;
   if (rows[0].starts_with_key && rows[0].width >= data_width && !rows[1].follows_blank_row &&
       starts_cross_table(rows.subspan(1))) {
+    throw_unclear_header(rows[0], rows[1]);
+  }
+  if (rows.size() > 2 && data_width > 2 && has_key_value_pairs(rows[0], rows[1]) &&
+      rows[0].width >= data_width && !rows[0].is_comment && !rows[1].follows_blank_row &&
+      rows[1].has_only_names() && rows[1].filled_count == rows[0].width &&
+      !rows[1].has_duplicates && (rows[1].text_mask & rows[2].date_mask).any()) {
     throw_unclear_header(rows[0], rows[1]);
   }
   const auto keys_end = std::ranges::find_if_not(rows, [](const SampleRow& row) {
