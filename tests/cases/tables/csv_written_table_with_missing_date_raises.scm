@@ -1,0 +1,14 @@
+;; `read-csv` reads what `write-csv` wrote for a table of two columns with a missing first date.
+;; The control has no missing cell.
+;; case: severity=3
+(define is-control (get-environment-variable "CASE_CONTROL"))
+(define (check-round-trip columns)
+  (let* ((table (make-table columns))
+         (text (call-with-output-string (lambda (port) (write-csv table port))))
+         (actual (guard (raised ((error-object? raised) (error-object-message raised)))
+                   (table->alist (read-csv (open-input-string text))))))
+    (format #t "expected: ~s~%actual: ~s~%" (table->alist table) actual)
+    (equal? actual (table->alist table))))
+(exit (check-round-trip
+       `((symbol "AAPL" "MSFT" "BP")
+         (maturity ,(if is-control "2027-01-01" "") "2027-01-02" "2027-01-03"))))
