@@ -110,7 +110,8 @@ class ExitNotifier {
       const OwnerId& owner = process_.owner->get_id();
       if (signal.kind == SignalKind::kExit && get_global_id(watch.peer).node == owner.client)
         signal.tag = make_scope_tag(owner.scope);
-      if (shared_reason_ && !is_result_watch(key))
+      signal.is_task_result = is_result_watch(key);
+      if (shared_reason_ && !signal.is_task_result)
         return route_encoded_signal(runtime_, signal, *shared_reason_);
       use_exit_value([&] { route_signal(runtime_, signal, get_reason(key), &worker_.get_heap()); });
     }

@@ -61,6 +61,11 @@ Value get_task_arguments(CallContext& call) {
 
 /// `reason` is that of a monitor with ProcessExtension::result_ref.
 Value exit_like_process(CallContext& call, PidRef pid, Value reason) {
+  if (reason == get_process_symbols().memory_limit) {
+    throw SchemeError(ErrorKind::kLimit,
+                      "the result of a migrated task does not fit in this client's share of "
+                      "--max-memory on the node where the task started");
+  }
   if (!reason.is_pair()) {
     const OwnerId& owner = get_current_owner().get_id();
     post_to_node([id = AttemptId{owner.task, owner.attempt}] {

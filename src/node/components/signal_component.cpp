@@ -167,7 +167,7 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
   send_bursts(earlier_bursts);
   routed.may_block = routed.may_block && is_reply_backlog_full(routed);
   char substitute[kSmallEncodingCapacity];
-  if (bytes.size() > kMaxSmallReasonBytes && is_exit_backlog_full(routed))
+  if (bytes.size() > kMaxSmallReasonBytes && !signal.is_task_result && is_exit_backlog_full(routed))
     bytes = {substitute, try_encode_small_value(get_process_symbols().memory_limit, substitute)};
   const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
       routed, bytes, dependencies, compute_expansion_factor(bytes)));

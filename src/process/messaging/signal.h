@@ -24,6 +24,8 @@ struct Signal {
   bool has_blobs = false;
   /// Set by `reply`, whose sender can be suspended.
   bool may_block = false;
+  /// The reason of this kDown is the result of a migrated task, so no backlog replaces it.
+  bool is_task_result = false;
   WatchTag tag = 0;  ///< If has_tag(kind).
 };
 
