@@ -82,6 +82,11 @@ class FileIndex {
   /// Whether the entries are as recent as they can be: synchronized, or the catalog is unavailable.
   bool is_loaded() const { return is_synchronized() || follower_.is_stalled(); }
   Revision get_revision() const { return follower_.get_revision(); }
+  /// Whether `record` is known to be of a dataset that no cluster before a forced recovery had.
+  bool is_dataset_of_this_cluster(const FileRecord& record) const {
+    return history_.get_start_revision() != kAbsentRevision &&
+           record.first_revision > history_.get_revision_base();
+  }
   /// A later release has written a record, so a replica that seems unreferenced may not be.
   bool has_unreadable_record() const { return has_unreadable_record_; }
 

@@ -22,9 +22,21 @@ ReplicaDrain::ReplicaDrain(const StorageContext& context, FileIndex& index, File
       files_(files),
       scan_(context.endpoint, index.get_entries(),
             std::bind_front(&ReplicaDrain::review_file, this), [this] { start_checks(); }) {
-  index.add_listener([this](const std::string& key, const FileRecord*, const FileRecord*) {
-    if (placement_version_ == context_.placement.get_version()) review_file(key);
-  });
+  index.add_listener(std::bind_front(&ReplicaDrain::handle_change, this));
+}
+
+void ReplicaDrain::handle_change(const std::string& key, const FileRecord* old_record,
+                                 const FileRecord* new_record) {
+  if (placement_version_ != context_.placement.get_version()) return;
+  if (new_record == nullptr) {
+    verified_replicas_.erase(key);
+  } else if (old_record == nullptr && index_.is_synchronized() &&
+             index_.is_dataset_of_this_cluster(*new_record)) {
+    // A put that commits during the drain has just synced and verified each of these replicas.
+    const std::vector<Replica> replicas = select_remaining_replicas(*new_record).replicas;
+    if (replicas.size() == 1) verified_replicas_[key] = replicas.front();
+  }
+  review_file(key);
 }
 
 bool ReplicaDrain::is_needed(const StorageContext& context) {

@@ -22,6 +22,8 @@ class ReplicaDrain {
   std::optional<size_t> count_dependent_files();
 
  private:
+  void handle_change(const std::string& key, const FileRecord* old_record,
+                     const FileRecord* new_record);
   FileRecord select_remaining_replicas(FileRecord record) const;
   void review_file(const std::string& key);
   void start_checks();
