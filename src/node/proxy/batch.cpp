@@ -1,5 +1,7 @@
 #include "node/proxy/batch.h"
 
+#include <algorithm>
+
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
@@ -91,6 +93,33 @@ void OperationBatch::add_operation(const Operation& operation, RequestToken toke
   add_waiter(operation, token);
 }
 
+OperationBatch OperationBatch::extract_reads() {
+  OperationBatch reads;
+  reads.readers_ = std::exchange(readers_, {});
+  return reads;
+}
+
+OperationBatch OperationBatch::extract_prefix(size_t max_write_count) {
+  const size_t count = std::max<size_t>(max_write_count, readers_.empty() ? 1 : 0);
+  if (count >= waiters_.size()) return std::exchange(*this, {});
+  OperationBatch prefix = extract_reads();
+  for (size_t index = 0; index < count; ++index)
+    prefix.add_operation(operations_[index], waiters_[index].token);
+  operations_.erase(operations_.begin(), operations_.begin() + count);
+  waiters_.erase(waiters_.begin(), waiters_.begin() + count);
+  operands_.erase(operands_.begin(), operands_.begin() + prefix.operands_.size());
+  return prefix;
+}
+
+void OperationBatch::prepend_operations(const OperationBatch& refused) {
+  const OperationBatch queued = std::exchange(*this, {});
+  for (const OperationBatch* batch : {&refused, &queued}) {
+    for (size_t index = 0; index < batch->waiters_.size(); ++index)
+      add_operation(batch->operations_[index], batch->waiters_[index].token);
+    readers_.insert(readers_.end(), batch->readers_.begin(), batch->readers_.end());
+  }
+}
+
 void OperationBatch::withdraw_abandoned_operations() {
   for (size_t index = 0; index < operations_.size(); ++index) {
     if (waiters_[index].token.is_pending()) continue;
@@ -110,7 +139,7 @@ Bytes OperationBatch::encode_details() const {
 Payload OperationBatch::encode_request() {
   if (!readers_.empty()) operations_.push_back({OperationKind::kRead});
   const ScratchHeap scratch;
-  return encode_operations(scratch.get_heap(), std::exchange(operations_, {}));
+  return encode_operations(scratch.get_heap(), operations_);
 }
 
 void OperationBatch::complete(const BoundObject& proxy, const ProxyReply& reply) const {

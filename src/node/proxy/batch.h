@@ -23,6 +23,13 @@ class OperationBatch {
   }
   bool is_empty() const { return waiters_.empty() && readers_.empty(); }
   bool has_writes() const { return !waiters_.empty(); }
+  size_t get_write_count() const { return waiters_.size(); }
+  /// Removes all reads and the first `max_write_count` writes, or one write if that is nothing.
+  OperationBatch extract_prefix(size_t max_write_count);
+  /// Inserts the operations of `refused`, which has been sent, before those of this batch.
+  void prepend_operations(const OperationBatch& refused);
+  /// Moves the reads to the result.
+  OperationBatch extract_reads();
 
   // These need the NodeLock.
   /// Replaces by a read each operation whose process no longer waits for it.

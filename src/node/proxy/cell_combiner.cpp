@@ -23,8 +23,23 @@ std::optional<CellCombiner::EncodedBatch> CellCombiner::encode_batch(OperationBa
 void CellCombiner::complete_batch(const BoundReference& proxy, const OperationBatch& batch,
                                   const ProxyReply& reply) {
   has_written_ |= batch.has_writes();
+  if (reply.status == ProxyReply::Status::kTooLarge && batch.has_writes())
+    return split_refused_batch(BoundObject::from_reference(proxy), batch, reply);
+  max_write_count_ = std::max(max_write_count_, 2 * batch.get_write_count() + 1);
   if (reply.status == ProxyReply::Status::kApplied && !has_written_) count_repeated_reply(reply);
   batch.complete(BoundObject::from_reference(proxy), reply);
+}
+
+void CellCombiner::split_refused_batch(const BoundObject& proxy, OperationBatch batch,
+                                       const ProxyReply& reply) {
+  max_write_count_ = batch.get_write_count() / 2;
+  if (batch.get_write_count() == 1) {
+    OperationBatch reads = batch.extract_reads();
+    batch.complete(proxy, reply);
+    batch = std::move(reads);
+  }
+  // The caller of complete_batch() sends the next request.
+  std::ignore = queue_operation([&](OperationBatch& queued) { queued.prepend_operations(batch); });
 }
 
 void CellCombiner::count_repeated_reply(const ProxyReply& reply) {

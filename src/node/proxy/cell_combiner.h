@@ -24,11 +24,17 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
 
  private:
   // These run under the NodeLock.
+  OperationBatch extract_batch(OperationBatch& queued) override {
+    return queued.extract_prefix(max_write_count_);
+  }
   std::optional<EncodedBatch> encode_batch(OperationBatch& batch) override;
   void complete_batch(const BoundReference& proxy, const OperationBatch& batch,
                       const ProxyReply& reply) override;
+  /// The home had no memory for `batch`, and applied none of it. Only a single write fails.
+  void split_refused_batch(const BoundObject& proxy, OperationBatch batch, const ProxyReply& reply);
   void count_repeated_reply(const ProxyReply& reply);
 
+  size_t max_write_count_ = SIZE_MAX;  ///< Per request. A refusal halves it.
   bool has_written_ = false;
   size_t last_reply_hash_ = 0;
   size_t repeated_reply_count_ = 0;
