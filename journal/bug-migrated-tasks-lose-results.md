@@ -7,4 +7,4 @@
 - **Fix:** `Signal::is_task_result`, which is not sent, exempts the result from that replacement. If the receiving node has no memory for the result,
   the task raises a limit error.
 - **Cost:** As in 0.2.0, no backlog limit applies to these results in transit.
-- **Test:** `migrated_tasks_lose_results`. The limit error has no case, because the harness gives all machines one memory limit.
+- **Tests:** `migrated_tasks_lose_results`, `oversized_result_of_migrated_task_raises_limit_error`.
