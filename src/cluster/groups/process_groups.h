@@ -41,7 +41,7 @@ namespace alate {
 ///    had no members since.
 /// 10. A migration needs no quorum. So once a server with members is gone, a lookup needs the
 ///     servers that became unreachable together with it.
-/// 11. After a restart of every server, a lookup needs the RestartQuorum of each server it asks.
+/// 11. A lookup needs the RestartQuorum of each server that it asks.
 class ProcessGroups final : public Service {
  public:
   /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
