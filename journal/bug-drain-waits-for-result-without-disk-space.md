@@ -1,9 +1,9 @@
-# A drain waited for a job whose result had no disk space
+# A drain waits for a job whose result has no disk space (open)
 
 - **Found by:** a model tester of the operator's tools.
-- **Symptom:** `alate drain` failed with "job 1, which is running" until space was freed.
-- **Cause:** `JobRun::hand_over_job` did nothing once the thunk had ended.
-- **Fix:** It also hands over a repeatable job whose result waits for space. With two machines, the result
-  [no longer waits for the learner](bug-full-learner-disk-truncates-job-log.md).
-- **Cost:** The job runs again.
-- **Tests:** `tests/cases/tasks/drain_restarts_job_without_result_space.py`, `drain_waits_for_result_without_disk_space.py`
+- **Symptom:** `alate drain` fails with "job 1, which is running" until space is freed.
+- **Cause:** `JobRun::hand_over_job` does nothing once the thunk has ended.
+- **Failed attempt:** It also handed over a repeatable job whose result waited for space. The cases passed. A model tester then showed that the rerun could fail for good,
+  for lack of memory or of a dropped input, and that it duplicated the job's processes. It was undone.
+  `drain_fails_job_whose_result_waits` and `drain_duplicates_processes_of_waiting_job` guard against these.
+- **Tests:** The expected failures `drain_waits_for_result_without_disk_space` and `drain_restarts_job_without_result_space`.

@@ -189,9 +189,7 @@ bool JobRun::is_repeatable() const {
 }
 
 void JobRun::hand_over_job() {
-  const bool awaits_space = !space_failure_.empty() && !is_cancellation_prepared_;
-  if (phase_ != Phase::kRunning && phase_ != Phase::kAwaitingRestart && !awaits_space) return;
-  space_failure_.clear();
+  if (phase_ != Phase::kRunning && phase_ != Phase::kAwaitingRestart) return;
   set_phase(Phase::kHandingOver);
   stop_thunk();
   request_takeover();

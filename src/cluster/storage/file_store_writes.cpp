@@ -107,8 +107,8 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     if (is_one_machine_sufficient()) required_count_ = 1;
   }
 
-  bool targets_only_voter_machine(CopyState min_state = CopyState::kFailed) const {
-    const std::set<std::string_view> machines = list_machines(min_state);
+  bool targets_only_voter_machine() const {
+    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
     return machines.size() == 1 && has_voter_majority(context_, *machines.begin());
   }
 
@@ -121,8 +121,6 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   }
 
   bool is_one_machine_sufficient() const {
-    // A learner whose copy has failed is then equivalent to an unreachable one.
-    if (allows_one_machine_ && targets_only_voter_machine(CopyState::kUnused)) return true;
     return targets_only_voter_machine() &&
            (allows_one_machine_ ||
             (!check_second_copy(context_, "write a file") && !has_live_member_without_target()));
