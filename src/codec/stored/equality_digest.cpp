@@ -105,7 +105,6 @@ struct NanCanonicalizer {
   bool is_enabled = true;
   bool has_found_nan = false;
   bool has_changed_bits = false;
-  bool has_found_record_type = false;
   bool has_found_qualified_type = false;
   Bytes buffer;
 };
@@ -125,7 +124,6 @@ std::span<const Value> describe_value(Bytes& output, Value value, std::vector<Va
     write_text(writer, Tag::kSymbol, export_symbol_key(Symbol::from_value(value)));
   } else if (RecordType::matches(value)) {
     const RecordType& type = RecordType::from_value(value);
-    nans.has_found_record_type = true;
     nans.has_found_qualified_type |= !type.get_unqualified_type().is_false();
     write_text(writer, Tag::kRecordType, type.get_key());
   } else if (is_named_procedure(value)) {
@@ -446,7 +444,7 @@ EqualityDigest compute_equality_digest(Value value) {
     if (!hasher.has_converged())
       digest.former_hashes.push_back(std::exchange(digest.hash, hasher.compute_minimal_digest()));
   }
-  digest.is_ambiguous = !tree_hash || nans.has_found_nan || nans.has_found_record_type;
+  digest.is_ambiguous = !tree_hash || nans.has_found_nan || nans.has_found_qualified_type;
   digest.has_qualified_type = nans.has_found_qualified_type;
   if (nans.has_changed_bits || has_cyclic_keys) {
     nans.is_enabled = false;

@@ -16,9 +16,8 @@ struct EqualityDigest {
   /// unrolling of long cycles.
   std::vector<ContentHash> former_hashes;
   /// Whether a store may have yet another hash for an `equal?` value. That holds for one with such
-  /// NaNs or a record, whose type may be stored with or without a qualifier, and for a cyclic one,
-  /// whose hash is not canonical if it takes thousands of steps to tell the keys of a hash table
-  /// apart.
+  /// NaNs or a record of a qualified type, and for a cyclic one, whose hash is not canonical if it
+  /// takes thousands of steps to tell the keys of a hash table apart.
   bool is_ambiguous = false;
   /// Whether the value reaches a qualified record type, which version 0.2.0 stored unqualified.
   bool has_qualified_type = false;

@@ -351,17 +351,6 @@ bool has_key_value_pairs(const SampleRow& row, const SampleRow& lower) {
          (row.text_mask & ~row.date_mask & keys) == keys;
 }
 
-/// Whether `rows` start the file, and those below the first have a key and a date. The date may be
-/// missing, as in "AAPL,", in all but two of them.
-bool is_keyed_date_table(std::span<const SampleRow> rows) {
-  const auto is_data = [](const SampleRow& row) {
-    return row.field_count == 2 && !row.follows_blank_row && !row.date_mask[0] &&
-           (row.width == 1 || row.date_mask[1]);
-  };
-  return rows[0].start.row_number == 1 && std::ranges::all_of(rows.subspan(1), is_data) &&
-         std::ranges::count_if(rows.subspan(1), &SampleRow::has_dates) > 1;
-}
-
 /// Returns the index of the header where no numbers show it, as in a table of text or one with
 /// numeric names. `rows` start with the first that has several cells.
 size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
@@ -396,12 +385,11 @@ size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_wid
     return rows[row_index].follows_blank_row && !rows[row_index + 1].follows_blank_row;
   };
   if (index == 0) {
-    const bool has_only_dates = is_keyed_date_table(rows);
     // Titles such as "Desk,FX" have the shape of the rows of a table with two columns.
     for (size_t other = 1; data_width == 2 && 2 * other < rows.size() - 1; ++other) {
       if (rows[other].has_dates()) break;
       const bool labels_dates =
-          rows[other + 1].date_mask[1] && !has_only_dates &&
+          rows[other + 1].date_mask[1] &&
           (rows[other].width > 1 || rows[other + 1].number_count == 0) &&
           (other > 1 || rows[other].identifier_prefix.empty() ||
            rows[other].identifier_prefix != rows[other + 1].identifier_prefix);
