@@ -58,6 +58,7 @@ struct FlowState {
   std::unique_ptr<BacklogAllowance> allowance;
   // As a sender.
   Instant throttle_end;
+  GlobalId flooded_target;  ///< The receiver that last stopped this process.
 };
 
 enum class MigrationPhase : uint8_t { kNone, kPauseRequested, kPaused, kSnapshotted, kCommitted };

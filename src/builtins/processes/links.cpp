@@ -1,4 +1,5 @@
 #include "builtins/processes/process_support.h"
+#include "process/messaging/flow_control.h"
 #include "process/messaging/signal_delivery.h"
 #include "value/identity.h"
 
@@ -8,6 +9,7 @@ namespace {
 void add_own_watch(CallContext& call, Value key, Watch watch) {
   const std::lock_guard guard(get_process(call).lock);
   get_process(call).add_watch(key, watch);
+  if (watch.kind == Watch::Kind::kMonitor) rearm_flood_error(get_process(call), watch.peer);
 }
 
 std::optional<Watch> remove_own_watch(CallContext& call, Value key) {
@@ -26,6 +28,7 @@ Value link_process(CallContext& call, PidRef peer) {
   {
     const std::lock_guard guard(get_process(call).lock);
     get_process(call).add_link(peer, tag);
+    rearm_flood_error(get_process(call), peer);
   }
   send_control_signal(call, SignalKind::kLink, peer, kFalse, tag);
   return return_unless_exiting(call);

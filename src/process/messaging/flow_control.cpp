@@ -192,6 +192,15 @@ bool check_watch_flood(Runtime& runtime, Process& target) {
   return count * Process::kWatchBytes > account.get_memory_limit() / 2;
 }
 
+void rearm_flood_error(Process& watcher, Value target) {
+  ProcessExtension* extension = watcher.find_extension();
+  // A pending action may be the previous error, which then also covers this watch.
+  if (extension != nullptr && extension->actions.empty() &&
+      extension->flow.flooded_target == get_global_id(target)) {
+    extension->last_limit_error = {};
+  }
+}
+
 bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {
   if (reason.get_size() <= kMaxSmallReasonBytes) return true;
   const MemoryShare& share = receiver.get_account().get_share();
@@ -206,6 +215,7 @@ void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal) 
     if (sender.request && sender.request->target == signal.sender) {
       sender.get_extension().last_limit_error = {};
     }
+    sender.get_extension().flow.flooded_target = get_global_id(signal.sender);
     return stop_process(runtime, sender,
                         "the messages, spawns, links or monitors of this process exceed a share of "
                         "--max-memory at their receiver");
