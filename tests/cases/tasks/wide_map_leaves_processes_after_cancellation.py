@@ -1,4 +1,4 @@
-# case: severity=2
+# case: exclusive severity=2
 """The end of the caller of a wide map must kill every process that its tasks started."""
 
 from harness import IS_CONTROL, Cluster, check_equal
