@@ -56,9 +56,10 @@ struct FlowState {
   size_t last_full_bytes = 0;  ///< The backlog at the previous sample, if the mailbox was full.
   std::unique_ptr<SharedBacklog> shared_backlog;
   std::unique_ptr<BacklogAllowance> allowance;
+  /// By sender: the monitors that it has added since links and monitors took half of the share.
+  std::unique_ptr<std::map<GlobalId, size_t>> excess_monitor_counts;
   // As a sender.
   Instant throttle_end;
-  GlobalId flooded_target;  ///< The receiver that last stopped this process.
 };
 
 enum class MigrationPhase : uint8_t { kNone, kPauseRequested, kPaused, kSnapshotted, kCommitted };

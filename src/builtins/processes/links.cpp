@@ -1,5 +1,4 @@
 #include "builtins/processes/process_support.h"
-#include "process/messaging/flow_control.h"
 #include "process/messaging/signal_delivery.h"
 #include "value/identity.h"
 
@@ -9,7 +8,6 @@ namespace {
 void add_own_watch(CallContext& call, Value key, Watch watch) {
   const std::lock_guard guard(get_process(call).lock);
   get_process(call).add_watch(key, watch);
-  if (watch.kind == Watch::Kind::kMonitor) rearm_flood_error(get_process(call), watch.peer);
 }
 
 std::optional<Watch> remove_own_watch(CallContext& call, Value key) {
@@ -28,7 +26,6 @@ Value link_process(CallContext& call, PidRef peer) {
   {
     const std::lock_guard guard(get_process(call).lock);
     get_process(call).add_link(peer, tag);
-    rearm_flood_error(get_process(call), peer);
   }
   send_control_signal(call, SignalKind::kLink, peer, kFalse, tag);
   return return_unless_exiting(call);

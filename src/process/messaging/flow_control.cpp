@@ -189,16 +189,19 @@ bool check_watch_flood(Runtime& runtime, Process& target) {
   if (count < kSampleCount) return false;
   if (count % kSampleCount == 0) runtime.make_ready(target);  // An activation updates its charge.
   const Account& account = target.get_account();
-  return count * Process::kWatchBytes > account.get_memory_limit() / 2;
+  if (count * Process::kWatchBytes > account.get_memory_limit() / 2) return true;
+  if (ProcessExtension* extension = target.find_extension())
+    extension->flow.excess_monitor_counts.reset();
+  return false;
 }
 
-void rearm_flood_error(Process& watcher, Value target) {
-  ProcessExtension* extension = watcher.find_extension();
-  // A pending action may be the previous error, which then also covers this watch.
-  if (extension != nullptr && extension->actions.empty() &&
-      extension->flow.flooded_target == get_global_id(target)) {
-    extension->last_limit_error = {};
-  }
+bool admit_excess_monitor(Process& target, Value sender) {
+  constexpr size_t kMaxMonitorsPerSender = 256;
+  constexpr size_t kMaxSenderCount = 1024;
+  auto& counts = target.get_extension().flow.excess_monitor_counts;
+  if (!counts || counts->size() > kMaxSenderCount)
+    counts = std::make_unique<std::map<GlobalId, size_t>>();
+  return ++(*counts)[get_global_id(sender)] <= kMaxMonitorsPerSender;
 }
 
 bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {
@@ -215,7 +218,6 @@ void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal) 
     if (sender.request && sender.request->target == signal.sender) {
       sender.get_extension().last_limit_error = {};
     }
-    sender.get_extension().flow.flooded_target = get_global_id(signal.sender);
     return stop_process(runtime, sender,
                         "the messages, spawns, links or monitors of this process exceed a share of "
                         "--max-memory at their receiver");

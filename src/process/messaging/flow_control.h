@@ -49,9 +49,9 @@ void apply_mailbox_state(Runtime& runtime, const Signal& signal);
 /// monitors take half of its share, so that kStopFlood is due to the sender.
 bool check_watch_flood(Runtime& runtime, Process& target);
 
-/// Called under the lock of `watcher` before it links to or monitors `target`. A refusal then
-/// raises a limit error, even if an earlier one of `target` has just done so.
-void rearm_flood_error(Process& watcher, Value target);
+/// Called under the same lock for a monitor that check_watch_flood() has reported. Returns false if
+/// `sender` has added many such monitors: those in transit could exceed the share of `target`.
+bool admit_excess_monitor(Process& target, Value sender);
 
 /// Called under the lock of `receiver`. Returns false if `reason` is large, and the mailbox is
 /// about to exhaust the share of `receiver`.

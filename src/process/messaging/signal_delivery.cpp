@@ -181,10 +181,11 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   } else if (!is_message) {
     const size_t previous_bytes = process->mailbox.get_incoming_bytes();
     if ((signal.kind == kLink || signal.kind == kMonitor) && check_watch_flood(runtime, *process)) {
-      // A link would pass the sender's exit on to the target, and the monitors that are in transit
-      // could exceed the target's share.
       flow_signal = kStopFlood;
-    } else {
+    }
+    // A link would pass the sender's exit on to the target.
+    if (!flow_signal ||
+        (signal.kind == kMonitor && admit_excess_monitor(*process, signal.sender))) {
       apply_control_signal(runtime, *process, signal, std::move(payload));
     }
     announce_incoming_messages(runtime, *process, previous_bytes);
