@@ -201,7 +201,18 @@ bool admit_excess_monitor(Process& target, Value sender) {
   auto& counts = target.get_extension().flow.excess_monitor_counts;
   if (!counts || counts->size() > kMaxSenderCount)
     counts = std::make_unique<std::map<GlobalId, size_t>>();
-  return ++(*counts)[get_global_id(sender)] <= kMaxMonitorsPerSender;
+  size_t& count = (*counts)[get_global_id(sender)];
+  if (count == kMaxMonitorsPerSender) return false;
+  ++count;
+  return true;
+}
+
+void release_excess_monitor(Process& target, Value sender) {
+  const ProcessExtension* extension = target.find_extension();
+  if (extension == nullptr || !extension->flow.excess_monitor_counts) return;
+  auto& counts = *extension->flow.excess_monitor_counts;
+  const auto entry = counts.find(get_global_id(sender));
+  if (entry != counts.end() && --entry->second == 0) counts.erase(entry);
 }
 
 bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {

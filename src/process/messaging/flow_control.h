@@ -50,8 +50,10 @@ void apply_mailbox_state(Runtime& runtime, const Signal& signal);
 bool check_watch_flood(Runtime& runtime, Process& target);
 
 /// Called under the same lock for a monitor that check_watch_flood() has reported. Returns false if
-/// `sender` has added many such monitors: those in transit could exceed the share of `target`.
+/// `sender` holds many such monitors: those in transit could exceed the share of `target`.
 bool admit_excess_monitor(Process& target, Value sender);
+/// Called under the same lock when `sender` has removed one of its monitors.
+void release_excess_monitor(Process& target, Value sender);
 
 /// Called under the lock of `receiver`. Returns false if `reason` is large, and the mailbox is
 /// about to exhaust the share of `receiver`.

@@ -103,7 +103,7 @@ bool is_early_signal(const Process& process, const Signal& signal) {
     case kUnlink:
       return process.accept_unlink(signal);
     case kDemonitor:
-      process.remove_watch(signal.ref);
+      if (process.remove_watch(signal.ref)) release_excess_monitor(process, signal.sender);
       return;
     case kExit:
       return apply_exit(runtime, process, signal, std::move(payload));
