@@ -1,4 +1,4 @@
-# Adds the text of lib/**/*.scm to `target`, as get_library_sources() in compiler/library_sources.h.
+# Adds the text of lib/**/*.scm to `target`, as get_library_sources() in compiler/top_level/library_sources.h.
 function(embed_scheme_library target)
   file(GLOB_RECURSE paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/lib/*.scm)
   foreach(path ${paths})
@@ -11,7 +11,7 @@ function(embed_scheme_library target)
   endforeach()
   set(output ${PROJECT_BINARY_DIR}/library_sources.cpp)
   file(CONFIGURE OUTPUT ${output} @ONLY CONTENT "// ccache:disable
-#include \"compiler/library_sources.h\"
+#include \"compiler/top_level/library_sources.h\"
 @definitions@
 std::vector<alate::LibrarySource> alate::get_library_sources() { return {@entries@}; }
 ")

@@ -82,7 +82,7 @@
     results))
 
 ;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
-;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
+;;; src/compiler/race_checks/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
 ;;; operands that depend on `operand-reads`.
 (define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
   (unless (or (%store-unless-stale! cell value value-reads test-reads recompute)
@@ -125,7 +125,7 @@
     #t))
 
 ;;; The compiler calls this for the procedure of a new process or task; see
-;;; src/compiler/message_reads.h. A rerun of an idempotent task must be able to repeat its store.
+;;; src/compiler/race_checks/message_reads.h. A rerun of an idempotent task must be able to repeat its store.
 (define (%attach-captured-reads procedure . sources)
   (let ((reads (and (procedure? procedure)
                     (not (%idempotent? procedure))

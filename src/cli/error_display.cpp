@@ -4,8 +4,8 @@
 
 #include <cstdio>
 
-#include "compiler/reader.h"
-#include "compiler/source_files.h"
+#include "compiler/syntax/reader.h"
+#include "compiler/syntax/source_files.h"
 #include "value/utf8.h"
 
 namespace alate {

@@ -5,9 +5,9 @@
 #include "cli/commands.h"
 #include "cli/notebook_server.h"
 #include "cli/repl.h"
-#include "compiler/builtin_library.h"
-#include "compiler/documentation.h"
-#include "compiler/source_files.h"
+#include "compiler/syntax/source_files.h"
+#include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/documentation.h"
 
 namespace alate {
 namespace {

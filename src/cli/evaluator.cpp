@@ -6,7 +6,7 @@
 #include "cli/error_display.h"
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
-#include "compiler/builtin_library.h"
+#include "compiler/top_level/builtin_library.h"
 #include "node/components/admin_component.h"
 #include "node/components/output_component.h"
 #include "process/scheduler.h"

@@ -8,7 +8,7 @@
 #include <clocale>
 #include <iostream>
 
-#include "compiler/reader.h"
+#include "compiler/syntax/reader.h"
 #include "value/utf8.h"
 
 namespace alate {

@@ -15,7 +15,7 @@
 #include "cli/startup_program.h"
 #include "cluster/catalog/store_registry.h"
 #include "cluster/membership/membership.h"
-#include "compiler/source_files.h"
+#include "compiler/syntax/source_files.h"
 #include "etcd/supervisor.h"
 #include "net/node_id.h"
 #include "net/socket.h"

@@ -9,7 +9,7 @@
 #include "cli/interrupt_handler.h"
 #include "cli/line_editor.h"
 #include "cli/progress_bar.h"
-#include "compiler/reader.h"
+#include "compiler/syntax/reader.h"
 #include "objects/console_port.h"
 #include "objects/input_port.h"
 #include "objects/standard_ports.h"

@@ -4,8 +4,8 @@
 
 #include "base/time.h"
 #include "cli/repl.h"
-#include "compiler/reader.h"
-#include "compiler/source_files.h"
+#include "compiler/syntax/reader.h"
+#include "compiler/syntax/source_files.h"
 #include "node/components/startup_component.h"
 
 namespace alate {

@@ -11,8 +11,8 @@
 
 namespace alate {
 
-/// Describes a segment that the first send of a cell has made; see compiler/bound_copies.h. Other
-/// processes than the owner may read only `owner_pid`.
+/// Describes a segment that the first send of a cell has made; see
+/// compiler/top_level/bound_copies.h. Other processes than the owner may read only `owner_pid`.
 struct ContentOrigin {
   Value owner_pid;
   boost::unordered_flat_set<Value> bound_copies;

@@ -1,7 +1,7 @@
 // Reads data from arbitrary text. Whatever is read must print as text that reads back equal.
 
 #include "base/check.h"
-#include "compiler/reader.h"
+#include "compiler/syntax/reader.h"
 #include "data/equality.h"
 #include "data/printer.h"
 #include "fuzz/fuzz_process.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "compiler/binding_table.h"
+#include "compiler/top_level/binding_table.h"
 #include "vm/call_context.h"
 
 // A procedure follows the definitions of its top-level variables, so a redefinition modifies each

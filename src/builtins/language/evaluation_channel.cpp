@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "builtins/language/top_level.h"
-#include "compiler/name_suggestions.h"
+#include "compiler/expander/name_suggestions.h"
 #include "data/lists.h"
 #include "heap/condition.h"
 #include "node/components/signal_conversion.h"

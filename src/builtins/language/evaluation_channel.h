@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "compiler/syntax.h"
+#include "compiler/syntax/syntax.h"
 #include "data/error_report.h"
 #include "data/printer.h"
 

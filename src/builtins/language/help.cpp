@@ -2,9 +2,9 @@
 
 #include "base/format_count.h"
 #include "builtins/language/top_level.h"
-#include "compiler/builtin_library.h"
-#include "compiler/documentation.h"
-#include "compiler/name_suggestions.h"
+#include "compiler/expander/name_suggestions.h"
+#include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/documentation.h"
 #include "data/lists.h"
 #include "data/printer.h"
 #include "value/symbol.h"

@@ -5,7 +5,7 @@
 #include <ctime>
 
 #include "base/monotonic_wall_clock.h"
-#include "compiler/libraries.h"
+#include "compiler/top_level/libraries.h"
 #include "data/lists.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"

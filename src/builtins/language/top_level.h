@@ -1,6 +1,6 @@
 #pragma once
 
-#include "compiler/namespace.h"
+#include "compiler/top_level/namespace.h"
 #include "vm/call_context.h"
 
 namespace alate {

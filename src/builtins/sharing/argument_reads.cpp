@@ -1,6 +1,6 @@
-// Passes the reads behind the arguments of a call; see compiler/parameter_uses.h. They are the
-// first entries of DynamicRegister::kProcessLocals, from just before the call until the callee's
-// entry.
+// Passes the reads behind the arguments of a call; see compiler/race_checks/parameter_uses.h. They
+// are the first entries of DynamicRegister::kProcessLocals, from just before the call until the
+// callee's entry.
 //
 // The reads for a store are a vector of *chains*, separated by #f. A chain has the read sets along
 // one path of forwarding calls, the latest call first.
@@ -8,7 +8,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "bytecode/closure.h"
-#include "compiler/parameter_uses.h"
+#include "compiler/race_checks/parameter_uses.h"
 #include "heap/unlimited_allocation.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"

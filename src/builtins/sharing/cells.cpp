@@ -379,7 +379,7 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%select-test-reads cell test-reads guard-reads value-reads argument-reads ...)",
      "Returns `test-reads`, or the read set of a caller's tests that guard a store to `cell`.",
      invoke_builtin<select_test_reads>},
-    {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
+    {"(%guards-passed? value ...)", "Returns #t; see compiler/race_checks/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",
      invoke_builtin<join_read_sets>},

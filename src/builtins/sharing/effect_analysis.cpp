@@ -5,7 +5,7 @@
 #include "bytecode/builtin.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
-#include "compiler/checked_stores.h"
+#include "compiler/race_checks/checked_stores.h"
 #include "objects/bound_object.h"
 #include "value/call_limits.h"
 

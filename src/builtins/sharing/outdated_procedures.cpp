@@ -13,7 +13,7 @@
 #include "codec/segments/snapshot.h"
 #include "codec/variable_names.h"
 #include "codec/wire/segment_blob.h"
-#include "compiler/bound_copies.h"
+#include "compiler/top_level/bound_copies.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"

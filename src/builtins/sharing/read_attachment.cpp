@@ -1,6 +1,6 @@
 // The built-ins that make a message, a procedure or a result carry reads of shared cells; see
-// compiler/message_reads.h. A *source* is #f, a result of %encode-reads, a cell, which stands for
-// its last read, #t for the reads that the process has inherited, or a vector of those.
+// compiler/race_checks/message_reads.h. A *source* is #f, a result of %encode-reads, a cell, which
+// stands for its last read, #t for the reads that the process has inherited, or a vector of those.
 
 #include "bytecode/closure.h"
 #include "codec/flatten.h"

@@ -15,7 +15,7 @@ namespace alate {
 
 /// Returns null unless `object` is in a segment that share_cells made for the running process.
 ContentOrigin* find_own_origin(Value object);
-/// See compiler/bound_copies.h.
+/// See compiler/top_level/bound_copies.h.
 bool is_bound_copy(Value object);
 
 /// Called whenever share_cells copies an environment. Returns whether the running process must keep

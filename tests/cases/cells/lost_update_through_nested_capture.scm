@@ -2,7 +2,7 @@
 ;; A task inherits the reads behind the variables that it captures, but does not pass them on
 ;; to a nested task, which overwrites a newer content. It takes no second read.
 ;; Cause (guessed): the inner `async` looks for the variable's reads in the outer task's own log, where
-;; %inherit-reads! has stored them only as last reads (compiler/message_reads.cpp, lib/boxes.scm).
+;; %inherit-reads! has stored them only as last reads (compiler/race_checks/message_reads.cpp, lib/boxes.scm).
 ;; case: severity=1 nodes=3
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define total (box 0))

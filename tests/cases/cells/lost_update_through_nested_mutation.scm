@@ -1,7 +1,7 @@
 ;; CELL7, docs/shared-cells.md: a store that depends on a read of its cell is atomic, or raises.
 ;; The table lists "a local variable's data, after a call whose name ends in `!`". The read is missed if
 ;; that call mutates a part that has a variable of its own, and the cell is read again before the store.
-;; Cause (guessed): compiler/mutated_variables.cpp marks `row`, and not `book`, from which it was taken.
+;; Cause (guessed): compiler/passes/mutated_variables.cpp marks `row`, and not `book`, from which it was taken.
 ;; case: severity=1 nodes=3
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define total (box 0))

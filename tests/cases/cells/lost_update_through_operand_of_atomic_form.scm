@@ -5,7 +5,7 @@
 ;; (let ((fee (* x rate))) (set! x (- x fee))). No fault is needed.
 ;; Judgement: the first row of "Atomic forms" says "after the other operands are evaluated", but does
 ;; not except an operand that reads the cell.
-;; Cause (read): find_cell_argument in compiler/atomic_updates.cpp counts only operands that are the
+;; Cause (read): find_cell_argument in compiler/race_checks/atomic_updates.cpp counts only operands that are the
 ;; cell itself, and %cell-combine! takes no reads.
 ;; case: severity=1 nodes=3
 (define balance 1)

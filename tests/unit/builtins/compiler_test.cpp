@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "compiler/code_generator.h"
-#include "compiler/expander.h"
-#include "compiler/libraries.h"
-#include "compiler/optimizer.h"
-#include "compiler/reader.h"
+#include "compiler/codegen/code_generator.h"
+#include "compiler/expander/expander.h"
+#include "compiler/passes/optimizer.h"
+#include "compiler/syntax/reader.h"
+#include "compiler/top_level/libraries.h"
 
 namespace alate {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "compiler/builtin_library.h"
-#include "compiler/documentation.h"
-#include "compiler/library_index.h"
+#include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/documentation.h"
+#include "compiler/top_level/library_index.h"
 
 namespace alate {
 namespace {

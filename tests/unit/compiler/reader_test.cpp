@@ -1,4 +1,4 @@
-#include "compiler/reader.h"
+#include "compiler/syntax/reader.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,410 @@
+#include <unordered_map>
+#include <unordered_set>
+
+#include "compiler/codegen/code_generator.h"
+#include "compiler/passes/optimizer.h"
+#include "compiler/race_checks/exit_guards.h"
+#include "compiler/race_checks/named_reads.h"
+#include "compiler/race_checks/parameter_uses.h"
+#include "compiler/syntax/datum.h"
+#include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/namespace.h"
+#include "compiler/top_level/top_level_context.h"
+#include "data/equality.h"
+#include "value/error.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+
+/// Returns whether `datum` has an object of the process heap, which freezing would copy.
+bool contains_private_object(const Syntax& datum, std::unordered_set<const Syntax*>& visited) {
+  if (datum.items.empty()) return datum.value.is_pointer() && !is_node_object(datum.value);
+  if (!visited.insert(&datum).second) return false;
+  check_stack_depth(datum.position);
+  auto has_object = [&](const Syntax* part) { return contains_private_object(*part, visited); };
+  return std::ranges::any_of(datum.items, has_object) || (datum.tail && has_object(datum.tail));
+}
+
+/// Whether `expression` is a built-in that can run a definition outside the program's order.
+bool may_run_definitions(const Expression& expression) {
+  constexpr std::string_view kNames[] = {"eval", "load", "environment", "call/cc",
+                                         "call-with-current-continuation"};
+  return expression.kind == kBuiltin && std::ranges::count(kNames, expression.builtin->name) > 0;
+}
+
+using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ReadSummary, ExitSummary>>;
+
+/// For the variables that `forms` define, and that earlier code may refer to.
+Summaries list_summaries(const std::vector<Expression*>& forms) {
+  Summaries summaries;
+  for (const Expression* form : forms) {
+    if (form->kind == kGlobalDefinition && form->global->binding_index)
+      summaries.emplace_back(form->global, form->global->call_reads, form->global->operand_reads,
+                             form->global->call_exits);
+  }
+  return summaries;
+}
+
+std::vector<Denotation> list_changed_summaries(const Summaries& old_summaries) {
+  std::vector<Denotation> variables;
+  for (const auto& [variable, reads, operand_reads, exits] : old_summaries) {
+    if (variable->call_reads != reads || variable->operand_reads != operand_reads ||
+        variable->call_exits != exits)
+      variables.emplace_back(variable);
+  }
+  return variables;
+}
+
+}  // namespace
+
+/// Turns the expanded forms of one file or REPL input into closures in the heap.
+class Namespace::Linker {
+ public:
+  Linker(Namespace& names, Heap& heap, BindingTable bindings, Arena& arena)
+      : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
+
+  CompiledForms link_forms(TopLevelContext& context, const ExecutionState& state) {
+    names_.redefinitions_.check_running_calls(context, state);
+    const std::vector<Expression*> forms = context.expand_deferred_forms();
+    try {
+      return link_expanded_forms(context, forms, state);
+    } catch (const SchemeError& error) {
+      // After an interrupt, the names keep their meanings. A syntax error in an earlier form must
+      // not prevent every repetition of this definition.
+      if (error.kind != ErrorKind::kLimit) commit_changes(context);
+      throw;
+    }
+  }
+
+ private:
+  using FormSource = RedefinitionTracker::FormSource;
+
+  CompiledForms link_expanded_forms(TopLevelContext& context, const std::vector<Expression*>& forms,
+                                    const ExecutionState& state) {
+    const Summaries old_summaries = list_summaries(forms);
+    // A replay finds these indexes by their order, which must not depend on existing closures.
+    for (Expression* form : forms) {
+      visit_expressions(*form, [this](const Expression& part) {
+        if (part.global && !is_named(*part.global)) get_binding_index(*part.global);
+      });
+    }
+    // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
+    for (const Expression* form : forms) {
+      analyze_expression(*form, forms.size() > 1);
+      if (form->kind != kGlobalDefinition) continue;
+      if (!names_.replay_ && has_value(*form->global))
+        names_.pending_summaries_.save_summaries(*form->global);
+      Expression& value = *form->operands[0];
+      const NamedReadAnalysis named_reads(value);
+      form->global->call_reads = named_reads.summarize_call(value);
+      form->global->result_reads = named_reads.summarize_call(value, ReadFilter::kResultOnly);
+      form->global->operand_reads = named_reads.summarize_call(value, ReadFilter::kWithoutReports);
+      form->global->value_reads =
+          named_reads.summarize_direct_reads(value, ReadFilter::kResultOnly);
+    }
+    for (Expression* form : forms) {
+      visit_expressions(*form, [](const Expression& part) {
+        if (part.kind == kGlobalAssignment) part.global->call_reads.has_unknown_callee = true;
+      });
+    }
+    summarize_exits(forms);
+    names_.setter_values_ = summarize_parameter_uses(forms, names_.setter_values_);
+    std::vector<Denotation> resummarized = list_changed_summaries(old_summaries);
+    std::ranges::copy(names_.pending_summaries_.changed_variables,
+                      std::back_inserter(resummarized));
+    const Value replacements =
+        recompile_dependents(context.get_replaced_variables(), resummarized, state.programs);
+    std::vector<Value> thunks;
+    thunks.reserve(initial_forms_.size() + forms.size());
+    for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
+    std::vector<Value> tracked_codes;
+    std::vector<FormSource> sources;
+    for (Expression* form : forms) {
+      auto source = RedefinitionTracker::describe_form(context, *form);
+      const Code& code = ClosureRef(thunks.emplace_back(link_form(form))).get_code();
+      const Value migrated_code = get_migrated_code(tracked_codes.size());
+      source.code = Pinned(migrated_code.is_false() ? code.get_value() : migrated_code);
+      const bool has_procedure = source.expand_form && !code.get_definition().children.empty();
+      tracked_codes.push_back(has_procedure ? code.get_value() : kFalse);
+      sources.push_back(std::move(source));
+    }
+    const VectorRef thunk_vector(heap_.make_object(ObjectType::kVector, thunks));
+    commit_changes(context);
+    for (auto& [source, updated_source] : updated_sources_) *source = std::move(updated_source);
+    for (FormSource& source : sources) names_.redefinitions_.add_source(std::move(source));
+    return {.thunks = thunk_vector,
+            .tracked_codes = std::move(tracked_codes),
+            .replaced_codes = std::move(replaced_codes_),
+            .replacements = replacements};
+  }
+
+  void commit_changes(TopLevelContext& context) {
+    context.commit_bindings();
+    names_.stale_expansion_variables_.clear();
+    names_.pending_summaries_.changed_variables.clear();
+  }
+
+  bool has_value(GlobalVariable& variable) {
+    return variable.binding_index && get_binding(variable).get_content() != kUnbound;
+  }
+
+  /// In a replay, returns the code that the existing closures of a form have. Otherwise #f.
+  Value get_migrated_code(size_t form_index) const {
+    const std::optional<Replay>& replay = names_.replay_;
+    return replay && form_index < replay->tracked_codes.size() ? replay->tracked_codes[form_index]
+                                                               : kFalse;
+  }
+
+  /// Returns null after a syntax error if `is_optional`: a form of the file whose import failed may
+  /// match only the rules of the failed macro.
+  static Expression* expand_source(const FormSource& source, bool is_optional) {
+    try {
+      return (*source.expand_form)();
+    } catch (const SchemeError&) {
+      if (!is_optional) throw;
+      return nullptr;
+    }
+  }
+
+  /// Returns CompiledForms::replacements.
+  Value recompile_dependents(const std::vector<Denotation>& replaced,
+                             const std::vector<Denotation>& resummarized, Value programs) {
+    std::vector<Denotation> reexpanded = replaced;
+    std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
+    Value replacements = kNull;
+    for (FormSource* original :
+         names_.redefinitions_.list_dependents(bindings_, programs, reexpanded, resummarized)) {
+      FormSource* source = &updated_sources_.emplace_back(original, *original).second;
+      const Value old_code = source->code.get_value();
+      Value thunk = kFalse;
+      const bool is_optional = !source->uses_any(replaced);
+      if (!source->expand_form && is_optional) continue;
+      if (source->expand_form) {
+        const bool has_replaced_name = source->uses_any(reexpanded);
+        Arena scratch_arena;  // The new definition would keep `arena_` alive.
+        Expression* form = has_replaced_name ? expand_source(*source, is_optional)
+                                             : clone_expression(scratch_arena, *source->expansion);
+        if (form == nullptr) continue;
+        if (has_replaced_name) {
+          RedefinitionTracker::add_references(*form, source->references);
+          source->record_expansion(*form);
+        } else {
+          source->dependent_updates = source->find_dependent_updates();
+        }
+        if (names_.replay_) continue;  // Its closures were replaced before the migration.
+        analyze_expression(*form, true);
+        Linker linker(names_, heap_, bindings_, has_replaced_name ? arena_ : scratch_arena);
+        linker.assigned_variables_ = assigned_variables_;
+        thunk = linker.link_form(form, &Code::from_value(old_code));
+        // The new summaries guard none of its stores, so its closures keep their identity.
+        if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
+          continue;
+        source->code = Pinned(ClosureRef(thunk).get_code());
+        replaced_codes_.emplace_back(old_code, source->code.get_value());
+      }
+      replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
+    }
+    if (replacements.is_null()) return replacements;
+    const ExpressionBuilder builder(arena_, {});
+    Expression* stale_names =
+        builder.make_builtin_call("%replace-closures!", {builder.make_constant(replacements)});
+    initial_forms_.push_back(builder.make_builtin_call("%warn-of-stale-closures", {stale_names}));
+    return replacements;
+  }
+
+  bool is_named(const GlobalVariable& variable) {
+    return &names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable;
+  }
+
+  size_t get_binding_index(GlobalVariable& variable) {
+    if (!variable.binding_index) {
+      const bool has_name = is_named(variable);
+      variable.binding_index = names_.allocate_binding_index(variable, has_name);
+      get_binding(variable).set_name(heap_, has_name ? intern_symbol(variable.name) : kFalse);
+    }
+    return *variable.binding_index;
+  }
+
+  BindingRef get_binding(GlobalVariable& variable) {
+    return bindings_.get_binding(heap_, get_binding_index(variable));
+  }
+
+  void analyze_expression(const Expression& expression, bool may_run_later) {
+    check_stack_depth(expression.position);
+    names_.has_dynamic_definitions_ |= may_run_definitions(expression);
+    if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
+    // Existing code may assign a new version of a library's variable through an earlier one.
+    if (expression.kind == kGlobalDefinition && expression.operands[0]->kind == kGlobalCell &&
+        is_externally_assigned(*expression.global) &&
+        get_binding(*expression.global).is_always_cell())
+      add_assignment(*expression.global, true);
+    if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
+      add_initial_definition(*expression.global);
+    }
+    for (const Expression* operand : expression.operands) {
+      analyze_expression(*operand, may_run_later || expression.is_lambda());
+    }
+  }
+
+  /// Converts an existing binding to a cell, unless it has been sent as a constant.
+  void add_assignment(GlobalVariable& variable, bool may_run_later) {
+    assigned_variables_.insert(&variable);
+    variable.is_assigned = true;
+    const BindingRef binding = get_binding(variable);
+    if (may_run_later) binding.set_always_cell(heap_);
+    GlobalVariable* source = is_named(variable) || is_externally_assigned(variable)
+                                 ? find_alias_source(variable)
+                                 : nullptr;
+    const bool has_source_content =
+        source != nullptr && get_binding(*source).get_content() == binding.get_content();
+    if (source != nullptr) add_assignment(*source, may_run_later);
+    if (!is_constant(binding) || binding.is_sent()) return;
+    if (!has_source_content) {
+      redefine_aliases(variable);
+      binding.set_content(heap_, make_variable_cell(heap_, variable.name, binding.get_content()));
+    } else if (get_binding(*source).is_cell()) {
+      binding.set_content(heap_, get_binding(*source).get_content());
+    }
+    // Only a definition makes the bound copies use the cell.
+    if (binding.is_cell() && !binding.get_attached_cell().is_false())
+      initial_forms_.push_back(
+          make_alias_definition(ExpressionBuilder(arena_, {}), variable, &variable));
+  }
+
+  bool is_externally_assigned(const GlobalVariable& variable) const {
+    return names_.libraries_.externally_assigned_variables.contains(&variable);
+  }
+
+  /// Returns `variable`, or its newest version if that is a constant.
+  GlobalVariable& get_assigned_variable(GlobalVariable& variable) {
+    GlobalVariable* source =
+        is_externally_assigned(variable) ? find_alias_source(variable) : nullptr;
+    return source != nullptr && is_constant(get_binding(*source)) ? *source : variable;
+  }
+
+  /// Makes the aliases of the constant `source` share the cell that it is about to get.
+  void redefine_aliases(GlobalVariable& source) {
+    for (const auto& [variable, alias] : names_.libraries_.aliases) {
+      if (find_alias_source(*variable) != &source || !variable->binding_index) continue;
+      const BindingRef binding = get_binding(*variable);
+      // An earlier version that assigned the variable itself has kept a cell of its own.
+      if (binding.is_cell() ? !is_named(*variable)
+                            : !assigned_variables_.contains(variable) &&
+                                  binding.get_content() == get_binding(source).get_content())
+        initial_forms_.push_back(
+            make_alias_definition(ExpressionBuilder(arena_, {}), *variable, &source));
+    }
+  }
+
+  /// The variable that `variable` stands for, unless a definition may have replaced that.
+  GlobalVariable* find_alias_source(GlobalVariable& variable) const {
+    const auto& aliases = names_.libraries_.aliases;
+    const auto alias = aliases.find(&variable);
+    return alias == aliases.end() || alias->second.detached_flag != nullptr
+               ? nullptr
+               : get_denoted<GlobalVariable>(alias->second.source);
+  }
+
+  static bool is_constant(BindingRef binding) {
+    return binding.get_content() != kUnbound && !binding.is_cell();
+  }
+
+  void add_initial_definition(GlobalVariable& variable) {
+    BuiltinDefinition& builtin = *std::exchange(variable.shadowed_builtin, nullptr);
+    if (get_binding(variable).get_content() != kUnbound) return;
+    const ExpressionBuilder builder(arena_, {});
+    initial_forms_.push_back(
+        builder.make_expression(kGlobalDefinition, {builder.make_builtin(builtin)}));
+    initial_forms_.back()->global = &variable;
+  }
+
+  /// Rewrites the expressions whose code depends on the state of the process.
+  void lower_expression(Expression& expression) {
+    check_stack_depth(expression.position);
+    for (Expression* operand : expression.operands) lower_expression(*operand);
+    const ExpressionBuilder builder(arena_, expression.position);
+    GlobalVariable* global = expression.global;
+    if (expression.kind == kGlobalDefinition) {
+      names_.pending_definitions_.insert(get_binding_index(*global));
+      get_binding(*global).record_defining_serial(heap_, bindings_.get_serial());
+      const Value is_assigned = Value::from_boolean(assigned_variables_.contains(global));
+      expression = *builder.make_builtin_call(
+          "%define!",
+          {builder.make_constant(names_.id_), builder.make_integer(get_binding_index(*global)),
+           expression.operands[0], builder.make_constant(is_assigned)});
+    } else if (expression.kind == kGlobalAssignment &&
+               is_constant(get_binding(get_assigned_variable(*global)))) {
+      Expression* slot = builder.make_expression(kGlobalCell);
+      slot->global = &get_assigned_variable(*global);
+      Expression* check =
+          builder.make_builtin_call("%require-cell", {slot, builder.make_symbol(global->name)});
+      expression = *builder.make_sequence({check, arena_.create(expression)});
+    } else if (std::unordered_set<const Syntax*> visited;
+               expression.kind == kLiteral && contains_private_object(*expression.datum, visited)) {
+      Variable* variable = builder.make_variable("object");
+      embedded_objects_[variable] = convert_syntax_to_datum(heap_, *expression.datum);
+      expression = *builder.make_reference(variable);
+    }
+  }
+
+  Value link_form(Expression* form, const Code* previous_code = nullptr) {
+    const ExpressionBuilder builder(arena_, form->position);
+    lower_expression(*form);
+    if (form->position.file) {
+      // With no tail call, every backtrace ends at the top-level form.
+      Variable* result = builder.make_variable("result");
+      form = builder.make_let({result}, {form}, builder.make_reference(result));
+    }
+    const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form),
+                                                   CodeOrigin::kProgram, names_.setter_values_);
+    const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
+    std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
+    for (const Variable* variable : compiled.free_variables) {
+      slots.push_back(embedded_objects_.at(variable));
+    }
+    return heap_.make_object(ObjectType::kClosure, slots);
+  }
+
+  Value make_environment(const CompiledLambda& lambda) {
+    const Code& code = *lambda.code;
+    if (!code.needs_environment()) return kFalse;
+    const EnvironmentRef environment(
+        heap_.allocate_object(ObjectType::kEnvironment, EnvironmentRef::get_slot_count(code)));
+    std::fill_n(environment.get_value().get_address() + 1, environment.get_length(), kFalse);
+    initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
+    auto linkage = std::make_unique<CodeLinkage>();
+    linkage->namespace_id = names_.id_;
+    for (GlobalVariable* global : lambda.globals)
+      linkage->binding_indexes.push_back(get_binding_index(*global));
+    bindings_.bind_environment(heap_, environment, linkage->binding_indexes);
+    code.attach(Code::AttachmentKind::kLinkage, std::move(linkage));
+    for (size_t index = 0; index < lambda.children.size(); ++index) {
+      initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
+                      make_environment(lambda.children[index]));
+    }
+    return environment;
+  }
+
+  Namespace& names_;
+  Heap& heap_;
+  BindingTable bindings_;
+  Arena& arena_;
+  std::unordered_set<const GlobalVariable*> assigned_variables_;
+  std::vector<Expression*> initial_forms_;
+  std::vector<std::pair<Value, Value>> replaced_codes_;
+  /// The tracker gets these only once the compilation can no longer be interrupted.
+  std::vector<std::pair<FormSource*, FormSource>> updated_sources_;
+  /// Literals from `eval` that become free variables of the thunk, to keep their identity.
+  std::unordered_map<const Variable*, Value> embedded_objects_;
+};
+
+CompiledForms Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                                    const ExecutionState& state) {
+  return Linker(*this, heap, bindings, context.get_expander().get_arena())
+      .link_forms(context, state);
+}
+
+}  // namespace alate

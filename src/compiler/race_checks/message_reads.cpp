@@ -1,0 +1,865 @@
+#include "compiler/race_checks/message_reads.h"
+
+#include "bytecode/instruction.h"
+#include "compiler/race_checks/read_set.h"
+#include "compiler/top_level/builtin_library.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+
+/// The sends of one procedure follow this many variables in total, and each later send follows its
+/// nearest kMinVariableCount. That keeps the code linear in the length of a chain of sent
+/// variables.
+constexpr size_t kVariableBudget = 8192;
+constexpr size_t kMinVariableCount = 4;
+/// The sends of one procedure follow this many of Sources::unshared_reads in total.
+constexpr size_t kUnsharedReadBudget = 256;
+/// In a procedure with more sent operands, each carries all reads since the entry of the procedure.
+/// Following a variable takes three registers, and the verifier limits registers times
+/// instructions.
+constexpr size_t kMaxSentOperandCount = 1024;
+
+/// Returns the index of the operand that is the message of the call `expression`, or 0.
+size_t find_message_index(const Expression& expression) {
+  const std::string_view name = get_called_builtin_name(expression);
+  if (name == "process-exit") return expression.operands.size() == 2 ? 1 : 0;
+  const bool is_send = name == "send" || name == "try-send" || name == "send/ack" ||
+                       name == "call" || name == "reply";
+  return is_send && expression.operands.size() > 2 ? 2 : 0;
+}
+
+bool is_map_name(std::string_view name) {
+  return name == "parallel-map" || name == "parallel-sum" || name == "dataset-map" ||
+         name == "dataset-sum";
+}
+
+/// Whether the built-in `name` runs its last argument in a new process or task.
+bool is_spawn_name(std::string_view name) {
+  return name == "spawn" || name == "spawn-link" || name == "spawn-monitor" ||
+         name == "spawn-daemon" || name == "async" || name == "with-dataset";
+}
+
+/// Whether the value of `expression` is always a built-in whose name satisfies `predicate`. A
+/// procedure with attached reads must not run in its own process, whose reads it would replace.
+bool is_always_builtin(const Expression& expression, bool (*predicate)(std::string_view)) {
+  check_stack_depth(expression.position);
+  if (expression.kind == kIf) {
+    return is_always_builtin(*expression.operands[1], predicate) &&
+           is_always_builtin(*expression.operands[2], predicate);
+  }
+  return expression.kind == kBuiltin && predicate(remove_clause_index(expression.builtin->name));
+}
+
+bool is_apply_call(const Expression& expression) {
+  return remove_clause_index(get_called_builtin_name(expression)) == "apply" &&
+         expression.operands.size() > 2;
+}
+
+/// Returns the index of the operand that the call `expression` runs in other processes, or 0. It
+/// may be the list of an `apply` that has that procedure.
+size_t find_procedure_index(const Expression& expression) {
+  if (expression.kind != kCall || expression.get_arguments().empty()) return 0;
+  const size_t callee_index = is_apply_call(expression) ? 1 : 0;
+  const Expression& callee = *expression.operands[callee_index];
+  const size_t last_index = expression.operands.size() - 1;
+  if (is_always_builtin(callee, is_spawn_name)) return last_index;
+  return is_always_builtin(callee, is_map_name) ? callee_index + 1 : 0;
+}
+
+/// Whether `value` reads boxes in a loop, as a sum over a list of boxes does.
+bool reads_boxes_in_loop(const Expression& value) {
+  return contains_expression(value, [](const Expression& loop) {
+    const bool is_loop = loop.is_loop || loop.kind == kFix || calls_arguments_synchronously(loop);
+    return is_loop && contains_expression(loop, [](const Expression& part) {
+             return part.kind == kBuiltin && part.builtin->name == "unbox";
+           });
+  });
+}
+
+/// Returns that operand and those after it, which are the lists of a map.
+std::span<Expression*> get_task_operands(Expression& expression) {
+  const size_t index = find_procedure_index(expression);
+  return std::span(expression.operands).subspan(index == 0 ? expression.operands.size() : index);
+}
+
+bool sends_argument(const ParameterSummary& summary) {
+  return !summary.task_parameter_objects.empty() ||
+         std::ranges::any_of(summary.uses, [](const auto& entry) { return entry.second.is_sent; });
+}
+
+/// Whether `expression` is the statement of a `parameterize` that installs the new bindings.
+bool binds_parameters(const Expression& expression) {
+  if (get_called_builtin_name(expression) != "%set-dynamic!") return false;
+  const Expression& index = *expression.operands.back();
+  return index.is_immediate() && !expression.operands[1]->operands.empty() &&
+         index.datum->value == Value::from_fixnum(static_cast<int>(DynamicRegister::kParameters));
+}
+
+size_t count_parameter_bindings(const Expression& bindings) {
+  size_t count = 0;
+  contains_expression(bindings, [&](const Expression& part) {
+    count += get_called_builtin_name(part) == "%make-parameter-binding";
+    return false;
+  });
+  return count;
+}
+
+/// Returns code for the value of `load` if that is a shared cell, and otherwise for #f.
+Expression* make_shared_cell_filter(const ExpressionBuilder& builder, Expression* load) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* result =
+      builder.make_if(builder.make_builtin_call("%shared-cell?", {builder.make_reference(cell)}),
+                      builder.make_reference(cell), builder.make_constant(kFalse));
+  return builder.make_if(builder.make_builtin_call("null?", {make_read_clock_load(builder)}),
+                         builder.make_constant(kFalse), builder.make_let({cell}, {load}, result));
+}
+
+/// Returns code for the source of a read of the cell `load` that preceded the clock value `end`.
+Expression* make_earlier_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* is_last_read = builder.make_builtin_call(
+      "eq?", {builder.make_reference(end), make_read_clock_load(builder)});
+  Expression* search = builder.make_builtin_call(
+      "%find-earlier-read", {builder.make_reference(cell), builder.make_reference(end)});
+  return builder.make_let({cell}, {load},
+                          builder.make_if(is_last_read, builder.make_reference(cell), search));
+}
+
+/// As make_earlier_read, but for #f unless that read preceded the first send of the cell.
+Expression* make_unshared_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
+  Variable* cell = builder.make_variable("cell");
+  Expression* search = builder.make_builtin_call(
+      "%find-unshared-read", {builder.make_reference(cell), builder.make_reference(end)});
+  return builder.make_let(
+      {cell}, {load},
+      builder.make_if(builder.make_reference(cell), search, builder.make_constant(kFalse)));
+}
+
+/// Sorts in the order of names, so that the code is deterministic.
+void sort_loads(std::span<Expression*> loads) {
+  std::ranges::stable_sort(loads, {},
+                           [](const Expression* load) { return format_expression(*load); });
+}
+
+/// Returns the variables that the jumps to `label` in its `lambda` accumulate in parameter `index`,
+/// directly or through `let` variables.
+std::vector<const Variable*> list_accumulated_variables(Expression& lambda, const Variable* label,
+                                                        size_t index) {
+  std::unordered_map<const Variable*, Expression*> values;
+  std::vector<const Variable*> result;
+  visit_expressions(lambda, [&](Expression& part) {
+    for (size_t position = 0; part.kind == kLet && position < part.variables.size(); ++position)
+      values[part.variables[position]] = part.operands[position];
+    if (part.kind != kJump || part.variable != label) return;
+    std::vector<const Variable*> inputs = list_free_variables(*part.operands[index]);
+    VariableSet visited;
+    for (size_t position = 0; position < inputs.size(); ++position) {
+      const Variable* input = inputs[position];
+      if (visited.insert(input).second && values.contains(input))
+        std::ranges::copy(list_free_variables(*values[input]), std::back_inserter(inputs));
+    }
+    if (visited.contains(lambda.variables[index]))
+      std::ranges::copy(inputs, std::back_inserter(result));
+  });
+  return result;
+}
+
+class MessageRewriter {
+ public:
+  MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
+      : arena_(arena), root_(root), named_reads_(root), parameter_uses_(root), cells_(cells) {}
+
+  /// Whether `expression` sends a value, or passes one to a procedure that does.
+  bool contains_send(const Expression& expression) const {
+    return contains_expression(expression, [&](const Expression& part) {
+      return find_message_index(part) != 0 || find_procedure_index(part) != 0 ||
+             sends_argument(parameter_uses_.summarize_call(part));
+    });
+  }
+
+  void rewrite_procedure(Expression& procedure) {
+    // Naming any other variable would add it to the closure, and share it when that is sent.
+    Scope scope;
+    for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
+    const Expression* outer_procedure = std::exchange(procedure_, &procedure);
+    const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
+    const size_t outer_read_budget = std::exchange(unshared_read_budget_, kUnsharedReadBudget);
+    const ExpressionBuilder builder(arena_, procedure.position);
+    const bool is_large =
+        procedure.is_lambda() && count_sent_operands(procedure) > kMaxSentOperandCount;
+    Variable* outer_clock =
+        std::exchange(entry_clock_, is_large ? builder.make_variable("clock") : nullptr);
+    Variable* outer_parameterization = std::exchange(
+        parameterization_reads_,
+        procedure.name.empty() || is_in_task_ || list_task_parameter_objects(procedure).empty()
+            ? nullptr
+            : builder.make_variable("reads"));
+    rewrite_expression(procedure, scope);
+    if (parameterization_reads_)
+      bind_argument_reads(procedure, kParameterizationIndex, parameterization_reads_);
+    parameterization_reads_ = outer_parameterization;
+    if (entry_clock_)
+      procedure.get_body() =
+          builder.make_let({entry_clock_}, {make_read_clock_load(builder)}, procedure.get_body());
+    entry_clock_ = outer_clock;
+    unshared_read_budget_ = outer_read_budget;
+    variable_budget_ = outer_budget;
+    procedure_ = outer_procedure;
+  }
+
+ private:
+  struct Initializer {
+    Expression* value = nullptr;  ///< Null for a parameter or a free variable.
+    Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
+    Variable* end = nullptr;      ///< The read clock after the value. Set together with `reads`.
+    Variable* shadow = nullptr;   ///< Holds the sources of a parameter of a label.
+    size_t depth = 0;             ///< The size of the Scope once it has the variable.
+  };
+  /// The visible variables of one procedure.
+  using Scope = std::unordered_map<const Variable*, Initializer>;
+  /// What the value of one message depends on.
+  struct Sources {
+    std::vector<Expression*> arguments;  ///< References to Initializer::reads.
+    std::vector<CellName> cells;
+    /// Further cells that may have been read before their first send, each with an
+    /// Initializer::end.
+    std::vector<std::pair<CellName, Variable*>> unshared_reads;
+    std::set<const GlobalVariable*> globals;
+    bool names_cells = true;  ///< Whether `cells` include those that initializers read.
+    /// The read of one matters only if the send shares it, which takes a procedure.
+    bool names_unshared_variables = true;
+    /// Whether a new process captures the value. A message omits the reads of a procedure that is
+    /// called as a value, or else each result of a generic worker would carry all reads of its job.
+    bool is_captured = false;
+    bool overwrites_box = false;  ///< Whether that process may overwrite a box.
+    /// Set for an argument of the next iteration of a loop. The variables up to this
+    /// Initializer::depth are not followed.
+    std::optional<size_t> loop_depth;
+  };
+  /// The jumps to a label pass the sources of each sent parameter in a further parameter.
+  struct Label {
+    Expression* lambda = nullptr;
+    size_t depth = 0;  ///< The size of the Scope around it.
+    bool is_entered = false;
+  };
+
+  static bool has_inner_lambdas(const Expression& expression) {
+    return expression.kind == kLabels || calls_arguments_synchronously(expression);
+  }
+
+  /// Counts within the current procedure.
+  size_t count_sent_operands(Expression& expression) const {
+    check_stack_depth(expression.position);
+    size_t count = get_sent_operands(expression).size();
+    for (const auto& [index, use] : parameter_uses_.summarize_call(expression).uses)
+      count += use.is_sent;
+    for (Expression* operand : expression.operands) {
+      if (!operand->is_lambda() || has_inner_lambdas(expression))
+        count += count_sent_operands(*operand);
+    }
+    return count;
+  }
+
+  void declare_labels(const Expression& binding, const Scope& scope) {
+    for (size_t index = 0; index < binding.variables.size(); ++index) {
+      labels_[binding.variables[index]] = {binding.operands[index], scope.size()};
+      for (const Variable* parameter : binding.operands[index]->variables) {
+        if (parameter_uses_.get_use(parameter).is_sent && !parameter->is_assigned)
+          shadows_[parameter] = arena_.create(Variable{.name = "reads"});
+      }
+    }
+  }
+
+  void append_shadow_parameters(Expression& lambda) const {
+    for (const Variable* parameter : std::vector(lambda.variables)) {
+      if (shadows_.contains(parameter)) lambda.variables.push_back(shadows_.at(parameter));
+    }
+  }
+
+  std::vector<Expression*> list_jump_sources(const Expression& jump, size_t index,
+                                             Initializer& argument, Scope& scope) {
+    const Label& label = labels_.at(jump.variable);
+    const bool is_captured = parameter_uses_.get_use(label.lambda->variables[index]).is_captured;
+    if (!label.is_entered)
+      return list_sources(argument, scope, {.is_captured = is_captured},
+                          list_accumulated_variables(*label.lambda, jump.variable, index));
+    // An accumulator has had the sources of the outer variables since the first iteration.
+    std::vector<Expression*> sources =
+        list_sources(argument, scope,
+                     {.names_cells = false, .is_captured = is_captured, .loop_depth = label.depth});
+    const Variable* shadow = shadows_.at(label.lambda->variables[index]);
+    if (std::ranges::count(sources, shadow, &Expression::variable) > 0) return sources;
+    return list_sources(argument, scope,
+                        {.names_cells = false, .is_captured = is_captured, .loop_depth = 0});
+  }
+
+  void rewrite_jump(Expression& jump, Scope& scope) {
+    const ExpressionBuilder builder(arena_, jump.position);
+    const Label& label = labels_.at(jump.variable);
+    std::vector<Initializer> arguments = list_arguments(jump);
+    std::vector<Expression*> shadow_values;
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      if (!shadows_.contains(label.lambda->variables[index])) continue;
+      std::vector<Expression*> sources = list_jump_sources(jump, index, arguments[index], scope);
+      std::ranges::reverse(sources);  // A merge keeps the first ones, which are then the oldest.
+      shadow_values.push_back(sources.size() == 1
+                                  ? sources[0]
+                                  : make_attachment(builder,
+                                                    builder.make_builtin_call("%merge-sources", {}),
+                                                    sources, builder.make_constant(kFalse)));
+    }
+    Expression& inner_jump = std::ranges::any_of(arguments, &Initializer::reads)
+                                 ? bind_arguments(jump, arguments)
+                                 : jump;
+    std::ranges::copy(shadow_values, std::back_inserter(inner_jump.operands));
+  }
+
+  bool may_depend_on_read(const Variable* root, const Scope& scope) const {
+    VariableSet visited;
+    for (std::vector pending{root}; !pending.empty();) {
+      const Variable* variable = pending.back();
+      pending.pop_back();
+      if (!scope.contains(variable) || !visited.insert(variable).second) continue;
+      Expression* value = scope.at(variable).value;
+      if (inheriting_variables_.contains(variable) || (!value && scope.at(variable).depth > 0))
+        return true;
+      if (!value) continue;
+      const ReadSummary summary =
+          named_reads_.summarize_evaluation(*value, ReadFilter::kResultOnly);
+      if (summary.has_unknown_callee ||
+          std::ranges::any_of(summary.cells,
+                              [&](const CellName& cell) { return may_be_cell(cell); }))
+        return true;
+      std::ranges::copy(list_free_variables(*value), std::back_inserter(pending));
+    }
+    return false;
+  }
+
+  void add_inheriting_variables(Expression& lambda, const Scope& scope) {
+    for (const Variable* variable : list_free_variables(lambda)) {
+      if (may_depend_on_read(variable, scope)) inheriting_variables_.insert(variable);
+    }
+  }
+
+  /// Whether a process or task that `branch` starts overwrites a cell that its test reads.
+  bool guards_store_in_task(const Expression& branch) const {
+    std::set<CellName> cells = named_reads_.summarize_evaluation(*branch.operands[0]).cells;
+    std::erase_if(cells, [&](const CellName& cell) { return !may_be_cell(cell); });
+    return !cells.empty() && contains_expression(branch, [&](const Expression& part) {
+      const size_t index = find_procedure_index(part);
+      return index != 0 &&
+             std::ranges::any_of(
+                 parameter_uses_.summarize_procedure(*part.operands[index]).overwritten_cells,
+                 [&](const CellName& cell) { return cells.contains(cell); });
+    });
+  }
+
+  /// Whether a task that the callee of `call` starts stores a parameter that `bindings` names.
+  bool stores_parameter_in_task(const Expression& call, const Expression& bindings) const {
+    const auto objects = parameter_uses_.summarize_call(call).task_parameter_objects;
+    return !objects.empty() && contains_expression(bindings, [&](const Expression& part) {
+      return objects.contains(part.global);
+    });
+  }
+
+  /// If new processes in `expression` depend on its parameter bindings or on its test, binds that
+  /// to one of `implicit_captures_`.
+  void bind_implicit_capture(Expression& expression) {
+    Expression** value = nullptr;
+    if (expression.kind == kIf &&
+        std::ranges::count(implicit_captures_, expression.operands[0]->variable) == 0 &&
+        guards_store_in_task(expression)) {
+      value = expression.operands.data();
+    } else if (expression.kind == kSequence && binds_parameters(*expression.operands[0]) &&
+               contains_expression(expression, [&](const Expression& part) {
+                 return starts_processes(part) ||
+                        stores_parameter_in_task(part, *expression.operands[0]);
+               })) {
+      value = &expression.operands[0]->operands[1];
+    }
+    if (!value) return;
+    const ExpressionBuilder builder(arena_, expression.position);
+    Variable* variable = builder.make_variable("capture");
+    implicit_captures_.push_back(variable);
+    (expression.kind == kIf ? captured_tests_ : captured_bindings_).push_back(variable);
+    Expression* initializer = std::exchange(*value, builder.make_reference(variable));
+    expression = *builder.make_let({variable}, {initializer}, arena_.create(expression));
+  }
+
+  void rewrite_expression(Expression& expression, Scope& scope) {
+    check_stack_depth(expression.position);
+    bind_implicit_capture(expression);
+    if (expression.kind == kLabels) declare_labels(expression, scope);
+    for (Expression*& operand : expression.operands) {
+      const bool is_body = &operand == &expression.operands.back();
+      for (size_t index = 0; is_body && index < expression.variables.size(); ++index) {
+        const Variable* variable = expression.variables[index];
+        const size_t depth = scope.size() + 1;
+        scope[variable] = {.value = expression.is_lambda() ? nullptr : expression.operands[index],
+                           .shadow = shadows_.contains(variable) ? shadows_.at(variable) : nullptr,
+                           .depth = depth};
+      }
+      if (expression.kind == kLabels && !is_body) {
+        Label& label = labels_.at(expression.variables[&operand - expression.operands.data()]);
+        label.is_entered = true;
+        rewrite_expression(*operand, scope);
+        label.is_entered = false;
+      } else if (!operand->is_lambda() || has_inner_lambdas(expression)) {
+        rewrite_expression(*operand, scope);
+      } else if (contains_send(*operand)) {
+        const bool was_in_task = is_in_task_;
+        is_in_task_ |= starts_processes(expression);
+        if (starts_processes(expression))  // The parameters are elements of the lists of a map.
+          inheriting_variables_.insert(operand->variables.begin(), operand->variables.end());
+        if (is_in_task_) add_inheriting_variables(*operand, scope);
+        rewrite_procedure(*operand);
+        is_in_task_ = was_in_task;
+      }
+    }
+    for (size_t index = expression.variables.size(); index-- > 0;) {
+      const Initializer initializer = scope.extract(expression.variables[index]).mapped();
+      if (!initializer.reads) continue;
+      expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
+                             : bind_reads(expression, index, initializer);
+    }
+    if (expression.kind == kJump) return rewrite_jump(expression, scope);
+    for (size_t index = 0; expression.kind == kLabels && index < expression.variables.size();
+         ++index)
+      append_shadow_parameters(*expression.operands[index]);
+    if (const size_t index = find_message_index(expression)) {
+      rewrite_message(expression.operands[index], scope,
+                      get_called_builtin_name(expression) == "reply");
+    }
+    if (find_procedure_index(expression) != 0) rewrite_task_call(expression, scope);
+    if (const auto summary = parameter_uses_.summarize_call(expression); sends_argument(summary))
+      rewrite_sender_call(expression, summary, scope);
+  }
+
+  /// Binds `reads` to the sources that the caller has passed for parameter `index` of `lambda`.
+  void bind_argument_reads(Expression& lambda, size_t index, Variable* reads) const {
+    const ExpressionBuilder builder(arena_, lambda.position);
+    const ArgumentReadKey key{lambda.name, index, ArgumentReadKind::kForMessage};
+    lambda.get_body() = builder.make_let({reads}, {key.make_take(builder)}, lambda.get_body());
+  }
+
+  /// Replaces `call` with a binding of its `arguments`, and returns the call in the body of that.
+  Expression& bind_arguments(Expression& call, const std::vector<Initializer>& arguments) const {
+    const ExpressionBuilder builder(arena_, call.position);
+    Expression* inner_call = arena_.create(call);
+    call = *builder.make_expression(kLet);
+    for (Expression*& operand :
+         std::span(inner_call->operands).subspan(inner_call->kind == kCall)) {
+      Variable* variable = call.variables.emplace_back(builder.make_variable("argument"));
+      call.operands.push_back(std::exchange(operand, builder.make_reference(variable)));
+    }
+    call.operands.push_back(inner_call);
+    for (size_t index = arguments.size(); index-- > 0;) {
+      if (arguments[index].reads) bind_reads(call, index, arguments[index]);
+    }
+    return *inner_call;
+  }
+
+  static std::vector<Initializer> list_arguments(const Expression& call) {
+    std::vector<Initializer> arguments;
+    for (Expression* argument : get_call_arguments(call)) arguments.push_back({argument});
+    return arguments;
+  }
+
+  bool is_parameter(const Variable* variable) const {
+    return std::ranges::count(procedure_->variables, variable) > 0;
+  }
+
+  /// Returns the sources that a new process would inherit from `variables`.
+  std::vector<Expression*> list_variable_sources(const ExpressionBuilder& builder,
+                                                 const std::vector<const Variable*>& variables,
+                                                 Scope& scope) {
+    Initializer constant{builder.make_constant(kFalse)};
+    return list_sources(constant, scope, {.is_captured = true}, variables);
+  }
+
+  /// Passes the sources of each argument that the callee of `call` sends.
+  void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) {
+    const bool is_recursive = summary.procedure_name == procedure_->name;
+    const ExpressionBuilder builder(arena_, call.position);
+    std::vector<Initializer> arguments = list_arguments(call);
+    std::map<size_t, std::vector<Expression*>> parameter_sources;
+    for (const auto& [index, use] : summary.uses) {
+      if (!use.is_sent) continue;
+      // An argument that a recursion computes is a loop variable.
+      const Expression& argument = *arguments[index].value;
+      if (is_recursive && (argument.kind != kLocalReference || !is_parameter(argument.variable)))
+        continue;
+      std::ranges::copy(
+          list_sources(
+              arguments[index], scope,
+              {.names_unshared_variables = use.is_captured, .is_captured = use.is_captured}),
+          std::back_inserter(
+              parameter_sources[std::min(index, summary.rest_index.value_or(index))]));
+    }
+    // An inner binding may shadow the outer ones.
+    for (size_t index = captured_bindings_.size(); index-- > 0;) {
+      const Variable* binding = captured_bindings_[index];
+      const Expression* value = scope.contains(binding) ? scope.at(binding).value : nullptr;
+      if (!value || !stores_parameter_in_task(call, *value)) continue;
+      // The reads of several bindings of one `parameterize` are not kept apart.
+      if (count_parameter_bindings(*value) == 1)
+        parameter_sources[kParameterizationIndex] =
+            list_variable_sources(builder, {binding}, scope);
+      break;
+    }
+    std::vector<Expression*> statements;
+    for (const auto& [index, sources] : parameter_sources) {
+      if (sources.empty()) continue;
+      const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
+                                ArgumentReadKind::kForMessage};
+      statements.push_back(make_attachment(builder, key.make_put(builder, {}), sources,
+                                           builder.make_constant(kFalse)));
+    }
+    if (statements.empty()) return;
+    Expression& inner_call = bind_arguments(call, arguments);
+    statements.push_back(arena_.create(inner_call));
+    inner_call = *builder.make_sequence(std::move(statements));
+  }
+
+  /// Gives the procedure of `call` the sources of its captures and of the elements of its lists.
+  void rewrite_task_call(Expression& call, Scope& scope) {
+    const ExpressionBuilder builder(arena_, call.position);
+    const size_t index = find_procedure_index(call);
+    std::vector<Initializer> arguments = list_arguments(call);
+    std::vector<Expression*> sources;
+    std::vector<const Variable*> inputs = implicit_captures_;
+    const bool overwrites_box = std::ranges::any_of(
+        parameter_uses_.summarize_procedure(*call.operands[index]).overwritten_cells,
+        &CellName::is_box);
+    for (Initializer& argument : std::span(arguments).subspan(index - 1))
+      std::ranges::copy(
+          list_sources(argument, scope, {.is_captured = true, .overwrites_box = overwrites_box},
+                       std::exchange(inputs, {})),
+          std::back_inserter(sources));
+    if (parameterization_reads_) sources.push_back(builder.make_reference(parameterization_reads_));
+    if (sources.empty()) return;
+    const auto guard_sources = call.is_guarded
+                                   ? list_variable_sources(builder, captured_tests_, scope)
+                                   : std::vector<Expression*>();
+    std::string_view name = "%attach-captured-reads";
+    if (is_apply_call(call) && index + 1 == call.operands.size()) {
+      name = is_always_builtin(*call.operands[1], is_map_name) ? "%attach-reads-to-first"
+                                                               : "%attach-reads-to-last";
+    }
+    Expression*& procedure = bind_arguments(call, arguments).operands[index];
+    procedure = make_attachment(
+        builder, builder.make_builtin_call(name, {arena_.create(*procedure)}), sources, procedure);
+    if (guard_sources.empty()) return;
+    Variable* thunk = builder.make_variable("thunk");
+    Expression* attachment =
+        builder.make_builtin_call("%attach-guard-reads", {builder.make_reference(thunk)});
+    procedure = builder.make_let(
+        {thunk}, {procedure},
+        make_attachment(builder, attachment, guard_sources, builder.make_reference(thunk)));
+  }
+
+  /// Binds the variables of `initializer`, which is operand `index` of the kLet `binding`.
+  void bind_reads(Expression& binding, size_t index, const Initializer& initializer) const {
+    const ExpressionBuilder builder(arena_, binding.position);
+    Variable* start = builder.make_variable("clock");
+    Variable* end = initializer.end;
+    auto offset = static_cast<ptrdiff_t>(index) + 1;
+    for (Variable* clock : {end, start}) {
+      binding.variables.insert(binding.variables.begin() + offset, clock);
+      binding.operands.insert(binding.operands.begin() + offset--, make_read_clock_load(builder));
+    }
+    const auto call_on_interval = [&](std::string_view name) {
+      return builder.make_builtin_call(
+          name, {builder.make_reference(start), builder.make_reference(end)});
+    };
+    Expression* value = builder.make_if(call_on_interval("eq?"), builder.make_constant(kFalse),
+                                        call_on_interval("%encode-reads"));
+    binding.get_body() = builder.make_let({initializer.reads}, {value}, binding.get_body());
+  }
+
+  bool may_be_cell(const CellName& cell) const {
+    return cell.is_box || (cell.global ? cell.global->is_assigned : cells_.contains(cell.variable));
+  }
+
+  /// Returns an expression for `cell`, or nullptr if it would itself be a read or its variable is
+  /// not visible.
+  Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell,
+                             const Scope& scope) const {
+    return cell.global || scope.contains(cell.variable) ? make_cell_load(builder, cell) : nullptr;
+  }
+
+  /// The same for a `cell` that the closure reaches already, perhaps through a callee.
+  Expression* make_cell_load(const ExpressionBuilder& builder, const CellName& cell) const {
+    if (!may_be_cell(cell)) return nullptr;
+    if (cell.global) return make_global_peek(builder, cell);
+    if (!cell.variable || (cell.is_box && cell.variable->is_assigned)) return nullptr;
+    Expression* load = builder.make_expression(cell.is_box ? kLocalReference : kLocalCell);
+    load->variable = const_cast<Variable*>(cell.variable);
+    ++load->variable->reference_count;
+    return builder.make_builtin_call("%filter-cell", {load});
+  }
+
+  static void add_reads(const ExpressionBuilder& builder, Initializer& initializer,
+                        Sources& sources) {
+    if (!initializer.reads) {
+      initializer.reads = builder.make_variable("reads");
+      initializer.end = builder.make_variable("clock");
+    }
+    sources.arguments.push_back(builder.make_reference(initializer.reads));
+  }
+
+  /// Removes from `reads`, which are those of `value`, the cells that are not in `result_reads`.
+  void omit_unused_reads(const Expression& value, const ReadSummary& result_reads,
+                         const Scope& scope, Expression*& reads) const {
+    if (result_reads.has_unknown_callee) return;
+    const ExpressionBuilder builder(arena_, value.position);
+    // A box may have several names.
+    const bool uses_box = std::ranges::any_of(result_reads.cells, &CellName::is_box);
+    Expression* call = builder.make_builtin_call("%omit-reads", {arena_.create(*reads)});
+    for (const CellName& cell : named_reads_.summarize_evaluation(value).cells) {
+      if (result_reads.cells.contains(cell) || (cell.is_box && uses_box)) continue;
+      if (Expression* load = make_cell_load(builder, cell, scope)) call->operands.push_back(load);
+    }
+    if (call->operands.size() == 2) return;
+    sort_loads(std::span(call->operands).subspan(2));
+    reads = builder.make_if(reads, call, builder.make_constant(kFalse));
+  }
+
+  /// Adds to `summary` the reads of the procedures that `value` passes to a callee that calls them.
+  void add_thunk_reads(Expression& value, ReadSummary& summary) const {
+    if (!summary.has_unknown_callee) return;
+    std::optional<std::vector<const Variable*>> free_variables;
+    visit_expressions(value, [&](const Expression& call) {
+      for (Expression* procedure : list_called_arguments(call)) {
+        ReadSummary reads = named_reads_.summarize_evaluation(
+            *ExpressionBuilder(arena_, call.position).make_call(procedure),
+            ReadFilter::kResultOnly);
+        // A variable that `value` binds is not visible where the reads are attached.
+        if (!free_variables) free_variables = list_free_variables(value);
+        std::erase_if(reads.cells, [&](const CellName& cell) {
+          return cell.variable && std::ranges::count(*free_variables, cell.variable) == 0;
+        });
+        summary.cells.merge(reads.cells);
+        summary.callees.merge(reads.callees);
+      }
+    });
+  }
+
+  /// Adds the reads from before their first send of the boxes in the sequences that `initializer`
+  /// names.
+  void add_element_reads(const Initializer& initializer, const Scope& scope, Sources& sources) {
+    const ExpressionBuilder builder(arena_, initializer.value->position);
+    for (const Variable* variable : list_free_variables(*initializer.value)) {
+      if (!scope.contains(variable) || variable->is_assigned || labels_.contains(variable) ||
+          unshared_read_budget_ == 0)
+        continue;
+      --unshared_read_budget_;
+      auto* sequence = const_cast<Variable*>(variable);
+      ++sequence->reference_count;
+      sources.arguments.push_back(builder.make_builtin_call(
+          "%find-element-reads",
+          {builder.make_reference(sequence), builder.make_reference(initializer.end)}));
+    }
+  }
+
+  /// The cells that `initializer` reads itself are named, because the read of an unshared cell is
+  /// not logged.
+  void add_initializer(Initializer& initializer, const Scope& scope, Sources& sources) {
+    const ExpressionBuilder builder(arena_, initializer.value->position);
+    ReadSummary summary =
+        named_reads_.summarize_evaluation(*initializer.value, ReadFilter::kResultOnly);
+    if (!sources.is_captured) add_thunk_reads(*initializer.value, summary);
+    // The REPL may compile the first `set!` of a top-level variable later.
+    const bool has_unnamed_reads =
+        summary.has_unknown_callee &&
+        (sources.is_captured || contains_expression(*initializer.value, forces_promise));
+    const auto may_become_cell = [&](const CellName& cell) {
+      return may_be_cell(cell) ||
+             (cell.global && !summary.callees.contains(cell.global) && !sources.loop_depth);
+    };
+    if (!entry_clock_ &&
+        (has_unnamed_reads || std::ranges::any_of(summary.cells, may_become_cell))) {
+      add_reads(builder, initializer, sources);
+      omit_unused_reads(*initializer.value, summary, scope, sources.arguments.back());
+    }
+    sources.names_unshared_variables |= contains_expression(
+        *initializer.value, [](const Expression& part) { return is_non_atomic_store(part); });
+    visit_expressions(*initializer.value, [&](const Expression& part) {
+      if (part.global) sources.globals.insert(part.global);
+      const std::optional<CellName> cell = find_read_cell(part);
+      if (!cell || !sources.names_cells || summary.cells.erase(*cell) == 0) return;
+      sources.cells.push_back(*cell);
+    });
+    if (!sources.names_cells || entry_clock_) return;
+    if (sources.overwrites_box && initializer.end && reads_boxes_in_loop(*initializer.value))
+      add_element_reads(initializer, scope, sources);
+    for (const CellName& cell : summary.cells) {
+      if (may_be_cell(cell) && !summary.callees.contains(cell.global))
+        sources.unshared_reads.emplace_back(cell, initializer.end);
+    }
+  }
+
+  /// Adds Sources::unshared_reads to the arguments. Reads after the first send are logged.
+  void add_unshared_reads(const ExpressionBuilder& builder, Sources& sources) {
+    if (sources.unshared_reads.size() > unshared_read_budget_) return;
+    std::vector<Expression*> loads;
+    for (const auto& [cell, end] : sources.unshared_reads) {
+      Expression* load = make_cell_load(builder, cell);
+      if (!load) continue;
+      if (!cell.is_box && !sources.names_unshared_variables)
+        load = make_shared_cell_filter(builder, load);
+      loads.push_back(make_unshared_read(builder, load, end));
+    }
+    unshared_read_budget_ -= loads.size();
+    sort_loads(loads);
+    std::ranges::copy(loads, std::back_inserter(sources.arguments));
+  }
+
+  /// Names the cells that the definitions of Sources::globals read.
+  void add_definitions(Sources& sources) const {
+    const DefinitionReads reads = find_definition_reads(sources.globals);
+    std::vector cells(reads.cells.begin(), reads.cells.end());
+    // In the order of names, so that the code is deterministic.
+    std::ranges::stable_sort(cells, {}, [](const CellName& cell) { return cell.global->name; });
+    for (const CellName& cell : cells) {
+      // Naming any other variable would share it when the procedure is sent.
+      if (procedure_ != &root_ && !reads.reached_globals.contains(cell.global)) continue;
+      sources.cells.push_back(cell);
+    }
+  }
+
+  /// Returns an expression for each source that `sent_value` or one of `inputs` depends on.
+  std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources,
+                                        const std::vector<const Variable*>& inputs = {}) {
+    const ExpressionBuilder builder(arena_, sent_value.value->position);
+    add_initializer(sent_value, scope, sources);
+    VariableSet visited;
+    std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
+    std::ranges::copy(inputs, std::back_inserter(pending));
+    // For each of Sources::cells, the Initializer::end of the variable that names it, or nullptr.
+    std::vector<Variable*> ends(sources.cells.size());
+    bool uses_outer_value = false;
+    const size_t max_count = std::max(variable_budget_, kMinVariableCount);
+    for (size_t index = 0; index < pending.size() && visited.size() < max_count; ++index) {
+      const auto entry = scope.find(pending[index]);
+      if (entry == scope.end() || !visited.insert(entry->first).second) continue;
+      auto& [variable, initializer] = *entry;
+      if (sources.loop_depth && initializer.depth <= *sources.loop_depth) continue;
+      uses_outer_value |= (initializer.depth == 0 || is_parameter(variable)) &&
+                          inheriting_variables_.contains(variable);
+      if (initializer.shadow) {
+        sources.arguments.push_back(builder.make_reference(initializer.shadow));
+      } else if (initializer.value) {
+        add_initializer(initializer, scope, sources);
+        ends.resize(sources.cells.size(), initializer.end);
+        std::ranges::copy(list_free_variables(*initializer.value), std::back_inserter(pending));
+      } else if (parameter_uses_.accepts_reads(variable) && is_parameter(variable)) {
+        add_reads(builder, initializer, sources);
+      }
+    }
+    variable_budget_ -= std::min(variable_budget_, visited.size());
+    if (entry_clock_)
+      sources.arguments.push_back(
+          builder.make_builtin_call("%encode-reads-since", {builder.make_reference(entry_clock_)}));
+    if (!sources.loop_depth) add_definitions(sources);
+    uses_outer_value |= sources.cells.size() > ends.size();
+    if (uses_outer_value && is_in_task_ && sources.is_captured)
+      sources.arguments.push_back(builder.make_constant(kTrue));  // The inherited reads.
+    ends.resize(sources.cells.size());
+    std::set<CellName> loaded_cells;
+    for (size_t index = 0; index < sources.cells.size(); ++index) {
+      const CellName& cell = sources.cells[index];
+      if (!loaded_cells.insert(cell).second) {
+        if (ends[index]) sources.unshared_reads.emplace_back(cell, ends[index]);
+        continue;
+      }
+      Expression* load = make_cell_load(builder, cell, scope);
+      if (!load) continue;
+      const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
+      // The filter only saves time, at the cost of larger code.
+      if (!may_be_unshared && variable_budget_ > 0) load = make_shared_cell_filter(builder, load);
+      sources.arguments.push_back(ends[index] ? make_earlier_read(builder, load, ends[index])
+                                              : load);
+    }
+    add_unshared_reads(builder, sources);
+    return std::move(sources.arguments);
+  }
+
+  /// Attaches the sources of the message `operand` to it.
+  void rewrite_message(Expression*& operand, Scope& scope, bool is_reply) {
+    // `reply` itself finds the reads from before the first send of a cell.
+    const ExpressionBuilder builder(arena_, operand->position);
+    Initializer message{operand};
+    const std::vector<Expression*> sources =
+        list_sources(message, scope, {.names_cells = !is_reply});
+    if (sources.empty()) return;
+    Variable* variable = builder.make_variable("message");
+    Expression* call =
+        builder.make_builtin_call(is_reply ? "%attach-reply-reads" : "%attach-last-reads",
+                                  {builder.make_reference(variable)});
+    operand =
+        builder.make_let({variable}, {operand},
+                         make_attachment(builder, call, sources, builder.make_reference(variable)));
+    if (message.reads) bind_reads(*operand, 0, message);
+  }
+
+  /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`
+  /// replaces the call if all are.
+  Expression* make_attachment(const ExpressionBuilder& builder, Expression* call,
+                              const std::vector<Expression*>& sources,
+                              Expression* alternative) const {
+    if (sources.empty()) return alternative;
+    if (entry_clock_) {  // The test only saves time, at the cost of larger code.
+      std::ranges::copy(sources, std::back_inserter(call->operands));
+      return call;
+    }
+    std::vector<Variable*> variables;
+    Expression* has_source = builder.make_constant(kFalse);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      Variable* variable = variables.emplace_back(builder.make_variable("source"));
+      call->operands.push_back(builder.make_reference(variable));
+      has_source = builder.make_if(builder.make_reference(variable), builder.make_constant(kTrue),
+                                   has_source);
+    }
+    return builder.make_let(variables, sources, builder.make_if(has_source, call, alternative));
+  }
+
+  Arena& arena_;
+  const Expression& root_;
+  const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
+  size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
+  size_t unshared_read_budget_ = 0;        ///< What remains of its kUnsharedReadBudget.
+  Variable* entry_clock_ = nullptr;        ///< Null unless it exceeds kMaxSentOperandCount.
+  bool is_in_task_ = false;  ///< Whether it is part of the procedure of a new process or task.
+  std::vector<const Variable*> implicit_captures_;  ///< Each counts for the tasks in its scope.
+  std::vector<const Variable*> captured_tests_;     ///< Those of them that are tests.
+  std::vector<const Variable*> captured_bindings_;  ///< Those of them that bind parameter objects.
+  /// Holds the sources of the caller's parameter bindings, if the tasks of the procedure need them.
+  Variable* parameterization_reads_ = nullptr;
+  VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
+  std::unordered_map<const Variable*, Label> labels_;
+  std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.
+  NamedReadAnalysis named_reads_;
+  ParameterUseAnalysis parameter_uses_;
+  const VariableSet& cells_;
+};
+
+}  // namespace
+
+std::span<Expression*> get_sent_operands(Expression& expression) {
+  const size_t index = find_message_index(expression);
+  return index == 0 ? get_task_operands(expression) : std::span(&expression.operands[index], 1);
+}
+
+bool starts_processes(const Expression& expression) {
+  return find_procedure_index(expression) != 0;
+}
+
+void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {
+  MessageRewriter rewriter(arena, root, cells);
+  if (rewriter.contains_send(root)) rewriter.rewrite_procedure(root);
+}
+
+}  // namespace alate

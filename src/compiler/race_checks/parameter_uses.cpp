@@ -1,0 +1,507 @@
+#include "compiler/race_checks/parameter_uses.h"
+
+#include "bytecode/instruction.h"
+#include "compiler/race_checks/message_reads.h"
+#include "compiler/top_level/builtin_library.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+
+/// Returns the innermost body of the bindings that `expression` starts with.
+Expression* find_result(Expression* expression) {
+  while (expression->kind == kLet || expression->kind == kFix) expression = expression->get_body();
+  return expression;
+}
+
+/// Returns the kLambda or kCaseLambda that is the value of `expression`, or nullptr.
+Expression* find_result_procedure(Expression* expression) {
+  Expression* result = find_result(expression);
+  return is_procedure_kind(result->kind) ? result : nullptr;
+}
+
+bool calls_only_builtins(const Expression& lambda) {
+  return !contains_expression(lambda, [](const Expression& part) {
+    return part.kind == kCall && part.operands[0]->kind != kBuiltin;
+  });
+}
+
+/// Returns the part of `summary` that describes a call with `argument_count`.
+ParameterSummary select_clause(ParameterSummary summary, size_t argument_count) {
+  for (ParameterSummary& clause : summary.clauses) {
+    if (clause.rest_index ? argument_count >= clause.required_count
+                          : argument_count == clause.required_count)
+      return std::move(clause);
+  }
+  return summary.clauses.empty() ? std::move(summary) : ParameterSummary{CalleeKind::kKnown};
+}
+
+/// A summary of a top-level variable outlives the local variables of its definition.
+void remove_local_names(ParameterSummary& summary) {
+  const auto remove_names = [](std::set<CellName>& cells) {
+    if (std::erase_if(cells, [](const CellName& cell) { return cell.variable; }) > 0)
+      cells.insert(kUnnamedBox);
+  };
+  for (auto& [index, use] : summary.uses) remove_names(use.stored_cells);
+  remove_names(summary.overwritten_cells);
+  for (ParameterSummary& clause : summary.clauses) remove_local_names(clause);
+}
+
+/// Whether `expression` uses `variable` other than by calling it before `expression` returns.
+bool may_escape(const Variable* variable, const Expression& expression) {
+  check_stack_depth(expression.position);
+  if (expression.variable == variable) return true;
+  if (is_procedure_kind(expression.kind)) {
+    return contains_expression(expression,
+                               [&](const Expression& part) { return part.variable == variable; });
+  }
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    const Expression& operand = *expression.operands[index];
+    if (!may_escape(variable, operand)) continue;
+    const bool is_called =
+        expression.kind == kCall && (index == 0 || (calls_arguments_synchronously(expression) &&
+                                                    is_procedure_operand(expression, index)));
+    if (!is_called) return true;
+    if (operand.kind != kLocalReference &&
+        (!operand.is_lambda() || may_escape(variable, *operand.operands.back())))
+      return true;
+  }
+  return false;
+}
+
+std::set<size_t> list_called_parameters(Expression& lambda) {
+  VariableSet callees;
+  visit_expressions(lambda, [&](const Expression& part) {
+    callees.insert(find_called_variable(part));
+    if (!calls_arguments_synchronously(part)) return;
+    for (const Expression* argument : part.get_arguments()) callees.insert(argument->variable);
+  });
+  std::set<size_t> indexes;
+  for (size_t index = 0; index + lambda.has_rest < lambda.variables.size(); ++index) {
+    const Variable* parameter = lambda.variables[index];
+    if (callees.contains(parameter) && !may_escape(parameter, *lambda.get_body()))
+      indexes.insert(index);
+  }
+  return indexes;
+}
+
+/// `form` defines a top-level variable as `procedure`.
+ParameterSummary summarize_definition(Expression& form, Expression& procedure,
+                                      SetterValues setter_values) {
+  ParameterSummary summary =
+      ParameterUseAnalysis(form, setter_values).summarize_procedure(procedure);
+  remove_local_names(summary);
+  if (!procedure.is_lambda()) return summary;
+  summary.called_parameters = list_called_parameters(procedure);
+  summary.task_parameter_objects = list_task_parameter_objects(procedure);
+  return summary;
+}
+
+/// Whether `expression` is a literal that has the name of a store.
+bool quotes_store(const Expression& expression) {
+  if (expression.kind != kLiteral) return false;
+  std::unordered_set<const Syntax*> visited;
+  for (std::vector pending{expression.datum}; !pending.empty();) {
+    const Syntax* datum = pending.back();
+    pending.pop_back();
+    if (datum->is_identifier() && (datum->text == "set!" || datum->text == "set-box!")) return true;
+    if (!datum->items.empty() && visited.insert(datum).second)
+      std::ranges::copy(datum->items, std::back_inserter(pending));
+  }
+  return false;
+}
+
+/// Whether `forms` may create a setter with `eval`, after their own calls have been compiled.
+bool may_evaluate_store(const std::vector<Expression*>& forms) {
+  const auto contains = [&](const auto& predicate) {
+    return std::ranges::any_of(
+        forms, [&](const Expression* form) { return contains_expression(*form, predicate); });
+  };
+  return contains([](const Expression& part) {
+           return part.kind == kBuiltin && part.builtin->name == "eval";
+         }) &&
+         contains(quotes_store);
+}
+
+std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
+                                            const ArgumentReadKey& key) {
+  return {builder.make_symbol(key.procedure_name),
+          builder.make_integer(2 * key.parameter_index + static_cast<size_t>(key.kind))};
+}
+
+}  // namespace
+
+Expression* ArgumentReadKey::make_put(const ExpressionBuilder& builder,
+                                      std::vector<Expression*> reads) const {
+  std::vector<Expression*> arguments = make_key_arguments(builder, *this);
+  std::ranges::move(reads, std::back_inserter(arguments));
+  return builder.make_builtin_call("%put-argument-reads", std::move(arguments));
+}
+
+Expression* ArgumentReadKey::make_callee_put(const ExpressionBuilder& builder, Variable* callee,
+                                             bool is_spread) const {
+  return builder.make_builtin_call(
+      "%put-callee-reads", {builder.make_reference(callee), builder.make_integer(parameter_index),
+                            builder.make_constant(Value::from_boolean(is_spread))});
+}
+
+Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
+  const auto load_locals = [&] {
+    return builder.make_builtin_call(
+        "%get-dynamic",
+        {builder.make_integer(static_cast<size_t>(DynamicRegister::kProcessLocals))});
+  };
+  Expression* first_key =
+      builder.make_builtin_call("car", {builder.make_builtin_call("car", {load_locals()})});
+  Expression* has_reads = builder.make_if(
+      builder.make_builtin_call("pair?", {load_locals()}),
+      builder.make_builtin_call("eq?", {first_key, builder.make_symbol(kArgumentReadsName)}),
+      builder.make_constant(kFalse));
+  return builder.make_if(
+      has_reads,
+      builder.make_builtin_call(
+          parameter_index >= kGuardParameterIndex ? "%take-guard-reads" : "%take-argument-reads",
+          make_key_arguments(builder, *this)),
+      builder.make_constant(kFalse));
+}
+
+bool is_overwriting_store(const Expression& expression) {
+  if (!is_non_atomic_store(expression)) return false;
+  const std::optional<CellName> cell = find_stored_cell(expression);
+  return !cell || !contains_expression(*expression.operands.back(), [&](const Expression& part) {
+    return find_read_cell(part) == cell;
+  });
+}
+
+std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda) {
+  std::set<const GlobalVariable*> objects;
+  // A binding in `lambda` may shadow that of its caller.
+  if (contains_expression(lambda, [](const Expression& part) {
+        return part.kind == kBuiltin && part.builtin->name == "%make-parameter-binding";
+      }))
+    return objects;
+  const auto add_object = [&](const Expression& call) {
+    if (call.kind != kCall || !call.get_arguments().empty()) return;
+    const Expression& callee = *call.operands[0];
+    if (callee.kind == kGlobalReference && !callee.global->is_assigned &&
+        callee.global->parameter_uses.callee_kind == CalleeKind::kValue)
+      objects.insert(callee.global);
+  };
+  visit_expressions(lambda, [&](Expression& call) {
+    if (!starts_processes(call)) return;
+    visit_expressions(*get_sent_operands(call)[0], [&](const Expression& store) {
+      if (is_overwriting_store(store)) visit_expressions(*store.operands.back(), add_object);
+    });
+  });
+  return objects;
+}
+
+std::vector<Expression*> list_called_arguments(const Expression& call) {
+  std::vector<Expression*> arguments;
+  if (call.kind != kCall) return arguments;
+  const Expression& callee = *call.operands[0];
+  if (callee.kind != kGlobalReference || callee.global->is_assigned) return arguments;
+  for (const size_t index : callee.global->parameter_uses.called_parameters) {
+    if (index < call.get_arguments().size()) arguments.push_back(call.get_arguments()[index]);
+  }
+  return arguments;
+}
+
+ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
+    : setter_values_(setter_values) {
+  visit_expressions(root, [&](Expression& part) { add_bindings(part); });
+  visit_expressions(root, [&](Expression& part) { add_flows(part); });
+  visit_expressions(root, [&](Expression& part) { add_uses(part); });
+}
+
+void ParameterUseAnalysis::add_bindings(Expression& expression) {
+  if (const auto cell = find_read_cell(expression); cell && cell->is_box) read_boxes_.insert(*cell);
+  if (expression.kind == kGlobalDefinition || get_called_builtin_name(expression) == "%define!") {
+    for (Expression* operand : expression.operands) add_procedure(find_result_procedure(operand));
+  }
+  if (setter_values_ == SetterValues::kPossible && expression.kind != kLabels &&
+      expression.kind != kCaseLambda) {
+    for (const Expression* operand : expression.operands) {
+      if (is_procedure_kind(operand->kind)) add_procedure(operand);
+    }
+  }
+  for (size_t index = 0; !expression.is_lambda() && index < expression.variables.size(); ++index) {
+    const Variable* variable = expression.variables[index];
+    Expression* value = values_[variable].emplace_back(expression.operands[index]);
+    if (variable->is_assigned) continue;
+    if (get_called_builtin_name(*value) == "box") new_boxes_.insert(variable);
+    if (value->kind == kGlobalReference || value->kind == kCaseLambda) aliases_[variable] = value;
+    if (value->kind == kCaseLambda) add_procedure(value);
+    if (!value->is_lambda()) continue;
+    procedures_[variable] = value;
+    if (expression.kind != kLabels) add_procedure(value);
+  }
+}
+
+void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
+  if (!lambda) return;
+  parameters_.insert(lambda->variables.begin(), lambda->variables.end());
+  if (lambda->kind != kCaseLambda) return;
+  for (const Expression* clause : lambda->operands) add_procedure(clause);
+}
+
+void ParameterUseAnalysis::add_flows(Expression& expression) {
+  if (const Variable* variable = find_updated_variable(expression))
+    std::ranges::copy(expression.operands, std::back_inserter(values_[variable]));
+  const auto callee = procedures_.find(find_called_variable(expression));
+  if (callee == procedures_.end()) return;
+  const std::vector<Variable*>& parameters = callee->second->variables;
+  const auto arguments = get_call_arguments(expression);
+  for (size_t index = 0; index < std::min(parameters.size(), arguments.size()); ++index)
+    values_[parameters[index]].push_back(arguments[index]);
+}
+
+void ParameterUseAnalysis::add_uses(Expression& expression) {
+  for (Expression* operand : get_sent_operands(expression))
+    propagate_use(*operand, {.is_sent = true, .is_captured = starts_processes(expression)});
+  if (is_overwriting_store(expression)) {
+    propagate_use(*expression.operands.back(),
+                  {.stored_cells = {find_stored_cell(expression).value_or(kUnnamedBox)}});
+  } else if (!procedures_.contains(find_called_variable(expression))) {
+    for (const auto& [index, use] : summarize_call(expression).uses)
+      propagate_use(*expression.get_arguments()[index], use);
+  }
+}
+
+void ParameterUseAnalysis::propagate_use(Expression& value, const ParameterUse& use) {
+  for (std::vector pending{&value}; !pending.empty();) {
+    Expression& expression = *pending.back();
+    pending.pop_back();
+    for (const Variable* variable : list_free_variables(expression)) {
+      ParameterUse& known_use = uses_[variable];
+      bool is_new = use.is_sent && !std::exchange(known_use.is_sent, true);
+      is_new |= use.is_captured && !std::exchange(known_use.is_captured, true);
+      for (const CellName& cell : use.stored_cells)
+        is_new |= known_use.stored_cells.insert(cell).second;
+      if (is_new) std::ranges::copy(values_[variable], std::back_inserter(pending));
+    }
+  }
+}
+
+bool ParameterUseAnalysis::is_created_by_binding(const CellName& cell) const {
+  return cell.variable && (!cell.is_box || new_boxes_.contains(cell.variable));
+}
+
+const std::set<CellName>& ParameterUseAnalysis::list_overwritten_cells(Expression& lambda) const {
+  // A recursive call finds the empty entry.
+  if (!overwritten_cells_.try_emplace(&lambda).second) return overwritten_cells_.at(&lambda);
+  std::set<CellName> cells;
+  VariableSet inner_variables;
+  const auto add_cell = [&](const CellName& cell) {
+    if (!inner_variables.contains(cell.variable)) {
+      cells.insert(cell);
+    } else if (!is_created_by_binding(cell)) {
+      cells.insert(kUnnamedBox);
+    }
+  };
+  visit_expressions(lambda, [&](Expression& part) {
+    inner_variables.insert(part.variables.begin(), part.variables.end());
+    if (is_overwriting_store(part)) {
+      add_cell(find_stored_cell(part).value_or(kUnnamedBox));
+    } else if (part.kind == kCall && part.operands[0]->operands.empty()) {
+      const ParameterSummary summary =
+          select_clause(summarize_procedure(*part.operands[0]), part.get_arguments().size());
+      std::ranges::for_each(summary.overwritten_cells, add_cell);
+    }
+  });
+  return overwritten_cells_[&lambda] = std::move(cells);
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_lambda(Expression& lambda) const {
+  ParameterSummary summary{CalleeKind::kKnown, std::string(lambda.name)};
+  if (lambda.has_rest) summary.rest_index = lambda.variables.size() - 1;
+  summary.required_count = lambda.variables.size() - lambda.has_rest;
+  summary.overwritten_cells = list_overwritten_cells(lambda);
+  std::optional<std::vector<const Variable*>> free_variables;
+  const auto is_visible = [&](const Variable* variable) {
+    if (!free_variables) free_variables = list_free_variables(lambda);
+    return std::ranges::count(*free_variables, variable) > 0;
+  };
+  for (size_t index = 0; index < lambda.variables.size(); ++index) {
+    const auto use = uses_.find(lambda.variables[index]);
+    if (use == uses_.end() || !accepts_reads(use->first)) continue;
+    if (use->second.is_sent)
+      summary.uses[index] = {.is_sent = true, .is_captured = use->second.is_captured};
+    for (const CellName& cell : use->second.stored_cells) {
+      if (!cell.variable || is_visible(cell.variable)) {
+        summary.uses[index].stored_cells.insert(cell);
+      } else if (!is_created_by_binding(cell)) {
+        summary.uses[index].stored_cells.insert(kUnnamedBox);
+        const auto box = std::ranges::find(lambda.variables, cell.variable);
+        // A callee that is not built in may call `lambda` again with another box.
+        if (box != lambda.variables.end() && !(*box)->is_assigned &&
+            use->second.stored_cells.size() == 1 && calls_only_builtins(lambda))
+          summary.uses[index].box_index = box - lambda.variables.begin();
+      }
+    }
+  }
+  return summary;
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_case_lambda(Expression& procedure) const {
+  ParameterSummary summary{.callee_kind = CalleeKind::kKnown, .rest_index = 0};
+  bool takes_reads = false;
+  for (Expression* lambda : procedure.operands) {
+    const ParameterSummary& clause = summary.clauses.emplace_back(summarize_lambda(*lambda));
+    takes_reads |= !clause.uses.empty() || !clause.overwritten_cells.empty();
+    for (const auto& [index, use] : clause.uses) {
+      for (const CellName& cell : use.stored_cells) summary.uses[0].stored_cells.insert(cell);
+    }
+  }
+  return takes_reads ? summary : ParameterSummary{CalleeKind::kValue};
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_procedure(Expression& procedure) const {
+  Expression& result = *find_result(&procedure);
+  if (result.is_lambda()) return summarize_lambda(result);
+  if (result.kind == kCaseLambda) return summarize_case_lambda(result);
+  if (result.kind == kBuiltin) return {.callee_kind = CalleeKind::kKnown};
+  if (result.kind == kGlobalReference && !result.global->is_assigned)
+    return result.global->parameter_uses;
+  if (result.kind == kLocalReference && procedures_.contains(result.variable))
+    return summarize_lambda(*procedures_.at(result.variable));
+  if (result.kind == kLocalReference && aliases_.contains(result.variable))
+    return summarize_procedure(*aliases_.at(result.variable));
+  return {.callee_kind = CalleeKind::kValue};
+}
+
+ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) const {
+  if (call.kind != kCall) return {};
+  const size_t callee_index = find_callee_index(call);
+  ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
+  if (callee_index == 0) summary = select_clause(std::move(summary), call.get_arguments().size());
+  if (summary.callee_kind == CalleeKind::kUndefined ||
+      (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
+    summary.rest_index = 0;
+    summary.uses[0].stored_cells = {kAnyCell};
+  }
+  const size_t argument_count = call.get_arguments().size();
+  for (const auto& [index, use] : std::exchange(summary.uses, {})) {
+    // The list of an `apply` supplies all remaining parameters.
+    const size_t start = callee_index == 0 ? index : std::min(index + 1, argument_count - 1);
+    const size_t end = index == summary.rest_index ? SIZE_MAX : start + 1;
+    for (size_t position = start; position < std::min(end, argument_count); ++position) {
+      if (callee_index == 0) {
+        summary.uses[position] = use;
+      } else {
+        summary.uses[position].stored_cells.insert(use.stored_cells.begin(),
+                                                   use.stored_cells.end());
+      }
+    }
+  }
+  if (!summary.uses.empty() || !summary.overwritten_cells.empty())
+    add_argument_cells(call, summary);
+  return summary;
+}
+
+void ParameterUseAnalysis::add_argument_cells(const Expression& call,
+                                              ParameterSummary& summary) const {
+  std::set<CellName> boxes;
+  std::set<CellName> setter_cells;
+  for (Expression* argument : call.get_arguments()) {
+    if (const std::optional<CellName> name = find_read_cell(*argument); name && !name->is_box)
+      boxes.insert({name->variable, name->global, true});
+    for (auto& [index, use] : summarize_procedure(*argument).uses)
+      setter_cells.merge(use.stored_cells);
+  }
+  if (summary.overwritten_cells.contains(kUnnamedBox))
+    summary.overwritten_cells.insert(boxes.begin(), boxes.end());
+  for (auto& [index, use] : summary.uses) {
+    std::set<CellName>& cells = use.stored_cells;
+    if (cells.contains(kAnyCell)) {
+      cells.insert(setter_cells.begin(), setter_cells.end());
+      std::ranges::set_intersection(boxes, read_boxes_, std::inserter(cells, cells.end()));
+    }
+    if (cells.contains(kUnnamedBox)) cells.insert(boxes.begin(), boxes.end());
+  }
+}
+
+bool ParameterUseAnalysis::has_setter_value(Expression& expression, bool is_escaping) const {
+  check_stack_depth(expression.position);
+  const bool is_binding = expression.kind == kLet || expression.kind == kFix;
+  if (is_escaping && !is_binding) {
+    for (const auto& [index, use] : summarize_procedure(expression).uses) {
+      if (use.stored_cells.size() > use.stored_cells.count(kAnyCell)) return true;
+    }
+  }
+  const bool calls_lambdas =
+      calls_arguments_synchronously(expression) || starts_processes(expression);
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    Expression& operand = *expression.operands[index];
+    bool escapes = true;
+    if (is_binding && index < expression.variables.size()) {
+      const Variable* variable = expression.variables[index];
+      escapes =
+          !procedures_.contains(variable) && (operand.kind != kCaseLambda || variable->is_assigned);
+    } else if (expression.kind == kCaseLambda) {
+      escapes = false;
+    } else if (is_binding) {
+      escapes = is_escaping;
+    } else if (expression.kind == kGlobalDefinition) {
+      escapes = is_escaping || expression.global->is_assigned || !find_result_procedure(&operand);
+    } else if (expression.kind == kCall) {
+      escapes = index > find_callee_index(expression) && !(calls_lambdas && operand.is_lambda());
+    }
+    if (has_setter_value(operand, escapes)) return true;
+  }
+  return false;
+}
+
+std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
+    Expression& expression) const {
+  VariableSet visited;
+  for (std::vector pending{&expression}; !pending.empty();) {
+    Expression& value = *pending.back();
+    pending.pop_back();
+    for (const Variable* variable : list_free_variables(value)) {
+      const auto values = values_.find(variable);
+      if (visited.insert(variable).second && values != values_.end())
+        std::ranges::copy(values->second, std::back_inserter(pending));
+    }
+  }
+  std::erase_if(visited, [&](const Variable* variable) { return !accepts_reads(variable); });
+  return visited;
+}
+
+size_t find_callee_index(const Expression& call) {
+  return remove_clause_index(get_called_builtin_name(call)) == "apply" &&
+                 call.get_arguments().size() > 1 && !call.operands[1]->is_lambda()
+             ? 1
+             : 0;
+}
+
+SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
+                                      SetterValues setter_values) {
+  const std::vector<Expression*> definitions = sort_definitions(forms);
+  for (Expression* form : definitions) {
+    form->global->parameter_uses = {find_result_procedure(form->operands[0]) ? CalleeKind::kKnown
+                                                                             : CalleeKind::kValue};
+  }
+  for (Expression* form : definitions) {
+    Expression* procedure = find_result_procedure(form->operands[0]);
+    if (!procedure) continue;
+    ParameterSummary& summary = form->global->parameter_uses;
+    summary = summarize_definition(*form, *procedure, setter_values);
+    // One clause of a `case-lambda` may pass its arguments to another.
+    for (size_t round = 1; round < summary.clauses.size(); ++round)
+      summary = summarize_definition(*form, *procedure, setter_values);
+  }
+  const auto has_setter_value = [&](Expression* form) {
+    // At the REPL, a later input may pass the defined procedure to one that is compiled before it.
+    const bool is_escaping = forms.size() == 1;
+    return ParameterUseAnalysis(*form, SetterValues::kPossible)
+        .has_setter_value(*form, is_escaping);
+  };
+  if (setter_values == SetterValues::kNone &&
+      (std::ranges::any_of(forms, has_setter_value) || may_evaluate_store(forms)))
+    return summarize_parameter_uses(forms, SetterValues::kPossible);
+  return setter_values;
+}
+
+}  // namespace alate

@@ -1,0 +1,236 @@
+#include "compiler/top_level/closure_replacement.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "codec/flat_graph.h"
+#include "codec/segments/cell_sharing.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/variable_names.h"
+#include "codec/wire/code_blob.h"
+#include "data/hash_table.h"
+#include "data/lists.h"
+#include "objects/ephemeron_table.h"
+
+namespace alate {
+namespace {
+
+struct ClosureSlot {
+  Value object;
+  size_t index;
+  ClosureRef closure;
+};
+
+/// A large graph moves into a copy-on-write segment when it is sent, and stays the process's own.
+bool is_writable(Value object) {
+  if (!is_in_shared_space(object)) return true;
+  const SegmentInstance* segment = SegmentInstance::find_containing(object);
+  return segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite;
+}
+
+/// The process's own read-only closures are detached before any of them is replaced.
+bool is_searched(Value object) {
+  if (object.is_closure() && is_bound_copy(ClosureRef(object).get_environment()) &&
+      find_own_origin(object) != nullptr)
+    return true;
+  return is_writable(object) && !EnvironmentRef::matches(object) &&
+         !has_type(object, ObjectType::kFrames);
+}
+
+struct ClosureUses {
+  std::vector<ClosureSlot> slots;
+  std::vector<HashTableRef> tables;  ///< Their keys may be among the slots.
+};
+
+ClosureUses find_closure_uses(BindingTable bindings, Value programs) {
+  ClosureUses uses;
+  const auto add_slots = [&](Value object, Value) {
+    if (!is_searched(object)) return false;
+    if (HashTableRef::matches(object)) uses.tables.emplace_back(object);
+    const std::span<const Value> slots = get_sent_slots(object);
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (slots[index].is_closure())
+        uses.slots.push_back({object, index, ClosureRef(slots[index])});
+    }
+    return true;
+  };
+  visit_with_variable_names(bindings, add_slots);
+  if (programs.is_pair()) visit_with_variable_names(programs, add_slots);
+  return uses;
+}
+
+/// Returns the code that `code` becomes if it arrives from another node, unless that is `code`.
+const Code* find_older_copy(const Code& code) {
+  const NodeBlob* blob = find_code_blob(code);
+  const BlobPtr oldest = blob ? NodeBlob::find_published(blob->get_hash()) : nullptr;
+  if (!oldest || oldest.get() == blob) return nullptr;
+  return &static_cast<const Code&>(NodeBlob::from_pointer(oldest).get_owner());
+}
+
+bool have_same_signature(const Code& left_code, const Code& right_code) {
+  const CodeDefinition& left = left_code.get_definition();
+  const CodeDefinition& right = right_code.get_definition();
+  return left.name == right.name && left.required_count == right.required_count &&
+         left.has_rest == right.has_rest && left.is_dispatcher == right.is_dispatcher &&
+         left.free_count == right.free_count &&
+         std::ranges::is_permutation(left.free_names, right.free_names);
+}
+
+/// Returns the index in `new_items` of the counterpart of `old_items[index]`: the item with the
+/// same rank among the similar ones, if both have equally many.
+template <typename T>
+std::optional<size_t> find_counterpart(const std::vector<T>& old_items, size_t index,
+                                       const std::vector<T>& new_items, auto is_similar) {
+  std::vector<size_t> candidates;
+  for (size_t candidate = 0; candidate < new_items.size(); ++candidate) {
+    if (is_similar(new_items[candidate])) candidates.push_back(candidate);
+  }
+  if (std::ssize(candidates) != std::ranges::count_if(old_items, is_similar)) return std::nullopt;
+  return candidates[std::ranges::count_if(std::span(old_items).first(index), is_similar)];
+}
+
+class ClosureReplacer {
+ public:
+  ClosureReplacer(Heap& heap, bool has_migrated) : heap_(heap), has_migrated_(has_migrated) {}
+
+  struct Lambda {
+    const Code* code = nullptr;
+    Value environment = kFalse;
+  };
+
+  void match_lambdas(const Code& old_code, Lambda new_lambda) {
+    new_lambdas_[&old_code] = new_lambda;
+    const Code* copy = has_migrated_ ? find_older_copy(old_code) : nullptr;
+    if (copy && !new_lambdas_.contains(copy)) match_lambdas(*copy, new_lambda);
+    const std::vector<const Code*>& children = old_code.get_definition().children;
+    for (size_t index = 0; index < children.size(); ++index)
+      match_lambdas(*children[index], find_new_child(children, index, new_lambda));
+  }
+
+  Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
+    auto [slots, tables] = find_closure_uses(bindings, programs);
+    for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
+    std::erase_if(tables, [&](HashTableRef table) { return !reaches_replaced_closure(table); });
+    std::vector<BindingRef> replaced_bindings;
+    for (const Value binding : bindings.get_elements()) {
+      if (!binding.is_false() && new_closures_.contains(BindingRef(binding).get_content()))
+        replaced_bindings.emplace_back(binding);
+    }
+    // These may throw a request to retry, so they precede every store.
+    if (!weak_entries.is_false()) copy_weak_entries(EphemeronTable(weak_entries));
+    for (const HashTableRef table : tables) {
+      Heap::ensure_writable(table);
+      Heap::ensure_writable(table.get_entries());
+      Heap::ensure_writable(table.get_buckets());
+    }
+    for (const BindingRef binding : replaced_bindings) binding.ensure_dependents_writable();
+    for (const ClosureSlot& slot : slots) {
+      if (new_closures_.contains(slot.closure)) Heap::ensure_writable(slot.object);
+    }
+    for (const BindingRef binding : replaced_bindings)
+      binding.set_content(heap_, new_closures_.at(binding.get_content()));
+    for (const ClosureSlot& slot : slots) {
+      if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
+    }
+    for (const auto& [old_closure, new_closure] : new_closures_)
+      copy_free_variables(ClosureRef(old_closure), ClosureRef(new_closure));
+    for (const HashTableRef table : tables) table.rehash_keys(heap_);
+    return heap_.make_list(stale_names_);
+  }
+
+ private:
+  static Lambda find_new_child(const std::vector<const Code*>& children, size_t index,
+                               Lambda parent) {
+    if (!parent.code) return {};
+    const std::vector<const Code*>& new_children = parent.code->get_definition().children;
+    const auto new_index = find_counterpart(children, index, new_children, [&](const Code* code) {
+      return have_same_signature(*code, *children[index]);
+    });
+    if (!new_index) return {};
+    const Code* code = new_children[*new_index];
+    if (!code->needs_environment()) return {code};
+    return {code, load_slot(parent.environment,
+                            EnvironmentRef::get_child_slot(*parent.code, *new_index))};
+  }
+
+  void add_replacement(ClosureRef closure) {
+    const auto found = new_lambdas_.find(&closure.get_code());
+    if (found == new_lambdas_.end() || new_closures_.contains(closure)) return;
+    const auto [code, environment] = found->second;
+    if (!code) {
+      const Value name = closure.get_code().get_definition().name;
+      if (std::ranges::count(stale_names_, name) == 0) stale_names_.push_back(name);
+      return;
+    }
+    std::vector<Value> slots{code->get_value(), environment};
+    slots.resize(ClosureRef::kFirstFreeSlot + closure.get_free_count(), kFalse);
+    new_closures_[closure] = heap_.make_object(ObjectType::kClosure, slots);
+  }
+
+  bool reaches_replaced_closure(HashTableRef table) const {
+    bool is_found = false;
+    visit_with_variable_names(table.get_entries(), [&](Value object, Value) {
+      is_found |= new_closures_.contains(object);
+      return !is_found && is_searched(object);
+    });
+    return is_found;
+  }
+
+  void copy_weak_entries(EphemeronTable table) {
+    for (const auto& [old_closure, new_closure] : new_closures_) {
+      const Value entries = table.find_value(heap_, old_closure);
+      if (entries != kAbsent) table.set_value(heap_, new_closure, entries);
+    }
+  }
+
+  void store_closure(const ClosureSlot& slot, Value closure) {
+    if (!slot.object.is_pair()) return heap_.store_slot(slot.object, slot.index, closure);
+    slot.index == 0 ? heap_.store_car(slot.object, closure) : heap_.store_cdr(slot.object, closure);
+  }
+
+  void copy_free_variables(ClosureRef source, ClosureRef target) {
+    const std::vector<Value>& names = source.get_code().get_definition().free_names;
+    const std::vector<Value>& new_names = target.get_code().get_definition().free_names;
+    for (size_t index = 0; index < source.get_free_count(); ++index) {
+      const auto has_name = [&](Value name) { return name == names[index]; };
+      const size_t new_index =
+          names == new_names ? index : find_counterpart(names, index, new_names, has_name).value();
+      heap_.store_slot(target, ClosureRef::kFirstFreeSlot + new_index,
+                       source.get_free_variable(index));
+    }
+  }
+
+  Heap& heap_;
+  bool has_migrated_;
+  boost::unordered_flat_map<const Code*, Lambda> new_lambdas_;
+  boost::unordered_flat_map<Value, Value> new_closures_;
+  std::vector<Value> stale_names_;
+};
+
+}  // namespace
+
+std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) {
+  std::set<const Code*> codes;
+  for (const ClosureSlot& slot : find_closure_uses(bindings, programs).slots)
+    codes.insert(&slot.closure.get_code());
+  return codes;
+}
+
+bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
+  return codes.contains(&code) || codes.contains(find_older_copy(code)) ||
+         std::ranges::any_of(code.get_definition().children,
+                             [&](const Code* child) { return contains_any_code(*child, codes); });
+}
+
+Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
+                       Value weak_entries, bool has_migrated) {
+  ClosureReplacer replacer(heap, has_migrated);
+  for (const Value replacement : ListElements(replacements)) {
+    ClosureReplacer::Lambda lambda;
+    if (const Value thunk = get_cdr(replacement); thunk.is_closure())
+      lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
+    replacer.match_lambdas(Code::from_value(get_car(replacement)), lambda);
+  }
+  return replacer.replace_closures(bindings, programs, weak_entries);
+}
+
+}  // namespace alate

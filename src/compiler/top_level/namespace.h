@@ -1,0 +1,128 @@
+#pragma once
+
+#include "compiler/passes/expression.h"
+#include "compiler/race_checks/pending_summaries.h"
+#include "compiler/top_level/binding_table.h"
+#include "compiler/top_level/libraries.h"
+#include "compiler/top_level/redefinition_tracker.h"
+
+namespace alate {
+
+struct CompiledForms {
+  VectorRef thunks;  ///< To be called in order.
+  /// Set if the forms changed macros, imports or libraries, which the BindingTable does not hold.
+  std::optional<size_t> replay_index;
+  bool has_library = false;  ///< Whether they defined or loaded one.
+  /// Whether `replay_index` is set only so that a redefinition can compile their procedures again.
+  bool has_only_procedures = false;
+  /// For each form, its code if a redefinition may compile it again, or else #f.
+  std::vector<Value> tracked_codes;
+  /// The old and the new code of each earlier form that has been compiled again.
+  std::vector<std::pair<Value, Value>> replaced_codes;
+  /// The argument of `%replace-closures!` in one of the first thunks, or else the empty list.
+  Value replacements = kNull;
+};
+
+/// What the original of a repeated compilation returned.
+struct Replay {
+  size_t index;
+  int64_t serial;                        ///< See BindingTable::get_serial.
+  std::span<const Value> tracked_codes;  ///< With the replacements of later compilations.
+};
+
+/// The compile-time state of one process's top level: its names, macros and libraries. The values
+/// are in the process's BindingTable. Not thread-safe.
+class Namespace {
+ public:
+  /// `id` is a ref. Compiled definitions pass it to %define!, so that they affect only this
+  /// namespace even if a continuation carries them to another process.
+  ///
+  /// A process that has migrated passes its existing `bindings`. Before it compiles anything new,
+  /// it repeats each compilation that had a CompiledForms::replay_index, and calls finish_replay.
+  Namespace(Value id, BindingTable bindings);
+
+  /// The scope of the program or REPL, and of (interaction-environment).
+  TopLevelScope& get_main_scope() { return main_scope_; }
+
+  /// Expands all of `forms`, which are in `arena`, and then compiles each. `import_sets` is the
+  /// list of an `environment`, or null for the main scope. With no `forms`, it is imported again.
+  CompiledForms compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
+                              const ExecutionState& state = {}, const Syntax* import_sets = nullptr,
+                              std::optional<Replay> replay = std::nullopt);
+
+  /// An upper bound of the syntax and scopes that it keeps outside the heap.
+  size_t get_retained_bytes() const { return retained_bytes_; }
+
+  bool has_migrated() const { return has_migrated_; }
+  /// Whether `code`, which has no CodeLinkage to this namespace, may still have been compiled here.
+  bool may_have_lost_linkage(const Code& code) const {
+    return has_migrated_ || redefinitions_.has_discarded_code(code);
+  }
+  bool needs_replay() const { return needs_replay_; }
+  void finish_replay(BindingTable bindings);
+
+  /// Executes a compiled definition. The binding is a cell if `is_assigned` or
+  /// BindingRef::is_always_cell.
+  void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
+                       bool is_assigned);
+
+  /// Declares that the latest compilation was of the process's whole program.
+  void mark_program_complete() { is_program_complete_ = true; }
+  /// Whether a later definition may update one of `environments`.
+  bool may_update_environments(BindingTable bindings, std::span<const Value> environments) const;
+  /// If `object` is a private environment, makes it list all the bindings that it follows.
+  void restore_listings(Heap& heap, BindingTable bindings, Value object) const;
+  std::string_view get_variable_name(size_t binding_index) const;
+
+  /// Gives the exports of each library version whose body did not finish their previous values.
+  /// The next compilation expands the procedures again that have used its macros.
+  /// It also undoes the summaries of definitions that did not run. No file may be running.
+  void restore_failed_exports(Heap& heap, BindingTable bindings);
+
+  /// Whether the process may refer to a bound copy; see bound_copies.h.
+  bool may_have_bound_copy = false;
+  /// Whether the running `%replace-closures!` has detached all closures.
+  bool has_detached_closures = false;
+
+ private:
+  class Linker;
+
+  /// Binds the names that the compilations before `serial` defined, unless they are bound.
+  void bind_variable_names(BindingTable bindings, int64_t serial);
+  size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
+
+  /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace
+  /// the closures that the forms make out of date.
+  CompiledForms link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                           const ExecutionState& state);
+
+  Value id_;
+  LibraryRegistry libraries_;
+  TopLevelScope main_scope_{libraries_, "", true};
+  std::map<std::string, TopLevelScope*> environment_scopes_;
+  RedefinitionTracker redefinitions_;
+  PendingSummaries pending_summaries_;
+  /// What the compilations that loaded a library have replaced since restore_failed_exports. They
+  /// expanded the users of these variables again.
+  std::set<Denotation> import_replaced_variables_;
+  /// Those whose users may have the expansion of a macro that has since been restored.
+  std::set<Denotation> stale_expansion_variables_;
+  /// By binding index. After a migration, one with no name in the main scope is null until the
+  /// compilation that made it is replayed.
+  std::vector<const GlobalVariable*> variables_;
+  size_t unnamed_variable_count_ = 0;
+  std::optional<Replay> replay_;  ///< The search for the next null variable starts at its index.
+  bool has_migrated_ = false;
+  bool needs_replay_ = true;
+  bool is_program_complete_ = false;
+  /// Its code can compile more code, or repeat a definition by calling a continuation.
+  bool has_dynamic_definitions_ = false;
+  SetterValues setter_values_ = SetterValues::kNone;  ///< By the forms compiled so far.
+  /// The binding index of each compiled definition that has not run.
+  std::multiset<size_t> pending_definitions_;
+  /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
+  /// of later compilations.
+  size_t retained_bytes_ = 0;
+};
+
+}  // namespace alate
