@@ -9,7 +9,7 @@
 #include "cli/commands.h"
 #include "cluster/catalog/store_registry.h"
 #include "cluster/storage/catalog_follower.h"
-#include "cluster/storage/file_record.h"
+#include "cluster/storage/files/file_record.h"
 #include "node/components/catalog_component.h"
 
 namespace alate {

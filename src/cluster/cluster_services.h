@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/storage/dataset_locator.h"
+#include "cluster/storage/datasets/dataset_locator.h"
 #include "cluster/transfer/payload_requests.h"
 
 namespace alate {

@@ -2,7 +2,7 @@
 
 #include "cluster/jobs/job_record.h"
 #include "cluster/jobs/job_requests.h"
-#include "cluster/storage/file_store.h"
+#include "cluster/storage/files/file_store.h"
 #include "cluster/storage/job_keys.h"
 
 namespace alate {

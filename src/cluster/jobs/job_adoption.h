@@ -3,7 +3,7 @@
 #include <string>
 
 #include "cluster/channel/endpoint.h"
-#include "cluster/storage/file_record.h"
+#include "cluster/storage/files/file_record.h"
 
 namespace alate {
 

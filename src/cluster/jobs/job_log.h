@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "cluster/storage/storage_quota.h"
+#include "cluster/storage/files/storage_quota.h"
 
 namespace alate {
 

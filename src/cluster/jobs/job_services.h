@@ -7,9 +7,9 @@
 
 #include "cluster/cluster_services.h"
 #include "cluster/jobs/job_store.h"
-#include "cluster/storage/adoption_registry.h"
-#include "cluster/storage/cluster_quota.h"
-#include "cluster/storage/server_registry.h"
+#include "cluster/storage/files/cluster_quota.h"
+#include "cluster/storage/recovery/adoption_registry.h"
+#include "cluster/storage/replicas/server_registry.h"
 
 namespace alate {
 

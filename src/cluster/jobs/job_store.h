@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "cluster/jobs/job_record.h"
-#include "cluster/storage/file_store.h"
+#include "cluster/storage/files/file_store.h"
 #include "cluster/storage/job_keys.h"
 
 namespace alate {

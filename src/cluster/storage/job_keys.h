@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "cluster/storage/file_record.h"
+#include "cluster/storage/files/file_record.h"
 
 namespace alate {
 

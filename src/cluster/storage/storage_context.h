@@ -6,9 +6,9 @@
 #include "base/payload.h"
 #include "cluster/catalog/catalog.h"
 #include "cluster/failure.h"
-#include "cluster/storage/disk.h"
-#include "cluster/storage/placement.h"
-#include "cluster/storage/storage_quota.h"
+#include "cluster/storage/files/disk.h"
+#include "cluster/storage/files/storage_quota.h"
+#include "cluster/storage/replicas/placement.h"
 #include "cluster/transfer/payload_requests.h"
 
 namespace alate {

@@ -1,7 +1,7 @@
 #include "cluster/storage/storage_service.h"
 
 #include "base/format_count.h"
-#include "cluster/storage/second_copy.h"
+#include "cluster/storage/files/second_copy.h"
 
 namespace alate {
 namespace {

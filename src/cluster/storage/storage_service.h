@@ -3,10 +3,10 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/storage/adoption_registry.h"
-#include "cluster/storage/dataset_store.h"
-#include "cluster/storage/server_registry.h"
-#include "cluster/storage/store_leader.h"
+#include "cluster/storage/datasets/dataset_store.h"
+#include "cluster/storage/recovery/adoption_registry.h"
+#include "cluster/storage/replicas/server_registry.h"
+#include "cluster/storage/replicas/store_leader.h"
 
 namespace alate {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/storage/dataset_store.h"
+#include "cluster/storage/datasets/dataset_store.h"
 #include "cluster/tasks/task_admission.h"
 #include "cluster/tasks/task_dispatcher.h"
 

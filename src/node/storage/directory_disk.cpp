@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "cluster/storage/marker_log.h"
+#include "cluster/storage/files/marker_log.h"
 #include "net/file_descriptor.h"
 #include "node/storage/background_call.h"
 

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <set>
 
-#include "cluster/storage/disk.h"
+#include "cluster/storage/files/disk.h"
 #include "process/workers/background_pool.h"
 
 namespace alate {

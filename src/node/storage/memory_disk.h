@@ -6,7 +6,7 @@
 
 #include "base/memory_budget.h"
 #include "cluster/channel/endpoint.h"
-#include "cluster/storage/disk.h"
+#include "cluster/storage/files/disk.h"
 #include "process/workers/background_pool.h"
 
 namespace alate {

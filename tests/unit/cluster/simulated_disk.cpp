@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/storage/file_record.h"
+#include "cluster/storage/files/file_record.h"
 
 namespace alate {
 namespace {

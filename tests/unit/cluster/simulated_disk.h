@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/storage/disk.h"
+#include "cluster/storage/files/disk.h"
 #include "unit/cluster/simulated_catalog.h"
 
 namespace alate {

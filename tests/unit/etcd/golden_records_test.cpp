@@ -2,7 +2,7 @@
 // golden file, and never changes an existing one.
 #include "cluster/catalog/store_registry.h"
 #include "cluster/jobs/job_record.h"
-#include "cluster/storage/dataset_record.h"
+#include "cluster/storage/datasets/dataset_record.h"
 #include "etcd/etcd_encoding.h"
 #include "etcd/store_json.h"
 #include "unit/golden_file.h"

@@ -1,4 +1,4 @@
-#include "cluster/storage/marker_log.h"
+#include "cluster/storage/files/marker_log.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/storage/put_limiter.h"
+#include "cluster/storage/files/put_limiter.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/storage/file_record.h"
+#include "cluster/storage/files/file_record.h"
 #include "unit/cluster/simulated_disk.h"
 
 namespace alate {

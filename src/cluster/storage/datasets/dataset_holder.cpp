@@ -1,0 +1,365 @@
+#include "cluster/storage/datasets/dataset_holder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/completion_barrier.h"
+#include "base/format_count.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLoadRetryDelay = 5s;
+constexpr Duration kLoadRetryDelayPerByte = 200ns;
+/// Nodes agree on the servers within this time after a change.
+constexpr Duration kViewLagTimeout = 10s;
+/// From the commit of a put until its coordinator has told the holders.
+constexpr Duration kStageTimeout = 1s;
+constexpr Duration kReviewRetryDelay = 500ms;
+/// No load starts while this much is being loaded. A load briefly needs twice its size.
+constexpr uint64_t kMaxLoadingBytes = 16 << 20;
+constexpr uint64_t kMinLoadBytes = 512 << 10;
+constexpr size_t kMaxActiveReviewCount = 16;
+
+}  // namespace
+
+DatasetHolder::DatasetHolder(const StorageContext& context, DatasetLocator& locator,
+                             DatasetLoader& loader)
+    : context_(context),
+      locator_(locator),
+      loader_(loader),
+      scan_(context.endpoint, slots_, std::bind_front(&DatasetHolder::review_dataset, this)) {}
+
+void DatasetHolder::start_holding(std::function<bool(const std::string&)> is_staged) {
+  is_staged_ = std::move(is_staged);
+  register_methods();
+  locator_.start_watching(std::bind_front(&DatasetHolder::reconcile_dataset, this), [this] {
+    scan_.request_scan();
+    const NodeId leader = context_.placement.find_leader(context_.get_store());
+    if (leader != kNoNode)
+      context_.requests.send_request(leader, kReassignDatasetsMethod, {}, [](auto) {});
+  });
+}
+
+void DatasetHolder::register_methods() {
+  RequestService& requests = context_.requests;
+  requests.register_method(kLoadDatasetMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    load_dataset(DatasetRecord::read(reader), [=, this](const std::optional<Failure>& failure) {
+      context_.requests.send_reply(address, encode_fields(!failure));
+    });
+  });
+  requests.register_method(kAssignDatasetsMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    // The sender may not yet know of a drop that preceded this node's watch.
+    const bool is_current = locator_.watches_changes_after(reader.read_fixed<Revision>());
+    while (!reader.is_at_end()) {
+      const DatasetRecordPtr record = DatasetRecord::read(reader);
+      locator_.add_record(record, is_current);
+      // This node's view of the servers may lag behind the sender's.
+      if (const DatasetRecordPtr latest = locator_.find_record(record->name)) obtain_slot(*latest);
+      reconcile_dataset(record->name);
+    }
+    context_.requests.send_reply(address, {});
+  });
+  requests.register_method(kReleaseDatasetMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const auto revision = reader.read_fixed<Revision>();
+    locator_.remove_record(std::string(reader.get_remaining()), revision);
+    context_.requests.send_reply(address, {});
+  });
+  requests.register_method(kFetchDatasetMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const auto file_id = reader.read_fixed<UploadId>();
+    const std::string name(reader.get_remaining());
+    await_staged_value(name, kStageTimeout, [=, this] {
+      const Payload* value = find_value(name);
+      if (value == nullptr || slots_.at(name).file_id != file_id)
+        return context_.requests.send_reply(address, {});
+      context_.payload_requests.send_reply(address, *value, {});
+    });
+  });
+}
+
+void DatasetHolder::await_staged_value(const std::string& name, Duration timeout,
+                                       const std::function<void()>& on_done) {
+  constexpr Duration kPollInterval = 5ms;
+  if (find_value(name) != nullptr || !is_staged_(name) || timeout <= Duration::zero())
+    return on_done();
+  context_.endpoint.start_timer(
+      kPollInterval, [=, this] { await_staged_value(name, timeout - kPollInterval, on_done); });
+}
+
+const Payload* DatasetHolder::find_value(const std::string& name) const {
+  const auto slot = slots_.find(name);
+  return slot != slots_.end() && slot->second.state == State::kLoaded ? &slot->second.content.value
+                                                                      : nullptr;
+}
+
+bool DatasetHolder::is_holder(const DatasetRecord& record) const {
+  return std::ranges::count(context_.placement.compute_all_holders(record),
+                            context_.endpoint.get_node_id()) > 0;
+}
+
+DatasetHolder::Slot* DatasetHolder::find_slot(const DatasetRecord& record) {
+  const auto slot = slots_.find(record.name);
+  return slot != slots_.end() && slot->second.file_id == record.file.id ? &slot->second : nullptr;
+}
+
+DatasetHolder::Slot& DatasetHolder::obtain_slot(const DatasetRecord& record) {
+  const auto [slot, is_new] = slots_.try_emplace(record.name);
+  if (is_new) {
+    slot->second.file_id = record.file.id;
+    slot->second.creation_time = context_.endpoint.get_now();
+    locator_.set_pinned(record.name, true);
+  }
+  return slot->second;
+}
+
+void DatasetHolder::release_slot(const std::string& name) {
+  locator_.set_pinned(name, false);
+  const std::vector<CompletionCallback> callbacks =
+      std::move(slots_.extract(name).mapped().waiting_callbacks);
+  for (const CompletionCallback& callback : callbacks) {
+    const DatasetRecordPtr record = locator_.find_record(name);
+    record ? load_dataset(record, callback) : callback(make_dropped_failure(name));
+  }
+}
+
+void DatasetHolder::schedule_scan(Duration delay) {
+  constexpr Duration kDelayPerDataset = 50us;
+  const Duration min_delay = kDelayPerDataset * slots_.size();
+  next_scan_time_ =
+      std::min(next_scan_time_, context_.endpoint.get_now() + std::max(delay, min_delay));
+}
+
+void DatasetHolder::reconcile_dataset(const std::string& name) {
+  const DatasetRecordPtr record = locator_.find_record(name);
+  if (slots_.contains(name) && (!record || find_slot(*record) == nullptr)) release_slot(name);
+  if (!record) return;
+  if (!is_holder(*record)) {
+    if (slots_.contains(name)) schedule_scan(kReviewRetryDelay);
+    return;
+  }
+  Slot& slot = obtain_slot(*record);
+  if (!locator_.is_confirmed(name)) schedule_scan(kReviewRetryDelay);
+  if (slot.state != State::kUnloaded) return;
+  // A put that is in progress brings the value. And a machine that is cut off would otherwise fill
+  // its memory, as the substitute for all others.
+  const bool is_named =
+      std::ranges::count(record->metadata.holder_names, context_.membership.get_self().name) > 0;
+  if (context_.endpoint.get_now() < slot.retry_time || is_staged_(name) ||
+      !(is_named || context_.placement.get_servers().reaches_majority())) {
+    return schedule_scan(kReviewRetryDelay);
+  }
+  slot.state = State::kQueued;
+  load_queue_.push_back(name);
+  start_loads();
+}
+
+void DatasetHolder::load_dataset(const DatasetRecordPtr& record, CompletionCallback on_done,
+                                 StagedValue* staged) {
+  locator_.add_record(record, false);
+  const DatasetRecordPtr latest = locator_.find_record(record->name);
+  if (!latest) return on_done(make_dropped_failure(record->name));
+  Slot& slot = obtain_slot(*latest);
+  ++slot.request_count;
+  if (slot.state == State::kLoaded) return on_done(std::nullopt);
+  slot.waiting_callbacks.push_back(std::move(on_done));
+  recent_names_.push_back(record->name);
+  if (staged != nullptr && latest->file.id == record->file.id)
+    return finish_load(*latest, std::move(*staged));
+  if (slot.state == State::kLoading) return;
+  slot.state = State::kQueued;
+  load_queue_.push_front(record->name);
+  start_loads();
+}
+
+void DatasetHolder::request_loads(const DatasetRecordPtr& record, const std::vector<NodeId>& nodes,
+                                  const std::function<void(const std::vector<NodeId>&)>& on_done) {
+  Bytes request;
+  ByteWriter writer(request);
+  record->write(writer);
+  const auto loaded_nodes = std::make_shared<std::vector<NodeId>>();
+  const auto arrive = make_completion_barrier(nodes.size(), [=] { on_done(*loaded_nodes); });
+  for (const NodeId node : nodes) {
+    context_.requests.send_request(node, kLoadDatasetMethod, request,
+                                   [=](std::optional<ByteView> reply) {
+                                     if (reply == encode_fields(true))
+                                       loaded_nodes->push_back(node);
+                                     arrive();
+                                   });
+  }
+}
+
+Failure DatasetHolder::make_memory_failure(const std::string& name, const std::string& user) const {
+  const Member& self = context_.membership.get_self();
+  return {FailureKind::kMemoryLimit,
+          "cannot store dataset " + name + ": node " + self.name +
+              " has too little memory left for user " + user +
+              "; drop datasets or jobs, or raise --max-memory",
+          self.id};
+}
+
+std::variant<StagedValue, Failure> DatasetHolder::reserve_memory(const std::string& name,
+                                                                 const std::string& user,
+                                                                 const Payload& value) {
+  const size_t overhead_bytes = DatasetRecord{name}.estimate_memory_size() +
+                                std::min(compute_payload_size(value), kMaxInlineFileSize);
+  if (value.dependencies.is_refused || !context_.quota.has_room(user, overhead_bytes, value)) {
+    return make_memory_failure(name, user);
+  }
+  return StagedValue{value, context_.quota.charge_value(user, overhead_bytes, value)};
+}
+
+void DatasetHolder::start_loads() {
+  while (!load_queue_.empty() && loading_bytes_ < kMaxLoadingBytes) {
+    const auto slot = slots_.find(load_queue_.front());
+    load_queue_.pop_front();
+    if (slot == slots_.end() || slot->second.state != State::kQueued) continue;
+    slot->second.state = State::kLoading;
+    const DatasetRecordPtr record = locator_.find_record(slot->first);
+    const uint64_t byte_count = std::max(record->file.size, kMinLoadBytes);
+    loading_bytes_ += byte_count;
+    const auto handle_value = [=, this](const ValueResult& result) {
+      loading_bytes_ -= byte_count;
+      if (const auto* value = std::get_if<Payload>(&result)) {
+        finish_load(*record, reserve_memory(record->name, record->file.user, *value));
+      } else {
+        await_staged_value(record->name, kStageTimeout,
+                           [=, this] { finish_load(*record, std::get<Failure>(result)); });
+      }
+      start_loads();
+    };
+    if (context_.quota.has_room(record->file.user, record->file.size / 2)) {
+      loader_.load_value(record, true, handle_value);
+    } else {
+      context_.endpoint.start_timer(
+          Duration::zero(),
+          std::bind_front(handle_value, make_memory_failure(record->name, record->file.user)));
+    }
+  }
+}
+
+void DatasetHolder::finish_load(const DatasetRecord& record,
+                                std::variant<StagedValue, Failure> result) {
+  Slot* slot = find_slot(record);
+  if (slot == nullptr || slot->state == State::kLoaded) return;
+  std::optional<Failure> failure;
+  if (auto* content = std::get_if<StagedValue>(&result)) {
+    slot->state = State::kLoaded;
+    slot->content = std::move(*content);
+  } else {
+    failure = std::get<Failure>(result);
+    slot->state = State::kUnloaded;
+    slot->retry_time =
+        context_.endpoint.get_now() + kLoadRetryDelay + kLoadRetryDelayPerByte * record.file.size;
+    schedule_scan(kLoadRetryDelay);
+    if (failure->kind == FailureKind::kMemoryLimit) decline_substitution(record.name);
+  }
+  for (const CompletionCallback& callback : std::exchange(slot->waiting_callbacks, {}))
+    callback(failure);
+}
+
+void DatasetHolder::decline_substitution(const std::string& name) {
+  const Member& self = context_.membership.get_self();
+  const DatasetRecordPtr record = locator_.find_record(name);
+  DatasetMetadata metadata = record->metadata;
+  if (std::ranges::count(metadata.holder_names, self.name) > 0 ||
+      std::ranges::count(metadata.full_substitutes, self.id) > 0 ||
+      std::ranges::count(context_.placement.compute_holders(*record), self.id) == 0)
+    return;
+  std::erase_if(metadata.full_substitutes,
+                [this](NodeId node) { return context_.membership.is_down(node); });
+  metadata.full_substitutes.push_back(self.id);
+  context_.catalog.commit_transaction(record->make_update(metadata), [](const CatalogResult&) {});
+}
+
+void DatasetHolder::handle_tick() {
+  for (const std::string& name : std::exchange(recent_names_, {})) review_dataset(name);
+  const uint64_t version = context_.placement.get_version();
+  const bool has_view_changed = std::exchange(scanned_version_, version) != version;
+  if (!has_view_changed && context_.endpoint.get_now() < next_scan_time_) return;
+  // The leader may have seen the change first. This node has then ignored later records of which it
+  // is now a substitute.
+  const NodeId leader = context_.placement.find_leader(context_.get_store());
+  if (has_view_changed && leader != kNoNode && leader != context_.endpoint.get_node_id())
+    context_.requests.send_request(leader, kAssignSubstitutesMethod, {}, [](auto) {});
+  next_scan_time_ = Instant::max();
+  scan_.request_scan();
+}
+
+void DatasetHolder::continue_drain(std::vector<std::string>& remaining) {
+  handle_tick();
+  if (slots_.empty()) return;
+  remaining.push_back(format_count(slots_.size(), "dataset") + ", such as " +
+                      slots_.begin()->first);
+}
+
+void DatasetHolder::review_dataset(const std::string& name) {
+  reconcile_dataset(name);
+  const auto slot = slots_.find(name);
+  if (slot == slots_.end() ||
+      (locator_.is_confirmed(name) && is_holder(*locator_.find_record(name))) ||
+      std::exchange(slot->second.is_under_review, true)) {
+    return;
+  }
+  review_queue_.push_back(name);
+  start_reviews();
+}
+
+void DatasetHolder::start_reviews() {
+  while (!review_queue_.empty() && active_review_count_ < kMaxActiveReviewCount) {
+    const DatasetRecordPtr record = locator_.find_record(review_queue_.front());
+    review_queue_.pop_front();
+    if (!record || find_slot(*record) == nullptr) continue;
+    ++active_review_count_;
+    const auto finish_review = [=, this] {
+      --active_review_count_;
+      if (Slot* slot = find_slot(*record)) slot->is_under_review = false;
+      start_reviews();
+    };
+    // Also after a handover, which fails for as long as this node has missed a drop.
+    const auto confirm_record = [=, this] {
+      if (find_slot(*record) == nullptr || locator_.is_confirmed(record->name)) {
+        context_.endpoint.start_timer(Duration::zero(), finish_review);
+      } else {
+        locator_.read_record(record->name,
+                             [=](const DatasetLocator::LookupResult&) { finish_review(); });
+      }
+    };
+    is_holder(*record) ? confirm_record() : hand_over_dataset(record, confirm_record);
+  }
+}
+
+void DatasetHolder::hand_over_dataset(const DatasetRecordPtr& record,
+                                      const std::function<void()>& on_done) {
+  const Slot& initial = *find_slot(*record);
+  const bool is_draining = context_.membership.get_self().is_draining;
+  if (initial.state != State::kLoaded) {
+    const bool is_settled =
+        is_draining || context_.endpoint.get_now() - initial.creation_time > kViewLagTimeout;
+    if (is_settled && initial.waiting_callbacks.empty()) release_slot(record->name);
+    return on_done();
+  }
+  const std::vector<NodeId> holders = context_.placement.compute_holders(*record);
+  request_loads(
+      record, holders,
+      [=, this, request_count = initial.request_count](const std::vector<NodeId>& loaded_nodes) {
+        // A drain does not wait for memory elsewhere, because tasks can still read the file.
+        const bool is_replaced = (!holders.empty() && loaded_nodes.size() == holders.size()) ||
+                                 (is_draining && record->metadata.has_content);
+        // The sender of a request that arrived meanwhile may rely on this copy.
+        const Slot* slot = find_slot(*record);
+        if (is_replaced && slot != nullptr && slot->request_count == request_count &&
+            !is_holder(*locator_.find_record(record->name))) {
+          release_slot(record->name);
+        }
+        on_done();
+      });
+}
+
+}  // namespace alate

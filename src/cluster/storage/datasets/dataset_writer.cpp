@@ -1,0 +1,373 @@
+#include "cluster/storage/datasets/dataset_writer.h"
+
+#include <utility>
+
+#include "base/completion_barrier.h"
+#include "base/format_count.h"
+#include "cluster/storage/failure_encoding.h"
+#include "cluster/storage/files/second_copy.h"
+
+namespace alate {
+namespace {
+
+Failure make_conflict_failure(const std::string& name) {
+  const std::string stem = name.starts_with('(') ? name.substr(0, name.size() - 1) : "(" + name;
+  return {FailureKind::kInvalidName,
+          "dataset " + name + " already has a different value, and a name is write-once; " +
+              "use a versioned name such as '" + stem + " 2)"};
+}
+
+}  // namespace
+
+Bytes PutRequest::encode() const {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(name);
+  writer.write_bytes(user);
+  writer.write_fixed(digest);
+  writer.write_byte(has_fixed_holders);
+  write_fixed_list(writer, holders);
+  writer.write_varint(attempt_id);
+  writer.write_byte(needs_confirmation);
+  return bytes;
+}
+
+PutRequest PutRequest::read(ByteReader& reader) {
+  return {std::string(reader.read_bytes()), std::string(reader.read_bytes()),
+          reader.read_fixed<ContentHash>(), reader.read_byte() != 0,
+          read_fixed_list<NodeId>(reader),  reader.read_varint(),
+          reader.read_byte() != 0};
+}
+
+/// One put, on its coordinator. It assumes that the name is free until the catalog says otherwise.
+class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
+ public:
+  Put(DatasetWriter& writer, ReplyAddress caller, Payload value, PutRequest request)
+      : writer_(writer),
+        context_(writer.context_),
+        caller_(caller),
+        value_(std::move(value)),
+        request_(std::move(request)) {}
+
+  void start_put() {
+    if (auto failure = check_second_copy(context_, "put dataset " + name_))
+      return finish_put(*failure);
+    metadata_ = {request_.digest, context_.host.is_durable(), request_.has_fixed_holders};
+    writer_.history_.load_count([this, self = shared_from_this()](const auto& failure) {
+      if (failure)
+        return finish_put(
+            make_catalog_failure("put dataset " + name_, {.message = failure->message}));
+      first_revision_ = writer_.history_.get_revision_base();
+      // Putting an equal value again must need neither memory nor quota.
+      if (writer_.locator_.find_record(name_)) return submit_transaction({conditions_});
+      stage_value();
+    });
+  }
+
+ private:
+  template <typename Method>
+  auto bind_step(Method method) {
+    return std::bind_front(method, shared_from_this());
+  }
+
+  void stage_value() {
+    if (auto failure = writer_.cluster_quota_.check_addition("dataset " + name_, request_.user))
+      return finish_put(*failure);
+    if (value_.dependencies.is_refused)
+      return finish_put(writer_.holder_.make_memory_failure(name_, request_.user));
+    is_staged_ = true;
+    stage_on_nodes({context_.endpoint.get_node_id()}, bind_step(&Put::acquire_write_slot));
+  }
+
+  void stage_on_nodes(const std::vector<NodeId>& nodes, const std::function<void()>& on_staged) {
+    const auto arrive = make_completion_barrier(nodes.size(), [=, this, self = shared_from_this()] {
+      stage_failure_ ? finish_put(*stage_failure_) : on_staged();
+    });
+    for (const NodeId node : nodes) {
+      const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+        ByteReader reader(reply.value_or(ByteView()));
+        if (!reply) {
+          // In a minority, the caller must replace this coordinator rather than `node`.
+          const NodeId failed_node = context_.placement.get_servers().reaches_majority()
+                                         ? node
+                                         : context_.endpoint.get_node_id();
+          stage_failure_ = Failure{FailureKind::kNodeDownNotApplied,
+                                   "cannot store dataset " + name_ + ": node " +
+                                       context_.membership.get_name(node) + " is down",
+                                   failed_node};
+        } else if (std::optional<Failure> failure = read_completion(reader)) {
+          stage_failure_ = std::move(failure);
+        } else {
+          holder_stores_.push_back(reader.read_fixed<StoreId>());
+          metadata_.holder_names.emplace_back(reader.get_remaining());
+        }
+        arrive();
+      };
+      context_.payload_requests.send_request(
+          node, "dataset.stage", value_, encode_fields(serial_) + request_.encode(), handle_reply);
+    }
+  }
+
+  void acquire_write_slot() {
+    if (!metadata_.has_content) return stage_on_other_holders(share_bytes({}));
+    writer_.write_limiter_.acquire_slot(request_.user, name_, value_,
+                                        bind_step(&Put::encode_value));
+  }
+
+  void encode_value(PutLimiter::ReleaseFunction release_slot) {
+    release_slot_ = std::move(release_slot);
+    context_.host.encode_dataset(value_, bind_step(&Put::stage_on_other_holders));
+  }
+
+  void stage_on_other_holders(const std::variant<SharedBytes, Failure>& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return finish_put(*failure);
+    content_ = std::get<SharedBytes>(result);
+    std::vector<NodeId> nodes = request_.holders;
+    std::erase(nodes, context_.endpoint.get_node_id());
+    const auto write_replicas = [this,
+                                 write = writer_.files_.prepare_write(
+                                     request_.user, content_, bind_step(&Put::handle_upload))] {
+      write(holder_stores_);
+    };
+    stage_on_nodes(nodes, write_replicas);
+  }
+
+  void handle_upload(const FileStore::WriteResult& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) {
+      return finish_put(Failure{
+          failure->kind, "cannot store dataset " + name_ + ": " + failure->message, failure->node});
+    }
+    upload_ = std::get<UploadPtr>(result);
+    commit_upload();
+  }
+
+  void commit_upload() {
+    CatalogTransaction transaction;
+    if (is_enabled(Safeguard::kWriteOnceCommit)) transaction.conditions = conditions_;
+    metadata_.has_tombstone = conditions_[1].revision != kAbsentRevision;
+    if (metadata_.has_tombstone)
+      metadata_.put_time = std::max(metadata_.put_time, context_.host.get_unix_milliseconds());
+    upload_->record.metadata = metadata_.encode();
+    upload_->record.first_revision = first_revision_;
+    if (owner_) upload_->record.user = *owner_;
+    upload_->add_commit(transaction, kDatasetFilePrefix + name_);
+    submit_transaction(transaction);
+  }
+
+  /// The first write of `transaction`, if it has any, is the record.
+  void submit_transaction(const CatalogTransaction& transaction) {
+    if (request_.needs_confirmation && !transaction.writes.empty())
+      return confirm_attempt(false, [=, this] { submit_transaction(transaction); });
+    const std::optional<Bytes> record =
+        transaction.writes.empty() ? std::nullopt : transaction.writes.front().value;
+    writer_.files_.commit_transaction(
+        transaction, [record, this, self = shared_from_this()](const CatalogResult& result) {
+          if (result.failure)
+            return finish_put(make_catalog_failure("put dataset " + name_, *result.failure));
+          if (!result.is_committed) return handle_conflict(result.entries);
+          if (!record) return stage_value();
+          finish_put(DatasetRecord::decode(name_, *record, result.revision));
+        });
+  }
+
+  void handle_conflict(const std::vector<CatalogEntry>& entries) {
+    const CatalogEntry& record_entry = entries[0];
+    const CatalogEntry& tombstone_entry = entries[1];
+    if (record_entry.revision == conditions_[0].revision &&
+        tombstone_entry.revision == conditions_[1].revision) {
+      // The upload has been collected, or one of its stores has been decommissioned.
+      upload_.reset();
+      return writer_.files_.prepare_write(request_.user, content_,
+                                          bind_step(&Put::handle_upload))(holder_stores_);
+    }
+    conditions_[0].revision = record_entry.revision;
+    conditions_[1].revision = tombstone_entry.revision;
+    if (record_entry.exists()) {
+      return handle_existing_record(
+          DatasetRecord::decode(name_, record_entry.value, record_entry.revision));
+    }
+    const std::optional<Tombstone> tombstone = Tombstone::decode(tombstone_entry.value);
+    if (!tombstone) return finish_put(make_unreadable_record_failure(name_));
+    if (tombstone->digest != request_.digest) return finish_put(make_conflict_failure(name_));
+    first_revision_ = tombstone->first_revision;
+    metadata_.put_time = tombstone->drop_time;
+    owner_.reset();
+    // The caller may have completed the put through another node before this drop.
+    confirm_attempt(true, [this] { write_value(); });
+  }
+
+  void confirm_attempt(bool undoes_drop, const std::function<void()>& on_confirmed) {
+    context_.requests.send_request(
+        caller_.node, kConfirmPutMethod, encode_fields(request_.attempt_id, undoes_drop),
+        [=, this, self = shared_from_this()](std::optional<ByteView> reply) {
+          request_.needs_confirmation = false;
+          if (reply == encode_fields(true)) return on_confirmed();
+          finish_put(
+              make_catalog_failure("put dataset " + name_, {.message = "its caller is down"}));
+        });
+  }
+
+  void handle_existing_record(const DatasetRecordPtr& record) {
+    if (!record) return finish_put(make_unreadable_record_failure(name_));
+    if (record->metadata.digest != request_.digest) return finish_put(make_conflict_failure(name_));
+    first_revision_ = record->file.first_revision;
+    metadata_.put_time = record->metadata.put_time;
+    owner_ = record->file.user;
+    if (record->file.is_inline()) return load_existing_value(record);
+    // The holders may have a value whose replicas are all lost.
+    writer_.files_.get_verifier().verify_replicas(
+        kDatasetFilePrefix + name_, record->file, 1,
+        [=, this, self = shared_from_this()](bool is_verified) {
+          is_verified ? load_existing_value(record) : write_value();
+        });
+  }
+
+  void write_value() { upload_ ? commit_upload() : stage_value(); }
+
+  void load_existing_value(const DatasetRecordPtr& record) {
+    const std::vector<NodeId> holders =
+        request_.has_fixed_holders ? request_.holders : context_.placement.compute_holders(*record);
+    writer_.holder_.request_loads(
+        record, holders,
+        [=, this, self = shared_from_this()](const std::vector<NodeId>& loaded_nodes) {
+          // The stored value may be lost, or a holder may be down or full.
+          if (loaded_nodes.size() < std::max<size_t>(holders.size(), 1)) return write_value();
+          // The named holders may have been cut off before they learned of their own commit.
+          const auto is_named = [&](NodeId node) {
+            return std::ranges::count(record->metadata.holder_names,
+                                      context_.membership.get_name(node)) > 0;
+          };
+          if (!request_.has_fixed_holders &&
+              (record->metadata.has_fixed_holders || std::ranges::any_of(holders, is_named)))
+            return finish_put(record);
+          DatasetMetadata metadata{request_.digest, record->metadata.has_content,
+                                   request_.has_fixed_holders, record->metadata.has_tombstone};
+          metadata.put_time = record->metadata.put_time;
+          for (const NodeId node : holders)
+            metadata.holder_names.push_back(context_.membership.get_name(node));
+          submit_transaction({conditions_, record->make_update(metadata).writes});
+        });
+  }
+
+  void finish_put(const DatasetLocator::LookupResult& result) {
+    ++writer_.finished_put_count_;
+    if (release_slot_) release_slot_();
+    const auto* record = std::get_if<DatasetRecordPtr>(&result);
+    const bool keeps_staged_value =
+        record != nullptr && upload_ && (*record)->file.id == upload_->record.id;
+    Bytes request = encode_fields(serial_);
+    ByteWriter writer(request);
+    if (keeps_staged_value) (*record)->write(writer);
+    const auto reply = std::make_shared<Bytes>(encode_lookup_result(result));
+    const auto arrive =
+        make_completion_barrier(1 + (keeps_staged_value ? request_.holders.size() : 0),
+                                [&requests = context_.requests, caller = caller_, reply] {
+                                  requests.send_reply(caller, *reply);
+                                });
+    if (record == nullptr) {
+      arrive();
+    } else {
+      sync_second_copy(context_, "put dataset " + name_, kDatasetFilePrefix + name_,
+                       (*record)->file, [=](const std::optional<Failure>& failure) {
+                         if (failure) *reply = encode_lookup_result(*failure);
+                         arrive();
+                       });
+    }
+    if (!is_staged_) return;
+    for (const NodeId node : request_.holders) {
+      context_.requests.send_request(node, "dataset.unstage", request,
+                                     [=](std::optional<ByteView>) {
+                                       if (keeps_staged_value) arrive();
+                                     });
+    }
+  }
+
+  DatasetWriter& writer_;
+  const StorageContext& context_;
+  ReplyAddress caller_;
+  Payload value_;
+  PutRequest request_;
+  const std::string& name_ = request_.name;
+  uint64_t serial_ = ++writer_.put_count_;
+  std::vector<CatalogTransaction::Condition> conditions_{{get_dataset_key(name_)},
+                                                         {get_tombstone_key(name_)}};
+  DatasetMetadata metadata_;
+  std::vector<StoreId> holder_stores_;
+  Revision first_revision_ = kAbsentRevision;
+  std::optional<std::string> owner_;  // Of the record that this put replaces.
+  bool is_staged_ = false;
+  std::optional<Failure> stage_failure_;
+  SharedBytes content_;
+  UploadPtr upload_;
+  PutLimiter::ReleaseFunction release_slot_;
+};
+
+DatasetWriter::DatasetWriter(const StorageContext& context, FileStore& files,
+                             DatasetLocator& locator, DatasetHolder& holder,
+                             ClusterQuota& cluster_quota, CatalogHistory& history)
+    : context_(context),
+      files_(files),
+      locator_(locator),
+      holder_(holder),
+      cluster_quota_(cluster_quota),
+      history_(history) {
+  RequestService& requests = context.requests;
+  requests.register_method(kPutDatasetMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    Payload value = context_.payload_requests.read_payload(reader, address.node);
+    std::make_shared<Put>(*this, address, std::move(value), PutRequest::read(reader))->start_put();
+  });
+  requests.register_method("dataset.stage", std::bind_front(&DatasetWriter::handle_stage, this));
+  requests.register_method("dataset.unstage",
+                           std::bind_front(&DatasetWriter::handle_unstage, this));
+}
+
+void DatasetWriter::handle_stage(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const Payload value = context_.payload_requests.read_payload(reader, address.node);
+  const GlobalId id{address.node, reader.read_fixed<uint64_t>()};
+  const PutRequest put = PutRequest::read(reader);
+  if (stages_.contains(id)) throw DecodeError("the value of a put is already staged");
+  auto result = holder_.reserve_memory(put.name, put.user, value);
+  if (const auto* failure = std::get_if<Failure>(&result)) {
+    return context_.requests.send_reply(address, encode_completion(*failure));
+  }
+  stages_[id] = {staged_names_.insert(put.name), std::move(std::get<StagedValue>(result))};
+  context_.endpoint.watch_peer(address.node);
+  context_.requests.send_reply(address, encode_completion(std::nullopt) +
+                                            encode_fields(context_.get_store()) +
+                                            context_.membership.get_self().name);
+}
+
+void DatasetWriter::handle_unstage(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto stage = stages_.find({address.node, reader.read_fixed<uint64_t>()});
+  const auto send_reply = [=, this](const std::optional<Failure>&) {
+    context_.requests.send_reply(address, {});
+  };
+  if (reader.is_at_end()) {
+    send_reply(std::nullopt);
+  } else {
+    holder_.load_dataset(DatasetRecord::read(reader), send_reply,
+                         stage != stages_.end() ? &stage->second.content : nullptr);
+  }
+  if (stage != stages_.end()) erase_stage(stage);
+}
+
+DatasetWriter::StageMap::iterator DatasetWriter::erase_stage(StageMap::iterator stage) {
+  context_.endpoint.unwatch_peer(stage->first.node);
+  staged_names_.erase(stage->second.name);
+  return stages_.erase(stage);
+}
+
+void DatasetWriter::continue_drain(std::vector<std::string>& remaining) const {
+  const size_t count = std::max(put_count_ - finished_put_count_, stages_.size());
+  if (count > 0) remaining.push_back(format_count(count, "unfinished dataset-put! call"));
+}
+
+void DatasetWriter::handle_epoch_end(NodeId peer) {
+  auto stage = stages_.lower_bound({peer, 0});
+  while (stage != stages_.end() && stage->first.node == peer) stage = erase_stage(stage);
+}
+
+}  // namespace alate

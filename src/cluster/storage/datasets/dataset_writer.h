@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/storage/datasets/dataset_holder.h"
+#include "cluster/storage/files/cluster_quota.h"
+#include "cluster/storage/files/put_limiter.h"
+#include "cluster/storage/recovery/catalog_history.h"
+
+namespace alate {
+
+/// What a caller sends to the first of `holders`, after the value. The reply is an
+/// encode_lookup_result().
+struct PutRequest {
+  std::string name;
+  std::string user;
+  ContentHash digest{};
+  bool has_fixed_holders = false;
+  std::vector<NodeId> holders;
+  uint64_t attempt_id = 0;  ///< Unique on the caller's node.
+  /// Every commit waits for kConfirmPutMethod, so until then the caller knows the outcome.
+  bool needs_confirmation = false;
+
+  Bytes encode() const;
+  static PutRequest read(ByteReader& reader);
+};
+inline constexpr char kPutDatasetMethod[] = "dataset.put";
+
+/// Carries out puts on a server: stages the value on its holders, writes its file, and commits it.
+///
+/// 1. The commit is a compare-and-set on the name's record and its tombstone, and replaces either
+///    only if it has the same digest. So a name has one value, for good.
+/// 2. A put that fails before its commit leaves the name free, and no memory reserved.
+/// 3. The caller is answered only after each holder that is not down has the record, so the loss of
+///    one holder together with the quorum leaves the dataset usable.
+class DatasetWriter {
+ public:
+  DatasetWriter(const StorageContext& context, FileStore& files, DatasetLocator& locator,
+                DatasetHolder& holder, ClusterQuota& cluster_quota, CatalogHistory& history);
+
+  bool is_staged(const std::string& name) const { return staged_names_.contains(name); }
+  void handle_epoch_end(NodeId peer);
+  void continue_drain(std::vector<std::string>& remaining) const;
+
+ private:
+  class Put;
+  struct Stage {
+    std::multiset<std::string>::iterator name;
+    StagedValue content;
+  };
+  using StageMap = std::map<GlobalId, Stage>;  // By the coordinator and its serial of the put.
+
+  void handle_stage(ReplyAddress address, ByteView request);
+  void handle_unstage(ReplyAddress address, ByteView request);
+  StageMap::iterator erase_stage(StageMap::iterator stage);
+
+  StorageContext context_;
+  FileStore& files_;
+  DatasetLocator& locator_;
+  DatasetHolder& holder_;
+  ClusterQuota& cluster_quota_;
+  CatalogHistory& history_;
+  // More large writes add no throughput, and take cores and bandwidth from interactive work.
+  PutLimiter write_limiter_{context_.endpoint, {{0, SIZE_MAX}, {1 << 20, 4}, {64 << 20, 4}}};
+  StageMap stages_;
+  std::multiset<std::string> staged_names_;
+  uint64_t put_count_ = 0;
+  uint64_t finished_put_count_ = 0;
+};
+/// Asks the caller of a put whether it still awaits an attempt: the id, then whether the commit
+/// would undo a drop.
+inline constexpr char kConfirmPutMethod[] = "dataset.confirm_put";
+
+}  // namespace alate

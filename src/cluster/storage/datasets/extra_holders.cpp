@@ -1,0 +1,122 @@
+#include "cluster/storage/datasets/extra_holders.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+// A dataset is hot on a holder if, in this many consecutive intervals, this many of its tasks
+// finish and on average over one and a half per thread are present.
+constexpr int kHotIntervalCount = 5;
+constexpr size_t kHotTaskCount = 4;
+constexpr int kIdleIntervalCount = 2;
+constexpr size_t kMaxHolderCount = 16;
+constexpr uint64_t kFreeMemoryDivisor = 4;
+constexpr std::chrono::seconds kUnusedCopyLifetime{60};
+
+}  // namespace
+
+ExtraHolders::ExtraHolders(const StorageContext& context, DatasetLocator& locator,
+                           DatasetHolder& holder)
+    : context_(context), locator_(locator), holder_(holder) {
+  context.requests.register_method("dataset.offer",
+                                   std::bind_front(&ExtraHolders::handle_offer, this));
+}
+
+void ExtraHolders::record_task(const std::string& name, Duration duration) {
+  if (name.empty()) return;
+  Usage& usage = usages_[name];
+  ++usage.task_count;
+  usage.task_time += duration;
+}
+
+void ExtraHolders::handle_tick(Duration interval) {
+  const Duration capacity = interval * context_.membership.get_self().thread_count;
+  Duration total_task_time{};
+  for (auto& [name, usage] : usages_) {
+    total_task_time += usage.task_time;
+    if (const auto copy = copies_.find(name); copy != copies_.end())
+      copy->second.last_use_time = context_.endpoint.get_now();
+    const bool is_hot = usage.task_count >= kHotTaskCount && usage.task_time > capacity * 3 / 2;
+    usage = {.hot_interval_count = is_hot ? usage.hot_interval_count + 1 : 0};
+    if (usage.hot_interval_count >= kHotIntervalCount && !is_offering_) offer_dataset(name);
+  }
+  std::erase_if(usages_, [](const auto& entry) { return entry.second.hot_interval_count == 0; });
+  const bool is_idle = total_task_time < capacity / 2 && context_.host.has_idle_worker();
+  idle_interval_count_ = is_idle ? std::min(idle_interval_count_ + 1, kIdleIntervalCount) : 0;
+  remove_unused_copies();
+}
+
+void ExtraHolders::offer_dataset(const std::string& name) {
+  const Payload* value = holder_.find_value(name);
+  if (value == nullptr || !is_enabled(Safeguard::kHotHolders)) return;
+  const DatasetRecordPtr record = locator_.find_record(name);
+  const std::vector<NodeId> holders = context_.placement.compute_all_holders(*record);
+  if (record->metadata.has_fixed_holders || holders.size() >= kMaxHolderCount) return;
+  Bytes request = encode_fields(compute_payload_size(*value));
+  ByteWriter writer(request);
+  record->write(writer);
+  if (const NodeId node = context_.placement.get_servers().select_random_server(holders);
+      node != kNoNode) {
+    is_offering_ = true;
+    context_.requests.send_request(node, "dataset.offer", request,
+                                   [=, this](std::optional<ByteView> reply) {
+                                     is_offering_ = false;
+                                     if (reply == encode_fields(true)) usages_.erase(name);
+                                   });
+  }
+}
+
+void ExtraHolders::handle_offer(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto size = reader.read_fixed<uint64_t>();
+  const DatasetRecordPtr record = DatasetRecord::read(reader);
+  uint64_t used_bytes = 0;
+  for (const auto& entry : copies_) used_bytes += entry.second.size;
+  if (is_accepting_ || idle_interval_count_ < kIdleIntervalCount ||
+      used_bytes + size > (used_bytes + context_.quota.get_free_bytes()) / kFreeMemoryDivisor) {
+    return context_.requests.send_reply(address, encode_fields(false));
+  }
+  is_accepting_ = true;
+  copies_[record->name] = {size, context_.endpoint.get_now()};
+  // Tasks that arrive before the value has been loaded are sent on to the other holders.
+  update_record(*record, true, [=, this](bool is_committed) {
+    const auto finish_offer = [=, this](const std::optional<Failure>& failure) {
+      is_accepting_ = false;
+      context_.requests.send_reply(address, encode_fields(is_committed && !failure));
+    };
+    is_committed ? holder_.load_dataset(record, finish_offer) : finish_offer(std::nullopt);
+  });
+}
+
+void ExtraHolders::update_record(const DatasetRecord& record, bool is_extra_holder,
+                                 const std::function<void(bool)>& on_done) {
+  const NodeId self = context_.endpoint.get_node_id();
+  DatasetMetadata metadata = record.metadata;
+  std::erase_if(metadata.extra_holders, [&](NodeId node) {
+    return node == self || context_.membership.find_member(node) == nullptr ||
+           context_.membership.is_down(node);
+  });
+  if (is_extra_holder) metadata.extra_holders.push_back(self);
+  context_.catalog.commit_transaction(
+      record.make_update(metadata),
+      [on_done](const CatalogResult& result) { on_done(!result.failure && result.is_committed); });
+}
+
+void ExtraHolders::remove_unused_copies() {
+  std::erase_if(copies_, [this](const auto& entry) {
+    if (context_.endpoint.get_now() - entry.second.last_use_time < kUnusedCopyLifetime)
+      return false;
+    const DatasetRecordPtr record = locator_.find_record(entry.first);
+    if (!record ||
+        std::ranges::count(record->metadata.extra_holders, context_.endpoint.get_node_id()) == 0)
+      return true;
+    update_record(*record, false, [](bool) {});
+    return false;
+  });
+}
+
+}  // namespace alate

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/storage/datasets/dataset_holder.h"
+
+namespace alate {
+
+/// Adds holders to a dataset whose tasks overload one, and removes them when they are unused.
+///
+/// Copies never feed an overload: a node takes one only while it has been idle, one at a time, and
+/// within a fixed share of its free memory. An overloaded holder makes one offer at a time.
+class ExtraHolders {
+ public:
+  ExtraHolders(const StorageContext& context, DatasetLocator& locator, DatasetHolder& holder);
+
+  /// Accounts for a task on `name` that spent `duration` on this node, queueing included.
+  void record_task(const std::string& name, Duration duration);
+  void handle_tick(Duration interval);
+
+ private:
+  struct Usage {
+    size_t task_count = 0;
+    Duration task_time{};
+    int hot_interval_count = 0;
+  };
+  struct ExtraCopy {
+    uint64_t size;
+    Instant last_use_time;
+  };
+
+  void offer_dataset(const std::string& name);
+  void handle_offer(ReplyAddress address, ByteView request);
+  void update_record(const DatasetRecord& record, bool is_extra_holder,
+                     const std::function<void(bool is_committed)>& on_done);
+  void remove_unused_copies();
+
+  StorageContext context_;
+  DatasetLocator& locator_;
+  DatasetHolder& holder_;
+  std::map<std::string, Usage> usages_;  // Of the datasets that had a task in the last interval.
+  std::map<std::string, ExtraCopy> copies_;
+  int idle_interval_count_ = 0;
+  bool is_offering_ = false;
+  bool is_accepting_ = false;
+};
+
+}  // namespace alate

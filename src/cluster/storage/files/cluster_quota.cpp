@@ -1,0 +1,86 @@
+#include "cluster/storage/files/cluster_quota.h"
+
+namespace alate {
+namespace {
+
+/// One entry for each user who exceeds a limit.
+constexpr char kExceededKeyPrefix[] = "quota/";
+
+}  // namespace
+
+ClusterQuota::ClusterQuota(const StorageContext& context)
+    : follower_(context.endpoint, context.catalog,
+                {.prefix = kExceededKeyPrefix,
+                 .on_change =
+                     [this](const CatalogChange& change) {
+                       exceeding_users_.erase(change.key);
+                       if (change.value) exceeding_users_[change.key] = *change.value;
+                     },
+                 .on_listing_start = [this] { exceeding_users_.clear(); }}) {}
+
+std::optional<Failure> ClusterQuota::check_addition(const std::string& subject,
+                                                    const std::string& user) const {
+  const auto entry = exceeding_users_.find(user);
+  if (entry == exceeding_users_.end()) return std::nullopt;
+  return Failure{FailureKind::kMemoryLimit,
+                 "cannot store " + subject + ": user " + user + " has filled " + entry->second};
+}
+
+QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex& index,
+                                 const StoreTable& stores, const ClusterQuota& quota)
+    : catalog_(context.catalog),
+      index_(index),
+      stores_(stores),
+      quota_(quota),
+      host_(context.host),
+      tombstone_follower_(
+          context.endpoint, context.catalog,
+          {.prefix = kTombstoneKeyPrefix,
+           .on_change =
+               [this](const CatalogChange& change) {
+                 if (const auto tombstone = Tombstone::decode(change.value.value_or(""));
+                     tombstone && (is_listing_ || !tombstone->is_replacement)) {
+                   tombstone_bytes_[tombstone->user] +=
+                       estimate_catalog_bytes(change.key, *change.value);
+                 }
+               },
+           .on_listing_start =
+               [this] {
+                 is_listing_ = true;
+                 tombstone_bytes_.clear();
+               },
+           .on_listing_end = [this] { is_listing_ = false; }}) {
+  tombstone_follower_.start_following();
+}
+
+void QuotaAccounting::handle_tick() {
+  if (is_listing_ || !index_.is_synchronized() || !stores_.has_read_catalog()) return;
+  std::map<std::string, FileIndex::UserUsage> usages = index_.get_usage_by_user();
+  for (const auto& [user, byte_count] : tombstone_bytes_) usages[user].catalog_bytes += byte_count;
+  const auto& published = quota_.get_exceeding_users();
+  for (const auto& entry : published) usages.try_emplace(entry.first);
+
+  int64_t disk_capacity = 0;
+  bool has_free_space = false;  // Otherwise a write fails with an error that names the full disks.
+  for (const auto& [id, store] : stores_.get_stores()) {
+    if (!stores_.is_lasting(id)) continue;
+    has_free_space |= store.free_bytes > 0;
+    disk_capacity += static_cast<int64_t>(store.total_bytes);
+  }
+  for (const auto& [user, usage] : usages) {
+    int64_t replica_bytes = 0;
+    for (const auto& [store, byte_count] : usage.replica_bytes)
+      replica_bytes += stores_.is_lasting(store) ? byte_count : 0;
+    std::optional<Bytes> excess;
+    if (has_free_space && replica_bytes > disk_capacity / 8 * 5)
+      excess = "5/8 of the usable disk space; drop datasets or jobs";
+    if (usage.catalog_bytes > host_.get_catalog_share())
+      excess = "a user's share of the catalog, which also keeps dropped names";
+    const auto entry = published.find(user);
+    if (entry == published.end() ? !excess : excess == entry->second) continue;
+    catalog_.commit_transaction({.writes = {{kExceededKeyPrefix + user, excess}}},
+                                [](const CatalogResult&) {});
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,79 @@
+#include "cluster/storage/files/put_limiter.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+namespace alate {
+namespace {
+
+uint64_t measure_payload(const Payload& value) {
+  uint64_t size = value.bytes.size();
+  if (value.dependencies.is_refused) return size;
+  std::set<BlobPtr> visited_blobs;
+  for (std::vector<BlobPtr> stack = value.dependencies.blobs; !stack.empty();) {
+    const BlobPtr blob = std::move(stack.back());
+    stack.pop_back();
+    if (!visited_blobs.insert(blob).second) continue;
+    size += blob->get_memory_size();
+    std::ranges::copy(blob->get_dependencies().blobs, std::back_inserter(stack));
+  }
+  return size;
+}
+
+}  // namespace
+
+PutLimiter::PutLimiter(Endpoint& endpoint, const std::map<uint64_t, size_t>& slot_counts)
+    : endpoint_(endpoint) {
+  for (const auto& [min_size, count] : slot_counts) size_classes_[min_size].free_slot_count = count;
+}
+
+void PutLimiter::acquire_slot(const std::string& user, const std::string& name,
+                              const Payload& value, StartFunction start_put) {
+  SizeClass& size_class = std::prev(size_classes_.upper_bound(measure_payload(value)))->second;
+  if (size_class.free_slot_count == 0) {
+    size_class.waiting_puts.emplace(user + '\0' + name, std::move(start_put));
+    return;
+  }
+  --size_class.free_slot_count;
+  start_put(make_release_function(size_class));
+}
+
+// A subtree is a range of the sorted keys, which are UTF-8 and so never contain the byte 0xff.
+PutLimiter::WaitingPuts::iterator PutLimiter::select_put(WaitingPuts& puts) {
+  auto begin = puts.begin();
+  for (auto end = puts.end(); begin->first != std::prev(end)->first;) {
+    const size_t prefix_length =
+        std::ranges::mismatch(begin->first, std::prev(end)->first).in1 - begin->first.begin();
+    std::vector boundaries{begin};
+    while (boundaries.back() != end) {
+      const std::string& key = boundaries.back()->first;
+      const std::string last_key =
+          key.size() == prefix_length ? key : key.substr(0, prefix_length + 1) + '\xff';
+      boundaries.push_back(puts.upper_bound(std::max(key, last_key)));
+    }
+    const size_t branch_index = endpoint_.generate_random() % (boundaries.size() - 1);
+    begin = boundaries[branch_index];
+    end = boundaries[branch_index + 1];
+  }
+  return begin;
+}
+
+PutLimiter::ReleaseFunction PutLimiter::make_release_function(SizeClass& size_class) {
+  return [this, &size_class] {
+    if (size_class.waiting_puts.empty()) return start_next_put(size_class);
+    // Puts that fail synchronously would otherwise recurse through the whole backlog.
+    endpoint_.start_timer({}, [this, &size_class] { start_next_put(size_class); });
+  };
+}
+
+void PutLimiter::start_next_put(SizeClass& size_class) {
+  WaitingPuts& puts = size_class.waiting_puts;
+  if (puts.empty()) {
+    ++size_class.free_slot_count;
+    return;
+  }
+  puts.extract(select_put(puts)).mapped()(make_release_function(size_class));
+}
+
+}  // namespace alate

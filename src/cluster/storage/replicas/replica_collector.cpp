@@ -1,0 +1,133 @@
+#include "cluster/storage/replicas/replica_collector.h"
+
+#include <utility>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::seconds kSweepInterval{30};
+/// Keeps the share of the time that sweeps take small on a disk with many files.
+constexpr std::chrono::milliseconds kSweepIntervalPerReplica{1};
+
+}  // namespace
+
+ReplicaCollector::ReplicaCollector(const StorageContext& context, FileIndex& index,
+                                   ReplicaRemover& remover,
+                                   std::function<void(const std::string& key)> on_missing_replica)
+    : context_(context),
+      index_(index),
+      remover_(remover),
+      on_missing_replica_(std::move(on_missing_replica)),
+      missing_replica_scan_(
+          context.endpoint, replicas_,
+          [this](const std::string& path) {
+            const LocalReplica& replica = replicas_.at(path);
+            if (replica.sweep_number != sweep_number_) on_missing_replica_(replica.key);
+          },
+          [this] { list_uploads(); }) {
+  index.add_listener(std::bind_front(&ReplicaCollector::handle_record_change, this));
+}
+
+void ReplicaCollector::handle_record_change(const std::string& key, const FileRecord* old_record,
+                                            const FileRecord* new_record) {
+  const auto get_path = [this](const FileRecord* record) {
+    const Replica* replica =
+        record != nullptr ? record->find_replica(context_.get_store()) : nullptr;
+    return replica != nullptr ? get_replica_path(replica->upload_id) : std::string();
+  };
+  const std::string old_path = get_path(old_record);
+  const std::string new_path = get_path(new_record);
+  if (old_path == new_path) return;
+  if (!new_path.empty()) {
+    replicas_[new_path] = {key, new_record->size, sweep_number_, sweep_number_};
+    used_bytes_ += new_record->size;
+  }
+  if (old_path.empty()) return;
+  replicas_.erase(old_path);
+  used_bytes_ -= old_record->size;
+  if (!index_.is_synchronized() || index_.has_unreadable_record()) return;
+  if (new_record != nullptr) return remover_.remove_replaced_replica(old_path, key);
+  context_.disk.remove_file(old_path, [](const DiskResult&) {});
+}
+
+void ReplicaCollector::handle_tick() {
+  if (!index_.is_synchronized()) return;
+  if (barrier_revision_ && index_.get_revision() >= *barrier_revision_) {
+    barrier_revision_.reset();
+    std::vector<std::string> paths;
+    for (const std::string& path : unreferenced_paths_) {
+      if (!replicas_.contains(path)) paths.push_back(path);
+    }
+    remover_.remove_unreferenced_replicas(std::move(paths), [this] { finish_sweep(); });
+  }
+  if (context_.endpoint.get_now() < next_sweep_time_) return;
+  next_sweep_time_ = Instant::max();
+  ++sweep_number_;
+  context_.disk.list_files(kReplicaDirectory, guard_.wrap([this](const DiskResult& result) {
+    // After a failure there are no entries, so every replica counts as missing.
+    compare_entries(std::make_shared<std::vector<DiskEntry>>(result.entries));
+  }));
+}
+
+void ReplicaCollector::compare_entries(const std::shared_ptr<std::vector<DiskEntry>>& entries) {
+  for (size_t count = 0; count < kScanStepSize && !entries->empty(); ++count) {
+    const DiskEntry& entry = entries->back();
+    if (const auto replica = replicas_.find(entry.path); replica == replicas_.end()) {
+      unreferenced_paths_.insert(entry.path);
+    } else if (entry.is_partial) {
+      // Its restoration may have been interrupted.
+      if (replica->second.first_sweep_number != sweep_number_)
+        on_missing_replica_(replica->second.key);
+    } else if (entry.size == replica->second.size) {
+      replica->second.sweep_number = sweep_number_;
+    }
+    entries->pop_back();
+  }
+  if (entries->empty()) return missing_replica_scan_.request_scan();
+  context_.endpoint.start_timer(kScanStepInterval,
+                                guard_.wrap([=, this] { compare_entries(entries); }));
+}
+
+void ReplicaCollector::list_uploads() {
+  const auto upload_keys = std::make_shared<std::set<std::string>>();
+  const auto visit_upload = [=, this](const CatalogEntry& entry) {
+    upload_keys->insert(entry.key);
+    if (is_enabled(Safeguard::kUploadRecords)) {
+      unreferenced_paths_.erase(kReplicaDirectory + entry.key.substr(entry.key.find('/')));
+    }
+    if (previous_upload_keys_.contains(entry.key)) collect_upload(entry);
+  };
+  const auto commit_barrier = [=, this](const std::optional<CatalogFailure>& failure) {
+    previous_upload_keys_ = std::move(*upload_keys);
+    if (failure || unreferenced_paths_.empty()) return finish_sweep();
+    context_.catalog.commit_transaction(FileIndex::make_barrier(),
+                                        guard_.wrap([this](const CatalogResult& result) {
+                                          if (result.failure) return finish_sweep();
+                                          barrier_revision_ = result.revision;
+                                        }));
+  };
+  visit_catalog_entries(context_.catalog, {kUploadKeyPrefix}, guard_.wrap(visit_upload),
+                        guard_.wrap(commit_barrier));
+}
+
+void ReplicaCollector::collect_upload(const CatalogEntry& entry) {
+  if (entry.value.size() < sizeof(UploadRecord)) return;
+  const auto upload = ByteReader(entry.value).read_fixed<UploadRecord>();
+  context_.requests.send_request(
+      upload.writer, "file.is_uploading", encode_fields(upload.id),
+      [&catalog = context_.catalog, entry](std::optional<ByteView> reply) {
+        if (reply == encode_fields(true)) return;
+        catalog.commit_transaction({{{entry.key, entry.revision}}, {{entry.key, std::nullopt}}},
+                                   [](const CatalogResult&) {});
+      });
+}
+
+void ReplicaCollector::finish_sweep() {
+  unreferenced_paths_.clear();
+  next_sweep_time_ =
+      context_.endpoint.get_now() + kSweepInterval + kSweepIntervalPerReplica * replicas_.size();
+}
+
+}  // namespace alate

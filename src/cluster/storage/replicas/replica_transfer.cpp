@@ -1,0 +1,207 @@
+#include "cluster/storage/replicas/replica_transfer.h"
+
+#include <algorithm>
+
+#include "base/first_call.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kChunkSize = 256 << 10;
+constexpr size_t kMaxPendingChunkCount = 4;
+/// Content up to this size travels with the request for a copy, which saves a round trip.
+constexpr size_t kMaxPushedSize = 32 << 10;
+/// A disk that has delivered nothing for this long is stalled.
+constexpr std::chrono::seconds kReadStallTime{2};
+/// Added to that and to the timeout while a whole file is read.
+constexpr std::chrono::nanoseconds kReadTimePerByte{50};
+
+TransferFailure make_timeout_failure() {
+  return {TransferFailure::Kind::kSourceStalled, "the disk does not answer"};
+}
+
+std::optional<TransferFailure> convert_write_failure(const DiskResult& result) {
+  if (!result.failure) return std::nullopt;
+  using enum TransferFailure::Kind;
+  TransferFailure::Kind kind = kTargetDiskFailed;
+  if (result.failure->kind == DiskFailure::Kind::kNoSpace) kind = kNoSpace;
+  if (result.failure->kind == DiskFailure::Kind::kHashMismatch) kind = kSourceDamaged;
+  return TransferFailure{kind, result.failure->message};
+}
+
+}  // namespace
+
+struct ReplicaTransfer::Download {
+  ReplicaSource source;
+  std::function<void(uint64_t offset, ByteView chunk, const Callback& on_consumed)> consume_chunk;
+  Callback on_done;
+  uint64_t next_offset = 0;
+  size_t pending_count = 0;
+  std::optional<TransferFailure> failure;
+};
+
+ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(context) {
+  RequestService& requests = context.requests;
+  requests.register_method("file.chunk",
+                           std::bind_front(&ReplicaTransfer::handle_chunk_request, this));
+  requests.register_method("file.copy", [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    auto source = reader.read_fixed<ReplicaSource>();
+    source.timeout = ReplicaSource().timeout;
+    const auto send_reply = [=, this](const std::optional<TransferFailure>& failure) {
+      // The writer asks each machine once, so this replica is never committed.
+      if (failure)
+        context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
+      context_.requests.send_reply(address,
+                                   failure ? encode_fields(failure->kind) + failure->message : "");
+    };
+    copy_to_disk(source, source.upload_id, send_reply, reader.get_remaining());
+  });
+  requests.register_method("file.is_uploading", [this](ReplyAddress address, ByteView request) {
+    const auto id = ByteReader(request).read_fixed<UploadId>();
+    context_.requests.send_reply(address, encode_fields(uploads_.contains(id)));
+  });
+}
+
+std::function<void()> ReplicaTransfer::make_upload_remover(const UploadId& id) {
+  return guard_.wrap([this, id] { uploads_.erase(id); });
+}
+
+TransferFailure ReplicaTransfer::make_node_down_failure(NodeId node) const {
+  return {TransferFailure::Kind::kNodeDown,
+          "node " + context_.membership.get_name(node) + " is down"};
+}
+
+// An empty reply means that the chunk cannot be read.
+void ReplicaTransfer::handle_chunk_request(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto id = reader.read_fixed<UploadId>();
+  const auto offset = reader.read_fixed<uint64_t>();
+  if (const auto upload = uploads_.find(id); upload != uploads_.end() && upload->second) {
+    const ByteView content = *upload->second;
+    return context_.requests.send_reply(
+        address, content.substr(std::min(offset, content.size()), kChunkSize), Lane::kBulk);
+  }
+  context_.disk.read_chunk(
+      get_replica_path(id), offset, kChunkSize, [=, this](const DiskResult& result) {
+        context_.requests.send_reply(address, result.failure ? ByteView() : *result.content,
+                                     Lane::kBulk);
+      });
+}
+
+void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) {
+  const ReplicaSource& source = download->source;
+  const Callback finish_chunk = [=, this](const std::optional<TransferFailure>& failure) {
+    --download->pending_count;
+    if (!download->failure) download->failure = failure;
+    request_chunks(download);
+  };
+  while (!download->failure && download->next_offset < source.size &&
+         download->pending_count < kMaxPendingChunkCount) {
+    const uint64_t offset = download->next_offset;
+    const size_t size = std::min(kChunkSize, source.size - offset);
+    download->next_offset += size;
+    ++download->pending_count;
+    const auto has_ended = std::make_shared<bool>();
+    const TimerId timer = context_.endpoint.start_timer(source.timeout, [=] {
+      *has_ended = true;
+      finish_chunk(make_timeout_failure());
+    });
+    const auto handle_reply = [=, this](std::optional<ByteView> chunk) {
+      if (*has_ended) return;
+      context_.endpoint.cancel_timer(timer);
+      if (!chunk) return finish_chunk(make_node_down_failure(download->source.node));
+      if (chunk->size() == size) return download->consume_chunk(offset, *chunk, finish_chunk);
+      finish_chunk(TransferFailure{TransferFailure::Kind::kSourceDamaged,
+                                   "the file is missing, truncated or unreadable"});
+    };
+    context_.requests.send_request(source.node, "file.chunk",
+                                   encode_fields(source.upload_id, offset), handle_reply);
+  }
+  if (download->pending_count == 0) download->on_done(download->failure);
+}
+
+void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
+                                   const Callback& on_done, ByteView content) {
+  Disk& disk = context_.disk;
+  const std::string path = get_replica_path(target_id);
+  const auto write_chunk = [&disk, path](uint64_t offset, ByteView chunk,
+                                         const Callback& on_written) {
+    disk.write_chunk(path, offset, share_bytes(Bytes(chunk)),
+                     [=](const DiskResult& result) { on_written(convert_write_failure(result)); });
+  };
+  const auto commit_file = [=, &disk](const std::optional<TransferFailure>& failure) {
+    if (failure) return on_done(failure);
+    disk.commit_file(path, source.hash,
+                     [=](const DiskResult& result) { on_done(convert_write_failure(result)); });
+  };
+  if (!content.empty()) return write_chunk(0, content, commit_file);
+  request_chunks(std::make_shared<Download>(Download{source, write_chunk, commit_file}));
+}
+
+void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
+                                   const Callback& on_done) {
+  Bytes request = encode_fields(source);
+  if (source.size <= kMaxPushedSize) request += *uploads_.at(source.upload_id);
+  context_.requests.send_request(
+      target, "file.copy", request, [=, this](std::optional<ByteView> reply) {
+        if (!reply) return on_done(make_node_down_failure(target));
+        if (reply->empty()) return on_done(std::nullopt);
+        ByteReader reader(*reply);
+        on_done(TransferFailure{read_enum(reader, TransferFailure::Kind::kTargetDiskFailed),
+                                std::string(reader.get_remaining())});
+      });
+}
+
+ProgressCheck ReplicaTransfer::read_local_replica(const ReplicaSource& source,
+                                                  const ContentCallback& on_done) {
+  Endpoint& endpoint = context_.endpoint;
+  const Duration read_time = kReadTimePerByte * source.size;
+  const ContentCallback finish_read = accept_first_call(on_done);
+  const TimerId timer = endpoint.start_timer(
+      source.timeout + read_time, [finish_read] { finish_read(make_timeout_failure()); });
+  context_.disk.read_file(
+      get_replica_path(source.upload_id), source.hash, [=, &endpoint](const DiskResult& result) {
+        endpoint.cancel_timer(timer);
+        if (!result.failure) return finish_read(result.content);
+        finish_read(
+            TransferFailure{TransferFailure::Kind::kSourceDamaged, result.failure->message});
+      });
+  return [&endpoint, stall_time = endpoint.get_now() + kReadStallTime + read_time] {
+    return endpoint.get_now() < stall_time;
+  };
+}
+
+ProgressCheck ReplicaTransfer::read_to_memory(const ReplicaSource& source,
+                                              std::shared_ptr<const bool> is_cancelled,
+                                              const ContentCallback& on_done) {
+  using enum TransferFailure::Kind;
+  Endpoint& endpoint = context_.endpoint;
+  if (source.node == endpoint.get_node_id()) return read_local_replica(source, on_done);
+  const auto content = std::make_shared<Bytes>();
+  content->reserve(source.size);
+  const auto stall_time = std::make_shared<Instant>(endpoint.get_now() + kReadStallTime);
+  const auto copy_chunk = [=, &endpoint, is_cancelled = std::move(is_cancelled)](
+                              uint64_t offset, ByteView chunk, const Callback& on_copied) {
+    if (*is_cancelled) return on_copied(TransferFailure{.message = "the read was cancelled"});
+    content->resize(std::max(content->size(), offset));
+    content->replace(offset, chunk.size(), chunk);
+    *stall_time = endpoint.get_now() + kReadStallTime;
+    on_copied(std::nullopt);
+  };
+  const auto verify_content = [=, this](const std::optional<TransferFailure>& failure) {
+    if (failure) return on_done(*failure);
+    *stall_time = Instant::max();
+    context_.disk.compute_hash(content, [=](const DiskResult& result) {
+      if (result.hash == source.hash) return on_done(SharedBytes(content));
+      on_done(TransferFailure{kSourceDamaged, "the file does not match its hash"});
+    });
+  };
+  request_chunks(std::make_shared<Download>(Download{source, copy_chunk, verify_content}));
+  return [&endpoint, stall_time, is_live = make_liveness_check(endpoint, source.node)] {
+    return is_live() && endpoint.get_now() < *stall_time;
+  };
+}
+
+}  // namespace alate

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/storage/callback_guard.h"
+#include "cluster/storage/files/file_record.h"
+#include "cluster/storage/files/hedged_read.h"
+#include "cluster/storage/storage_context.h"
+
+namespace alate {
+
+/// The content of a file as `node` has it: in an upload of its own, or on its store's disk.
+struct ReplicaSource {
+  NodeId node = kNoNode;
+  UploadId upload_id{};
+  uint64_t size = 0;
+  ContentHash hash{};
+  /// A read fails once the disk of `node` has not answered for this long.
+  Duration timeout = std::chrono::seconds(60);
+};
+
+struct TransferFailure {
+  enum class Kind : uint8_t {
+    kNodeDown,
+    kSourceStalled,
+    kSourceDamaged,
+    kNoSpace,
+    kTargetDiskFailed
+  };
+  Kind kind = Kind::kNodeDown;
+  std::string message;
+};
+
+/// Moves the content of files between nodes. The receiver pulls a few chunks at a time over the
+/// bulk lane, so a slow disk slows the transfer instead of filling memory, and verifies the hash.
+class ReplicaTransfer {
+ public:
+  using Callback = std::function<void(const std::optional<TransferFailure>&)>;
+  using ContentCallback = std::function<void(const std::variant<SharedBytes, TransferFailure>&)>;
+
+  explicit ReplicaTransfer(const StorageContext& context);
+
+  /// Until the upload ends, this node serves `content`, if any, and reports the upload as active.
+  void add_upload(const UploadId& id, SharedBytes content) { uploads_[id] = std::move(content); }
+  /// Returns the function that ends the upload. It may outlive this object.
+  std::function<void()> make_upload_remover(const UploadId& id);
+
+  /// Makes `source` the synced replica `target_id` on this store's disk. `content` is all of it, or
+  /// is empty if it must be downloaded.
+  void copy_to_disk(const ReplicaSource& source, const UploadId& target_id, const Callback& on_done,
+                    ByteView content = {});
+  /// Has `target` run copy_to_disk() for an upload of this node, keeping its id.
+  void request_copy(NodeId target, const ReplicaSource& source, const Callback& on_done);
+  /// The read ends early, with a failure, once `*is_cancelled` is true.
+  ProgressCheck read_to_memory(const ReplicaSource& source,
+                               std::shared_ptr<const bool> is_cancelled,
+                               const ContentCallback& on_done);
+
+ private:
+  struct Download;
+
+  ProgressCheck read_local_replica(const ReplicaSource& source, const ContentCallback& on_done);
+  void request_chunks(const std::shared_ptr<Download>& download);
+  void handle_chunk_request(ReplyAddress address, ByteView request);
+  TransferFailure make_node_down_failure(NodeId node) const;
+
+  StorageContext context_;
+  std::map<UploadId, SharedBytes> uploads_;
+  CallbackGuard guard_;
+};
+
+}  // namespace alate
