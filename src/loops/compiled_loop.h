@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loops/lowering.h"
+#include "loops/lowering/lowering.h"
 #include "simd/kernel.h"
 
 namespace alate::loops {

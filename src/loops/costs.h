@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loops/schedule.h"
+#include "loops/lowering/schedule.h"
 
 // The cost model. All costs are rough times in nanoseconds.
 namespace alate::loops {

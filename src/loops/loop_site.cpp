@@ -5,11 +5,11 @@
 #include <chrono>
 
 #include "base/resource_usage.h"
-#include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
-#include "loops/natural_loops.h"
+#include "loops/intrinsics/callbacks.h"
 #include "loops/scalar_trial.h"
 #include "loops/settings.h"
+#include "loops/translation/natural_loops.h"
 #include "value/symbol.h"
 #include "vm/machine.h"
 

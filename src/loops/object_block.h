@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loops/commit.h"
+#include "loops/lowering/commit.h"
 
 namespace alate::loops {
 

@@ -5,10 +5,10 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "loops/callbacks.h"
-#include "loops/intrinsics.h"
-#include "loops/natural_loops.h"
-#include "loops/scratch_detector.h"
+#include "loops/intrinsics/callbacks.h"
+#include "loops/intrinsics/intrinsics.h"
+#include "loops/translation/natural_loops.h"
+#include "loops/translation/scratch_detector.h"
 #include "objects/shared_cell.h"
 #include "value/record_type.h"
 #include "vm/fast_arithmetic.h"

@@ -5,9 +5,9 @@
 #include <chrono>
 #include <list>
 
-#include "loops/callbacks.h"
-#include "loops/natural_loops.h"
+#include "loops/intrinsics/callbacks.h"
 #include "loops/settings.h"
+#include "loops/translation/natural_loops.h"
 #include "vm/machine.h"
 
 namespace alate::loops {

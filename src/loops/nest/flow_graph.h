@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loops/object_model.h"
+#include "loops/translation/object_model.h"
 
 namespace alate::loops {
 

@@ -1,7 +1,7 @@
 #include "loops/nest/heap_model.h"
 
-#include "loops/commit.h"
-#include "loops/intrinsics.h"
+#include "loops/intrinsics/intrinsics.h"
+#include "loops/lowering/commit.h"
 #include "loops/nest/workspace.h"
 #include "math/random_generator.h"
 #include "vm/instruction_semantics.h"

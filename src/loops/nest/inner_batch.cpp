@@ -3,8 +3,8 @@
 #include <set>
 
 #include "loops/compiled_loop.h"
-#include "loops/loop_variables.h"
 #include "loops/settings.h"
+#include "loops/translation/loop_variables.h"
 
 namespace alate::loops {
 namespace {

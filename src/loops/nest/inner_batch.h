@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loops/exports.h"
+#include "loops/lowering/exports.h"
 #include "loops/nest/translator.h"
 
 namespace alate::loops {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "loops/recipes.h"
+#include "loops/lowering/recipes.h"
 
 namespace alate::loops {
 namespace {

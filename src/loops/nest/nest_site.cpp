@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/resource_usage.h"
-#include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
+#include "loops/intrinsics/callbacks.h"
 #include "loops/nest/compiled_nest.h"
 #include "loops/settings.h"
 #include "vm/machine.h"

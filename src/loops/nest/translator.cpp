@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "loops/natural_loops.h"
 #include "loops/nest/inner_batch.h"
 #include "loops/nest/variables.h"
-#include "loops/path_translator.h"
 #include "loops/settings.h"
+#include "loops/translation/natural_loops.h"
+#include "loops/translation/path_translator.h"
 
 namespace alate::loops {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "loops/loop_variables.h"
 #include "loops/nest/heap_model.h"
+#include "loops/translation/loop_variables.h"
 
 namespace alate::loops {
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "loops/translation/terms.h"
+
+// The C++ functions that compiled loops call, once or in each lane. None changes anything that a
+// program can observe. Each returns kSignal for a case that the scalar tier must handle.
+namespace alate::loops {
+
+/// Adds the call, and the check of its result.
+Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
+                  NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode);
+
+/// Whether the constant is a float, a string, a list or the like.
+bool is_variable_literal(Value constant);
+/// Whether the two differ at most in names, source positions and such literals.
+bool has_same_structure(const Code& left, const Code& right);
+
+namespace callbacks {
+
+// The operands are in the comments. `builtin` is the address of a Builtin.
+extern const simd::Callback kCallUnaryBuiltin;    ///< argument, unused, builtin
+extern const simd::Callback kCallBinaryBuiltin;   ///< first, second, builtin
+extern const simd::Callback kCallWithAtomicKey;   ///< key, second, builtin
+extern const simd::Callback kFindTableValue;      ///< table, key; kAbsent for an unknown key
+extern const simd::Callback kFindParameterValue;  ///< parameter
+extern const simd::Callback kFindProcessLocal;    ///< key
+extern const simd::Callback kGetDynamicRegister;  ///< fixnum index
+extern const simd::Callback kTestCodeStructure;   ///< code, code
+extern const simd::Callback kGetCodeConstant;     ///< code, fixnum index
+extern const simd::Callback kGetCodeChild;        ///< code, fixnum index
+
+}  // namespace callbacks
+}  // namespace alate::loops

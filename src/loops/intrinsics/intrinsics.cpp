@@ -1,0 +1,241 @@
+// The intrinsics for tests, cells, multiple values and tables.
+#include "loops/intrinsics/intrinsics.h"
+
+#include "loops/intrinsics/callbacks.h"
+#include "value/symbol.h"
+
+namespace alate::loops {
+namespace {
+
+using enum ObjectType;
+
+template <const simd::Callback& kCallback>
+Term call_in_each_lane(IntrinsicCall& call) {
+  return add_builtin_callback(call, kCallback);
+}
+
+Term search_table(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  Term result = add_callback(graph, callbacks::kFindTableValue, call.site.types,
+                             convert_to_tagged_node(graph, call.arguments[0]),
+                             convert_to_tagged_node(graph, call.arguments[1]));
+  result.nodes[0] = graph.add_select(
+      graph.add_with_constant(Operation::kEqual, result.get_node(), kAbsent.get_bits()),
+      convert_to_tagged_node(graph, call.arguments[2]), result.get_node());
+  return result;
+}
+
+Term get_default_generator(IntrinsicCall& call) {
+  const Value key = intern_permanent_symbol(call.builtin.get_name());
+  return add_callback(call.graph, callbacks::kFindProcessLocal, kOtherType,
+                      call.graph.add_constant(key.get_bits()));
+}
+
+// Tests.
+
+template <ObjectType kType>
+Term test_type(IntrinsicCall& call) {
+  return Term::make_boolean(call.model.test_type(call.state, call.arguments[0], kType));
+}
+
+Term test_number(IntrinsicCall& call) {
+  const Term& term = call.arguments[0];
+  if (term.is_tagged() && (term.types & kOtherType) != 0)
+    return call_in_each_lane<callbacks::kCallUnaryBuiltin>(call);
+  untag_number(call.graph, term);
+  return Term::make_boolean(Graph::kTrueNode);
+}
+
+Term test_false(IntrinsicCall& call) {
+  return Term::make_boolean(
+      call.graph.add_not(call.model.test_truth(call.state, call.arguments[0])));
+}
+
+Term test_null(IntrinsicCall& call) {
+  return Term::make_boolean(call.model.test_identity(call.state, call.arguments[0],
+                                                     make_constant_term(call.graph, kNull)));
+}
+
+Term test_identity(IntrinsicCall& call) {
+  return Term::make_boolean(
+      call.model.test_identity(call.state, call.arguments[0], call.arguments[1]));
+}
+
+template <const simd::Callback& kCallback>
+Term test_equivalence(IntrinsicCall& call) {
+  const auto has_only_identity = [&](const Term& term) {
+    if (!term.is_tagged())
+      return term.is_fixnum() || term.representation == Representation::kBoolean;
+    const std::optional<int64_t> bits = call.graph.get_constant(term.get_node());
+    return bits && (!Value::from_bits(*bits).is_pointer() || is_symbol(Value::from_bits(*bits)));
+  };
+  if (std::ranges::any_of(call.arguments, has_only_identity)) return test_identity(call);
+  return call_in_each_lane<kCallback>(call);
+}
+
+Term compare_strings(IntrinsicCall& call) {
+  if (call.arguments.size() != 2) throw Unsupported{"calls string=? with other than two arguments"};
+  return call_in_each_lane<callbacks::kCallBinaryBuiltin>(call);
+}
+
+Term make_record(IntrinsicCall& call) {
+  const NodeId type = convert_to_tagged_node(call.graph, call.arguments[0]);
+  call.graph.add_check(test_object_type(call.graph, type, kRecordType));
+  return call.model.make_object(call.state, kRecord,
+                                {call.arguments.begin(), call.arguments.end()});
+}
+
+template <bool kIsExact>
+Term test_record_type(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  const Term& record = call.arguments[0];
+  const NodeId expected = convert_to_tagged_node(graph, call.arguments[1]);
+  graph.add_check(test_object_type(graph, expected, kRecordType));
+  return Term::make_boolean(kIsExact
+                                ? call.model.test_first_slot(call.state, record, kRecord, expected)
+                                : call.model.test_record_forms(call.state, record, expected));
+}
+
+Term test_shared_cell(IntrinsicCall& call) {
+  return Term::make_boolean(call.graph.add_or(test_type<kSharedBox>(call).get_node(),
+                                              test_type<kSharedVariable>(call).get_node()));
+}
+
+// Objects.
+
+template <ObjectType kType>
+Term make_object(IntrinsicCall& call) {
+  if (kType == kMultipleValues && call.arguments.size() == 1) return call.arguments[0];
+  return call.model.make_object(call.state, kType, {call.arguments.begin(), call.arguments.end()});
+}
+
+template <ObjectType kType>
+Term load_cell(IntrinsicCall& call) {
+  return call.model.load_cell(call.state, call.arguments[0], kType, call.site);
+}
+
+template <ObjectType kType, size_t kIndex>
+Term store_field(IntrinsicCall& call) {
+  call.model.store_field(call.state, call.arguments[0], kType, call.graph.add_constant(kIndex),
+                         call.arguments[1]);
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+/// A vectorized loop does not maintain Header::kReadFlag.
+Term skip_call(IntrinsicCall& call) { return make_constant_term(call.graph, kUnspecified); }
+
+std::vector<Term> spread_values(IntrinsicCall& call) {
+  const Term& values = call.arguments[0];
+  const NodeId is_multiple = test_type<kMultipleValues>(call).get_node();
+  if (is_multiple == Graph::kTrueNode &&
+      call.model.objects[values.index].layout == VirtualObject::Layout::kSlots) {
+    return call.state.get_fields(values);
+  }
+  call.graph.add_check(call.graph.add_not(is_multiple));
+  return {values};
+}
+
+Term convert_values_to_list(IntrinsicCall& call) {
+  return call.model.make_list(call.state, spread_values(call));
+}
+
+Term select_value(IntrinsicCall& call) {
+  const Term vector = call.model.make_object(call.state, kVector, spread_values(call));
+  call.graph.add_check(call.graph.add_node(Operation::kEqual,
+                                           call.model.get_length(call.state, vector, kVector),
+                                           convert_to_fixnum_node(call.graph, call.arguments[1])));
+  return call.model.load_field(call.state, vector, kVector,
+                               convert_to_fixnum_node(call.graph, call.arguments[2]),
+                               call.site.types);
+}
+
+template <size_t kIndex>
+Term load_parameter_field(IntrinsicCall& call) {
+  return call.model.load_slot(call.state, call.arguments[0], kParameter, kIndex);
+}
+
+Term require_cell(IntrinsicCall& call) {
+  call.graph.add_check(test_type<kVariable>(call).get_node());
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+Term read_holder(IntrinsicCall& call) {
+  const Term content = call.model.load_slot(call.state, call.arguments[0], kPairType, 0);
+  return call.model.load_slot(call.state, content, kPairType, 0, call.site.types);
+}
+
+/// A compiled loop reads no shared cell, so its own read sets are empty.
+Term join_read_sets(IntrinsicCall& call) {
+  if (call.arguments[1] == make_constant_term(call.graph, kNull)) return call.arguments[0];
+  call.graph.add_check(test_null(call).get_node());
+  return call.arguments[1];
+}
+
+constexpr Intrinsic kObjectIntrinsics[] = {
+    {"not", test_false},
+    {"null?", test_null},
+    {"eq?", test_identity},
+    {"eqv?", test_equivalence<callbacks::kCallBinaryBuiltin>},
+    {"equal?", test_equivalence<callbacks::kCallWithAtomicKey>},
+    {"number?", test_number},
+    {"real?", test_number},
+    {"pair?", test_type<kPairType>},
+    {"symbol?", test_type<kSymbol>},
+    {"string?", test_type<kString>},
+    {"vector?", test_type<kVector>},
+    {"f64vector?", test_type<kF64Vector>},
+    {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
+    {"%make-record", make_record},
+    {"%record?", test_record_type<false>},
+    {"%unqualified-record?", test_record_type<true>},
+    {"%unshared-variable?", test_type<kVariable>},
+    {"%shared-cell?", test_shared_cell},
+    {"cons", make_object<kPairType>},
+    {"set-car!", store_field<kPairType, 0>},
+    {"set-cdr!", store_field<kPairType, 1>},
+    {"%hash-table-ref", search_table},
+    {"string=?", compare_strings},
+    {"box", make_object<kBox>},
+    {"unbox", load_cell<kBox>},
+    {"set-box!", store_field<kBox, 0>},
+    {"%variable-ref", load_cell<kVariable>},
+    {"%variable-load", load_cell<kVariable>},
+    {"%clear-box-read-flag", skip_call},
+    {"%clear-variable-read-flag", skip_call},
+    {"%variable-set!", store_field<kVariable, 0>},
+    {"%parameter-key", load_parameter_field<0>},
+    {"%parameter-converter", load_parameter_field<2>},
+    {"%require-cell", require_cell},
+    {"%holder-ref", read_holder},
+    {"%join-reads", join_read_sets},
+    {"values", make_object<kMultipleValues>},
+    {"%values->list", convert_values_to_list},
+    {"%values-ref", select_value},
+    {"%default-rng", get_default_generator},
+};
+
+}  // namespace
+
+Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback) {
+  return add_callback(call.graph, callback, call.site.types,
+                      convert_to_tagged_node(call.graph, call.arguments.front()),
+                      convert_to_tagged_node(call.graph, call.arguments.back()),
+                      call.graph.add_constant(reinterpret_cast<int64_t>(&call.builtin)));
+}
+
+const Intrinsic* find_intrinsic(const Builtin& builtin) {
+  using Table = boost::unordered_flat_map<const Builtin*, const Intrinsic*>;
+  static const Table* const table = [] {
+    auto* result = new Table;
+    for (const auto intrinsics : {get_number_intrinsics(), get_sequence_intrinsics(),
+                                  std::span<const Intrinsic>(kObjectIntrinsics)}) {
+      for (const Intrinsic& intrinsic : intrinsics)
+        result->emplace(find_builtin(intrinsic.name), &intrinsic);
+    }
+    return result;
+  }();
+  const auto found = table->find(&builtin);
+  return found == table->end() ? nullptr : found->second;
+}
+
+}  // namespace alate::loops

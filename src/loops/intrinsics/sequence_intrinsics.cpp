@@ -1,0 +1,392 @@
+// The intrinsics for vectors and lists.
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "loops/intrinsics/callbacks.h"
+#include "loops/intrinsics/generic_arithmetic.h"
+#include "loops/intrinsics/intrinsics.h"
+#include "loops/translation/private_lists.h"
+
+namespace alate::loops {
+namespace {
+
+using enum ObjectType;
+using enum simd::Opcode;
+
+// Vectors.
+
+template <ObjectType kType>
+Term get_length(IntrinsicCall& call) {
+  return Term::make_fixnum(call.model.get_length(call.state, call.arguments[0], kType));
+}
+
+template <ObjectType kType>
+Term load_element(IntrinsicCall& call) {
+  return call.model.load_field(call.state, call.arguments[0], kType,
+                               convert_to_fixnum_node(call.graph, call.arguments[1]),
+                               call.site.types);
+}
+
+template <ObjectType kType>
+Term store_element(IntrinsicCall& call) {
+  call.model.try_add_scratch_array(call.site, call.arguments[0], kType);
+  Term content = call.arguments[2];
+  if (content.is_float()) content.types |= call.site.types & kBoxedFloatType;
+  call.model.store_field(call.state, call.arguments[0], kType,
+                         convert_to_fixnum_node(call.graph, call.arguments[1]), content);
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+template <ObjectType kType>
+Term make_filled_array(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  Term fill = call.arguments.size() == 2 ? call.arguments[1] : Term{};
+  if (kType == kF64Vector) fill = Term::make_float(convert_to_float_node(graph, fill));
+  if (fill.types == kImmediateFloatType) fill = untag_number(graph, fill);
+  // Otherwise no merge may make it a float, which would mean that there is no kFillMarker.
+  if (fill.is_tagged()) fill.types |= kOtherType;
+  if (!fill.has_nodes()) throw Unsupported{"fills a new vector with values other than floats"};
+  const NodeId length = convert_to_fixnum_node(graph, call.arguments[0]);
+  const Term array =
+      call.model.make_private_array(call.state, kType, length, call.site.max_length, fill);
+  call.model.add_element_loop(length, call.site.last_length, [&](NodeId index) {
+    call.model.store_private_word(
+        call.state.get_fields(array)[0].get_node(), index,
+        fill.is_float() ? fill.get_node() : graph.add_constant(kFillMarker));
+  });
+  return array;
+}
+
+/// The caller must store each element.
+Term make_float_array(IntrinsicCall& call, ObjectType type, NodeId length) {
+  return call.model.make_private_array(call.state, type, length, call.site.max_length,
+                                       Term::make_float(Graph::kFalseNode));
+}
+
+template <ObjectType kType>
+Term make_array_of_arguments(IntrinsicCall& call) {
+  const auto is_float = [](const Term& term) { return term.types == kImmediateFloatType; };
+  if (kType == kVector && !std::ranges::all_of(call.arguments, is_float))
+    return call.model.make_object(call.state, kVector,
+                                  {call.arguments.begin(), call.arguments.end()});
+  const Term array = make_float_array(call, kType, call.graph.add_constant(call.arguments.size()));
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    call.model.store_field(call.state, array, kType, call.graph.add_constant(index),
+                           call.arguments[index]);
+  }
+  return array;
+}
+
+void require_whole_array(const IntrinsicCall& call) {
+  if (call.arguments.size() > call.builtin.entry.min_argument_count) {
+    throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " with a range"};
+  }
+}
+
+/// Stores `get_element(index)` into the first `count` elements of `array`.
+void store_elements(IntrinsicCall& call, const Term& array, ObjectType type, NodeId count,
+                    const auto& get_element) {
+  if (!call.model.has_layout(array, VirtualObject::Layout::kPrivateArray) &&
+      !call.model.try_add_scratch_array(call.site, array, type)) {
+    throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " on an existing vector"};
+  }
+  call.model.get_length(call.state, array, type);
+  call.model.add_element_loop(count, call.site.last_length, [&](NodeId index) {
+    call.model.store_field(call.state, array, type, index, get_element(index));
+  });
+}
+
+template <ObjectType kType>
+Term fill_array(IntrinsicCall& call) {
+  require_whole_array(call);
+  const Term fill = untag_number(call.graph, call.arguments[1]);
+  store_elements(call, call.arguments[0], kType, get_length<kType>(call).get_node(),
+                 [&](NodeId /*index*/) { return fill; });
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+// Lists. One may be in the heap, consist of virtual pairs, or be a private list.
+
+PrivateLists get_lists(IntrinsicCall& call) { return {call.graph, call.model}; }
+
+bool is_private_list(const IntrinsicCall& call, const Term& term) {
+  return call.model.has_layout(term, VirtualObject::Layout::kPrivateList);
+}
+
+NodeId get_private_length(const IntrinsicCall& call, const Term& list) {
+  return call.state.get_fields(list)[1].get_node();
+}
+
+template <const simd::Callback& kCallback>
+Term search_list(IntrinsicCall& call) {
+  call.model.has_list_search = true;
+  return add_builtin_callback(call, kCallback);
+}
+
+template <size_t kField>
+Term load_pair_field(IntrinsicCall& call) {
+  const Term& pair = call.arguments[0];
+  if (!is_private_list(call, pair))
+    return call.model.load_slot(call.state, pair, kPairType, kField, call.site.types);
+  return kField == 0 ? get_lists(call).load_element(call.state, pair, Graph::kFalseNode)
+                     : get_lists(call).drop_elements(call.state, pair, call.graph.add_constant(1));
+}
+
+Term make_list(IntrinsicCall& call) { return call.model.make_list(call.state, call.arguments); }
+
+Term make_progression(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  const auto get_element = [&](NodeId index) {
+    Term term = Term::make_fixnum(index);
+    if (call.arguments.size() > 2)
+      term = combine_numbers(graph, kFloatMultiply, term, call.arguments[2]);
+    return call.arguments.size() > 1 ? combine_numbers(graph, kFloatAdd, call.arguments[1], term)
+                                     : term;
+  };
+  return get_lists(call).tabulate_list(call.state, convert_to_fixnum_node(graph, call.arguments[0]),
+                                       call.site, get_element);
+}
+
+Term reverse_list(IntrinsicCall& call) {
+  if (is_private_list(call, call.arguments[0]))
+    return get_lists(call).reverse_list(call.state, call.arguments[0]);
+  std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[0]);
+  std::ranges::reverse(elements);
+  return call.model.make_list(call.state, elements);
+}
+
+Term get_list_length(IntrinsicCall& call) {
+  const Term& list = call.arguments[0];
+  if (!list.is_virtual()) return search_list<callbacks::kCallUnaryBuiltin>(call);
+  if (is_private_list(call, list)) return Term::make_fixnum(get_private_length(call, list));
+  return Term::make_fixnum(
+      call.graph.add_constant(call.model.get_elements(call.state, list).size()));
+}
+
+Term get_list_element(IntrinsicCall& call) {
+  const Term& list = call.arguments[0];
+  if (!list.is_virtual()) return search_list<callbacks::kCallBinaryBuiltin>(call);
+  const NodeId index = convert_to_fixnum_node(call.graph, call.arguments[1]);
+  if (is_private_list(call, list)) return get_lists(call).load_element(call.state, list, index);
+  const Term vector =
+      call.model.make_object(call.state, kVector, call.model.get_elements(call.state, list));
+  return call.model.load_field(call.state, vector, kVector, index, call.site.types);
+}
+
+Term append_lists(IntrinsicCall& call) {
+  if (call.arguments.empty()) return make_list(call);
+  for (const Term& list : call.arguments) {
+    if (!is_private_list(call, list)) continue;
+    const VirtualObject object = call.model.objects[list.index];
+    return get_lists(call).concatenate_lists(call.state, call.arguments, object.structure,
+                                             object.capacity * std::ssize(call.arguments));
+  }
+  if (const TypeSet types =
+          call.site.argument_types.empty() ? kOtherType : call.site.argument_types[0];
+      call.arguments[0].is_tagged() && (types & kOtherType) == 0) {
+    return get_lists(call).concatenate_lists(call.state, call.arguments,
+                                             {{select_representation(types), types}},
+                                             call.site.max_length * std::ssize(call.arguments));
+  }
+  Term result = call.arguments.back();
+  for (size_t index = call.arguments.size() - 1; index-- > 0;) {
+    const std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[index]);
+    for (const Term& element : boost::adaptors::reverse(elements))
+      result = call.model.make_object(call.state, kPairType, {element, result});
+  }
+  return result;
+}
+
+template <const simd::Callback& kCallback>
+Term find_association(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  Term arguments[] = {call.arguments[0], call.arguments[1]};
+  const Term& key = arguments[0];
+  Term& list = arguments[1];
+  if (!list.is_virtual()) return search_list<kCallback>(call);
+  // All equivalences agree on an immediate value or a symbol.
+  const NodeId bits = convert_to_tagged_node(graph, key);
+  graph.add_check(
+      graph.add_or(graph.add_not(graph.add_or(test_tag(graph, bits, Value::kPairTag),
+                                              test_tag(graph, bits, Value::kObjectTag))),
+                   test_object_type(graph, bits, kSymbol)));
+  if (const auto entry = call.model.find_association(call.state, list, key, call.site.last_length))
+    return *entry;
+  if (!is_private_list(call, list)) {
+    IntrinsicCall rest = call;
+    rest.arguments = arguments;
+    return search_list<kCallback>(rest);
+  }
+  NodeId position = graph.add_constant(-1);
+  call.model.add_element_loop(
+      get_private_length(call, list), call.site.last_length, {&position, 1}, [&](NodeId index) {
+        const Term entry = get_lists(call).load_element(call.state, list, index);
+        const NodeId is_match = call.model.test_identity(
+            call.state, key, call.model.load_slot(call.state, entry, kPairType, 0));
+        position = graph.add_select(
+            graph.add_and(is_match, graph.add_with_constant(kLess, position, 0)), index, position);
+      });
+  return get_lists(call).load_element(call.state, list, position);
+}
+
+Term get_last_pair(IntrinsicCall& call) {
+  const Term& list = call.arguments[0];
+  if (!is_private_list(call, list)) return search_list<callbacks::kCallUnaryBuiltin>(call);
+  return get_lists(call).drop_elements(
+      call.state, list, call.graph.add_with_constant(kSubtract, get_private_length(call, list), 1));
+}
+
+// Procedures on any sequence of numbers.
+
+/// A vector, an f64vector or a private list.
+class Sequence {
+ public:
+  Sequence(IntrinsicCall& call, const Term& term, ObjectType type)
+      : call_(call), term_(term), type_(type) {
+    if (type == kPairType ? !is_private_list(call, term) : type != kVector && type != kF64Vector) {
+      throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
+                        " on a short or existing list"};
+    }
+    length = call.model.get_length(call.state, term, type);
+  }
+  /// Argument `position`, with the type that the profile saw.
+  Sequence(IntrinsicCall& call, size_t position)
+      : Sequence(call, call.arguments[position], call.site.sequence_types[position]) {}
+
+  Term load_element(NodeId index) const {
+    if (type_ == kPairType) return get_lists(call_).load_element(call_.state, term_, index);
+    return untag_number(call_.graph,
+                        call_.model.load_field(call_.state, term_, type_, index, kFloatTypes));
+  }
+
+  NodeId length;
+
+ private:
+  IntrinsicCall& call_;
+  Term term_;
+  ObjectType type_;
+};
+
+template <ObjectType kSource, ObjectType kDestination>
+Term convert_sequence(IntrinsicCall& call) {
+  require_whole_array(call);
+  const Sequence source(call, call.arguments[0], kSource);
+  const auto get_element = [&](NodeId index) { return source.load_element(index); };
+  if (kDestination == kPairType)
+    return get_lists(call).tabulate_list(call.state, source.length, call.site, get_element);
+  const Term array = make_float_array(call, kDestination, source.length);
+  store_elements(call, array, kDestination, source.length, get_element);
+  return array;
+}
+
+template <ObjectType kType>
+Term overwrite_array(IntrinsicCall& call) {
+  require_whole_array(call);
+  call.graph.add_check(call.model.test_identity(call.state, call.arguments[1], Term{}));
+  const Sequence source(call, call.arguments[2], kType);
+  store_elements(call, call.arguments[0], kType, source.length,
+                 [&](NodeId index) { return source.load_element(index); });
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+/// The built-in procedure handles an infinity or a NaN.
+Term check_finite(Graph& graph, NodeId number) {
+  graph.add_check(test_magnitude(graph, number, std::numeric_limits<double>::infinity()));
+  return Term::make_float(number);
+}
+
+/// With the operations of alate::compute_mean.
+Term compute_mean(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  const Sequence sample(call, 0);
+  const auto add = [&](NodeId a, NodeId b) { return graph.add_node(kFloatAdd, a, b); };
+  const auto subtract = [&](NodeId a, NodeId b) { return graph.add_node(kFloatSubtract, a, b); };
+  std::array<NodeId, 2> sums{};
+  NodeId& sum = sums[0];
+  NodeId& error = sums[1];
+  call.model.add_element_loop(sample.length, call.site.last_length, sums, [&](NodeId index) {
+    const NodeId term = convert_to_float_node(graph, sample.load_element(index));
+    const NodeId previous = std::exchange(sum, add(sum, term));
+    const NodeId rounded = subtract(sum, previous);
+    error = add(error, add(subtract(previous, subtract(sum, rounded)), subtract(term, rounded)));
+  });
+  return check_finite(graph, graph.add_node(kFloatDivide, add(sum, error),
+                                            graph.add_node(kIntegerToFloat, sample.length)));
+}
+
+/// With the operations of alate::compute_dot_product.
+Term compute_dot_product(IntrinsicCall& call) {
+  constexpr int kBlockBits = 3;
+  Graph& graph = call.graph;
+  const Sequence left(call, 0);
+  const Sequence right(call, 1);
+  graph.add_check(graph.add_node(kEqual, left.length, right.length));
+  const auto add_product = [&](NodeId& sum, NodeId index) {
+    const Term product =
+        combine_numbers(graph, kFloatMultiply, left.load_element(index), right.load_element(index));
+    if (!product.is_float()) throw Unsupported{"calls dot-product on exact numbers"};
+    sum = graph.add_node(kFloatAdd, sum, product.get_node());
+  };
+  const NodeId block_count = graph.add_with_constant(kShiftRight, left.length, kBlockBits);
+  std::array<NodeId, 1 << kBlockBits> sums{};
+  call.model.add_element_loop(
+      block_count, call.site.last_length / sums.size(), sums, [&](NodeId block) {
+        const NodeId first = graph.add_with_constant(kShiftLeft, block, kBlockBits);
+        for (size_t lane = 0; lane < sums.size(); ++lane)
+          add_product(sums[lane], graph.add_with_constant(kAdd, first, lane));
+      });
+  NodeId total = Graph::kFalseNode;
+  for (const NodeId sum : sums) total = graph.add_node(kFloatAdd, total, sum);
+  const NodeId first = graph.add_with_constant(kShiftLeft, block_count, kBlockBits);
+  call.model.add_element_loop(
+      graph.add_node(kSubtract, left.length, first), call.site.last_length % sums.size(),
+      {&total, 1}, [&](NodeId index) { add_product(total, graph.add_node(kAdd, first, index)); });
+  return check_finite(graph, total);
+}
+
+constexpr Intrinsic kSequenceIntrinsics[] = {
+    {"car", load_pair_field<0>},
+    {"cdr", load_pair_field<1>},
+    {"iota", make_progression},
+    {"append", append_lists},
+    {"last-pair", get_last_pair},
+    {"list", make_list},
+    {"reverse", reverse_list},
+    {"length", get_list_length},
+    {"list-ref", get_list_element},
+    {"memq", search_list<callbacks::kCallBinaryBuiltin>},
+    {"memv", search_list<callbacks::kCallBinaryBuiltin>},
+    {"assq", find_association<callbacks::kCallBinaryBuiltin>},
+    {"assv", find_association<callbacks::kCallBinaryBuiltin>},
+    {"%member", search_list<callbacks::kCallWithAtomicKey>},
+    {"%assoc", find_association<callbacks::kCallWithAtomicKey>},
+    {"vector", make_array_of_arguments<kVector>},
+    {"make-vector", make_filled_array<kVector>},
+    {"vector-length", get_length<kVector>},
+    {"vector-ref", load_element<kVector>},
+    {"vector-set!", store_element<kVector>},
+    {"f64vector", make_array_of_arguments<kF64Vector>},
+    {"make-f64vector", make_filled_array<kF64Vector>},
+    {"f64vector-length", get_length<kF64Vector>},
+    {"f64vector-ref", load_element<kF64Vector>},
+    {"f64vector-set!", store_element<kF64Vector>},
+    {"vector-copy", convert_sequence<kVector, kVector>},
+    {"vector-copy!", overwrite_array<kVector>},
+    {"vector-fill!", fill_array<kVector>},
+    {"f64vector-copy", convert_sequence<kF64Vector, kF64Vector>},
+    {"f64vector-copy!", overwrite_array<kF64Vector>},
+    {"f64vector-fill!", fill_array<kF64Vector>},
+    {"list->vector", convert_sequence<kPairType, kVector>},
+    {"list->f64vector", convert_sequence<kPairType, kF64Vector>},
+    {"vector->list", convert_sequence<kVector, kPairType>},
+    {"vector->f64vector", convert_sequence<kVector, kF64Vector>},
+    {"f64vector->list", convert_sequence<kF64Vector, kPairType>},
+    {"f64vector->vector", convert_sequence<kF64Vector, kVector>},
+    {"mean", compute_mean},
+    {"dot-product", compute_dot_product},
+};
+
+}  // namespace
+
+std::span<const Intrinsic> get_sequence_intrinsics() { return kSequenceIntrinsics; }
+
+}  // namespace alate::loops

@@ -1,0 +1,218 @@
+#include "loops/lowering/commit.h"
+
+#include <boost/container/small_vector.hpp>
+#include <numeric>
+
+#include "loops/object_block.h"
+#include "math/random_generator.h"
+#include "vm/instruction_semantics.h"
+
+namespace alate::loops {
+namespace {
+
+using Values = boost::container::small_vector<Value, 16>;
+
+/// Allocates without checking the limit, as the VM does, because a batch is bounded.
+class Committer {
+ public:
+  Committer(const CommitPlan& plan, const BatchMemory& memory, Heap& heap)
+      : plan_(plan), memory_(memory), heap_(heap), objects_(plan.objects.size()) {}
+
+  /// For a plan whose iterations have no other work.
+  void commit_only_store(int64_t iteration_count) {
+    const CommitPlan::Store& store = plan_.stores.front();
+    const Location mask = store.mask;
+    for (int64_t iteration = 0; iteration < iteration_count; ++iteration) {
+      if (mask.stride == 1) {
+        const uint64_t* column = memory_.words + mask.offset;
+        iteration =
+            std::find(column + iteration, column + iteration_count - 1, simd::kTrueMask) - column;
+      }
+      if (mask.read_word(memory_.words, iteration) == 0) continue;
+      iteration_ = iteration;
+      store_value(store.destination, store.content);
+    }
+  }
+
+  void commit_iterations(int64_t iteration_count) {
+    if (plan_.opaque_count == 0 && plan_.objects.empty() && plan_.stores.size() == 1) {
+      return commit_only_store(iteration_count);
+    }
+    const auto variables = std::span(plan_.variables).first(plan_.opaque_count);
+    for (const auto& variable : variables) opaque_values_.push_back(read_value(variable.initial));
+    Values next_values(variables.size());
+    if (ObjectBlock::supports_plan(plan_))
+      block_.emplace(plan_, memory_.words, iteration_count, heap_);
+    const int64_t first_iteration = block_ && plan_.stores.empty() ? iteration_count - 1 : 0;
+    for (iteration_ = first_iteration; iteration_ < iteration_count; ++iteration_) {
+      for (const CommitPlan::Store& store : plan_.stores) {
+        if (read_word(store.mask) != 0) store_value(store.destination, store.content);
+      }
+      for (size_t index = 0; index < variables.size(); ++index) {
+        next_values[index] = make_value(variables[index].next);
+      }
+      copy_registers(next_values.data(), variables.size(), opaque_values_.data());
+    }
+  }
+
+  void commit_scratch_array(const CommitPlan::Destination& destination, int64_t iteration_count) {
+    const Value array = read_value(destination.object);
+    const bool is_raw = destination.type == ObjectType::kF64Vector;
+    const size_t length = get_header(array).get_length() / (is_raw ? sizeof(double) : 1);
+    const uint64_t* lanes =
+        memory_.private_words + read_word(destination.index) * memory_.lane_count;
+    for (size_t index = 0; index < length; ++index, lanes += memory_.lane_count) {
+      int64_t lane = iteration_count - 1;
+      while (lane >= 0 && lanes[lane] == kFillMarker) --lane;
+      if (lane < 0) continue;
+      is_raw ? initialize_slot(array, index, Value::from_bits(lanes[lane]))
+             : heap_.store_slot(array, index, make_float(std::bit_cast<double>(lanes[lane])));
+    }
+  }
+
+  void commit_variables(int64_t iteration_count, Value* frame) {
+    iteration_ = iteration_count - 1;
+    for (uint32_t index = 0; index < plan_.variables.size(); ++index) {
+      const CommitPlan::Variable& variable = plan_.variables[index];
+      const CommitPlan::Recipe& recipe = index < plan_.opaque_count
+                                             ? CommitPlan::Recipe{Representation::kOpaque, index}
+                                             : variable.next;
+      if (variable.register_index >= 0) {
+        frame[variable.register_index] = make_value(recipe);
+      } else {
+        store_value(variable.destination, recipe);
+      }
+    }
+  }
+
+ private:
+  struct AllocatedObject {
+    int64_t iteration = -1;
+    Value value{};
+  };
+
+  uint64_t read_word(const Location& location) const {
+    return location.read_word(memory_.words, iteration_);
+  }
+  Value read_value(const Location& location) const { return Value::from_bits(read_word(location)); }
+  double read_float(const Location& location) const {
+    return std::bit_cast<double>(read_word(location));
+  }
+
+  Value make_float(double number) { return make_float_unchecked(heap_, number); }
+
+  Value make_number(const CommitPlan::Recipe& recipe) {
+    if (read_word(recipe.words[1]) == 0) return make_float(read_float(recipe.words[0]));
+    const auto numerator = static_cast<int64_t>(read_float(recipe.words[0]));
+    const auto denominator = static_cast<int64_t>(read_float(recipe.words[2]));
+    const int64_t factor = std::gcd(numerator, denominator);
+    if (factor == denominator) return Value::from_fixnum(numerator / factor);
+    const Value ratio = allocate_object_unchecked(heap_, ObjectType::kRatio, 2);
+    initialize_slot(ratio, 0, Value::from_fixnum(numerator / factor));
+    initialize_slot(ratio, 1, Value::from_fixnum(denominator / factor));
+    return ratio;
+  }
+
+  Value make_array(const CommitPlan::Object& object) {
+    const size_t length = read_word(object.fields[1].words[0]);
+    const bool is_raw = object.type == ObjectType::kF64Vector;
+    const Value fill = make_value(object.fields[2]);
+    const Value array =
+        allocate_object_unchecked(heap_, object.type, is_raw ? length * sizeof(double) : length);
+    const size_t offset = read_word(object.fields[0].words[0]);
+    for (size_t index = 0; index < length; ++index) {
+      const uint64_t word =
+          memory_.private_words[(offset + index) * memory_.lane_count + iteration_];
+      Value element = Value::from_bits(word);
+      if (!is_raw) element = word == kFillMarker ? fill : make_float(std::bit_cast<double>(word));
+      initialize_slot(array, index, element);
+    }
+    return array;
+  }
+
+  Value make_list(const CommitPlan::Object& object) {
+    const size_t first = read_word(object.fields[2].words[0]);
+    const size_t step = read_word(object.fields[3].words[0]);
+    Value list = kNull;
+    for (size_t index = read_word(object.fields[1].words[0]); index-- > 0;) {
+      const uint64_t word =
+          memory_.private_words[(first + index * step) * memory_.lane_count + iteration_];
+      list = make_pair_unchecked(heap_, make_float(std::bit_cast<double>(word)), list);
+    }
+    return list;
+  }
+
+  Value make_object(uint32_t object_index) {
+    if (block_) return block_->get_object(object_index, iteration_);
+    auto& [iteration, value] = objects_[object_index];
+    if (iteration == iteration_) return value;
+    const CommitPlan::Object& object = plan_.objects[object_index];
+    if (object.layout == VirtualObject::Layout::kChoice) {
+      return make_value(object.fields[read_word(object.fields[0].words[0]) != 0 ? 1 : 2]);
+    }
+    iteration = iteration_;
+    if (object.layout == VirtualObject::Layout::kPrivateArray) return value = make_array(object);
+    if (object.layout == VirtualObject::Layout::kPrivateList) return value = make_list(object);
+    const bool is_pair = object.type == kPairType;
+    value = is_pair ? make_pair_unchecked(heap_, kFalse, kFalse)
+                    : allocate_object_unchecked(heap_, object.type, object.fields.size());
+    Value* slot = value.get_address() + !is_pair;
+    for (const CommitPlan::Recipe& field : object.fields) *slot++ = make_value(field);
+    return value;
+  }
+
+  [[gnu::always_inline]] Value make_value(const CommitPlan::Recipe& recipe) {
+    switch (recipe.representation) {
+      // clang-format off
+      case Representation::kTagged: return read_value(recipe.words[0]);
+      case Representation::kFixnum: return Value::from_fixnum(read_word(recipe.words[0]));
+      case Representation::kFloat: return make_float(read_float(recipe.words[0]));
+      case Representation::kBoolean: return Value::from_boolean(read_word(recipe.words[0]) != 0);
+      case Representation::kNumber: return make_number(recipe);
+      case Representation::kVirtual: return make_object(recipe.index);
+      default: return opaque_values_[recipe.index];
+        // clang-format on
+    }
+  }
+
+  void store_value(const CommitPlan::Destination& destination, const CommitPlan::Recipe& content) {
+    const Value object = read_value(destination.object);
+    const size_t index = read_word(destination.index);
+    if (destination.type == ObjectType::kF64Vector) {
+      initialize_slot(object, index, read_value(content.words[0]));
+    } else if (destination.type == ObjectType::kRng) {
+      auto& generator = *reinterpret_cast<math::RandomGenerator*>(object.get_address() + 1);
+      math::RandomGenerator::State state = generator.get_state();
+      state[index] = read_word(content.words[0]);
+      generator = math::RandomGenerator(state);
+    } else {
+      store_field_value(heap_, object, index, make_value(content));
+    }
+  }
+
+  const CommitPlan& plan_;
+  const BatchMemory memory_;
+  Heap& heap_;
+  int64_t iteration_ = 0;
+  boost::container::small_vector<AllocatedObject, 16> objects_;
+  std::optional<ObjectBlock> block_;
+  Values opaque_values_;
+};
+
+}  // namespace
+
+void store_field_value(Heap& heap, Value object, size_t index, Value content) {
+  if (!object.is_pair()) return heap.store_slot(object, index, content);
+  index == 0 ? heap.store_car(object, content) : heap.store_cdr(object, content);
+}
+
+void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t iteration_count,
+                  Heap& heap, Value* frame) {
+  Committer committer(plan, memory, heap);
+  if (plan.opaque_count > 0 || !plan.stores.empty()) committer.commit_iterations(iteration_count);
+  for (const auto& array : plan.scratch_arrays)
+    committer.commit_scratch_array(array, iteration_count);
+  committer.commit_variables(iteration_count, frame);
+}
+
+}  // namespace alate::loops

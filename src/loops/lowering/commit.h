@@ -1,0 +1,76 @@
+#pragma once
+
+#include "loops/translation/object_model.h"
+#include "loops/workspace.h"
+
+namespace alate {
+class Heap;
+}
+
+namespace alate::loops {
+
+/// Where the workspace has the word of a node.
+struct Location {
+  uint64_t read_word(const uint64_t* words, int64_t iteration) const {
+    return words[offset + stride * iteration] + words[step_offset] * (iteration + step_count);
+  }
+
+  uint32_t offset = workspace::kZero;
+  uint32_t stride = 0;  ///< 1 for a column.
+  /// For an induction: its step, and how many steps it is ahead of the iteration.
+  uint32_t step_offset = workspace::kZero;
+  uint32_t step_count = 0;
+};
+
+/// What is left to C++ after the programs of a batch have run.
+struct CommitPlan {
+  /// How to make the Value of a Term.
+  struct Recipe {
+    Representation representation;
+    uint32_t index = 0;  ///< Into `objects`, or into `variables` for kOpaque.
+    Location words[3];
+  };
+  struct Object {
+    VirtualObject::Layout layout;
+    ObjectType type;
+    std::vector<Recipe> fields;
+  };
+  struct Destination {
+    ObjectType type;
+    Location object;
+    Location index;
+  };
+  struct Store {
+    Destination destination;
+    Location mask;
+    Recipe content;
+  };
+  struct Variable {
+    int register_index;  ///< -1 for a promoted word.
+    Destination destination;
+    Location initial;  ///< Only for an opaque variable.
+    Recipe next;
+  };
+
+  std::vector<Object> objects;
+  std::vector<Store> stores;
+  std::vector<Destination> scratch_arrays;  ///< Each `index` is a ScratchArray::offset.
+  std::vector<Variable> variables;          ///< The opaque ones are first.
+  size_t opaque_count = 0;
+  bool reads_private_memory = false;
+};
+
+struct BatchMemory {
+  const uint64_t* words;
+  const uint64_t* private_words;
+  size_t lane_count;  ///< The stride of `private_words`.
+};
+
+/// Stores into a slot or a pair, with the write barrier. `object` must not be shared.
+void store_field_value(Heap& heap, Value object, size_t index, Value content);
+
+/// Advances `frame` and the heap by `iteration_count` iterations, which is positive. Cannot fail.
+void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t iteration_count,
+                  Heap& heap, Value* frame);
+
+}  // namespace alate::loops

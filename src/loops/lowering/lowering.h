@@ -1,0 +1,35 @@
+#pragma once
+
+#include "loops/costs.h"
+#include "loops/lowering/commit.h"
+
+namespace alate::loops {
+
+inline constexpr size_t kProgramCount = static_cast<size_t>(Stage::kCommit);
+inline constexpr int kMinLaneCount = 32;
+/// An inner loop charges this much for each nanosecond that a pass takes per lane.
+inline constexpr int kFuelPerNanosecond = 32;
+
+struct LoweredLoop {
+  std::array<simd::Program, kProgramCount> programs;  ///< By Stage. Empty for one without work.
+  Location iteration_limit;
+  CommitPlan commit;
+  std::vector<Location> draw_counts;  ///< See Schedule::draw_counts.
+  std::optional<Location> private_word_count;
+  Location pass_count;  ///< See Translation, as for the next.
+  double profiled_pass_count = 0;
+  size_t workspace_size = 0;
+  bool has_columns = false;
+  bool has_inner_loops = false;
+  bool has_only_body = false;  ///< It has no head, tail, commit, inner loop or private memory.
+  Costs costs;
+};
+
+/// Runs all passes on the loop at `head` of the profile's first scope. Throws Unsupported.
+LoweredLoop lower_loop(const Profile& profile, int head, int vector_width);
+
+std::string print_stages(const LoweredLoop& loop);
+/// The estimated costs, and the programs.
+std::string describe_loop(const LoweredLoop& loop);
+
+}  // namespace alate::loops

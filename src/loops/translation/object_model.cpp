@@ -1,0 +1,368 @@
+#include "loops/translation/object_model.h"
+
+#include <algorithm>
+
+#include "loops/intrinsics/callbacks.h"
+#include "loops/intrinsics/intrinsics.h"
+#include "vm/machine_layout.h"
+
+namespace alate::loops {
+namespace {
+
+using enum simd::Opcode;
+using enum VirtualObject::Layout;
+
+NodeId convert_to_mask(bool truth) { return truth ? Graph::kTrueNode : Graph::kFalseNode; }
+
+}  // namespace
+
+uint64_t get_tag(ObjectType type) {
+  if (type == kPairType) return Value::kPairTag;
+  return type == ObjectType::kClosure ? Value::kClosureTag : Value::kObjectTag;
+}
+
+Term ObjectModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) {
+  return intrinsic.translate(call);
+}
+
+void State::set_field(size_t object_index, size_t field, const Term& content) {
+  auto copy = std::make_shared<Fields>(*fields[object_index]);
+  (*copy)[field] = content;
+  fields[object_index] = std::move(copy);
+}
+
+Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields fields) {
+  objects.push_back(std::move(object));
+  state.fields.resize(objects.size());
+  state.fields.back() = std::make_shared<State::Fields>(std::move(fields));
+  return {.representation = Representation::kVirtual,
+          .types = kOtherType,
+          .index = static_cast<int>(objects.size() - 1)};
+}
+
+Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
+  Term list = make_constant_term(graph_, kNull);
+  for (size_t index = elements.size(); index-- > 0;) {
+    list = make_object(state, kPairType, {elements[index], list});
+  }
+  return list;
+}
+
+std::vector<Term> ObjectModel::get_elements(const State& state, Term list) {
+  std::vector<Term> elements;
+  while (is_virtual_pair(list) && elements.size() < kMaxVirtualListLength) {
+    elements.push_back(state.get_fields(list)[0]);
+    list = state.get_fields(list)[1];
+  }
+  if (list != make_constant_term(graph_, kNull)) {
+    throw Unsupported{"copies or spreads a list of unknown length"};
+  }
+  return elements;
+}
+
+NodeId ObjectModel::test_choices(const State& state, const Term& term, const auto& test) {
+  require_inspectable(term);
+  if (!term.is_virtual() || objects[term.index].layout != kChoice) return test(term);
+  // Nested choices share their parts, so the paths through them can be exponentially many.
+  constexpr int kMaxChoiceTestCount = 20'000;
+  if (++choice_test_count_ > kMaxChoiceTestCount)
+    throw std::length_error("is too large after inlining");
+  const State::Fields& fields = state.get_fields(term);
+  return graph_.add_select(fields[0].get_node(), test_choices(state, fields[1], test),
+                           test_choices(state, fields[2], test));
+}
+
+NodeId ObjectModel::test_type(const State& state, const Term& term, ObjectType type) {
+  return test_choices(state, term, [&](const Term& choice) {
+    if (type == kPairType && has_layout(choice, kPrivateList)) {
+      return graph_.add_node(kLessUnsigned, Graph::kFalseNode,
+                             state.get_fields(choice)[1].get_node());
+    }
+    if (!choice.is_tagged()) {
+      return convert_to_mask(choice.is_virtual() && objects[choice.index].type == type);
+    }
+    return type == kPairType ? test_tag(graph_, choice.get_node(), Value::kPairTag)
+                             : test_object_type(graph_, choice.get_node(), type);
+  });
+}
+
+NodeId ObjectModel::test_first_slot(const State& state, const Term& term, ObjectType type,
+                                    NodeId expected) {
+  return test_choices(state, term, [&](const Term& choice) {
+    const NodeId has_type = test_type(state, choice, type);
+    if (has_type == Graph::kFalseNode) return has_type;
+    return graph_.add_node(kEqual,
+                           choice.is_virtual() ? state.get_fields(choice)[0].get_node()
+                                               : load_word(graph_, choice.get_node(), get_tag(type),
+                                                           Graph::kFalseNode, has_type),
+                           expected);
+  });
+}
+
+void ObjectModel::check_no_qualified_form(NodeId type) {
+  const NodeId word = graph_.add_node(
+      {kLoad, {type, kNoNode, kNoNode}, Graph::kTrueNode, RecordTypeLayout::kHasQualifiedForm});
+  graph_.add_check(graph_.add_node(kEqual, graph_.add_node(kAnd, word, graph_.add_constant(0xff)),
+                                   graph_.add_constant(0)));
+}
+
+NodeId ObjectModel::test_record_forms(const State& state, const Term& term, NodeId expected) {
+  const auto load_unqualified_type = [&](NodeId type, NodeId is_valid) {
+    return graph_.add_node(
+        {kLoad, {type, kNoNode, kNoNode}, is_valid, RecordTypeLayout::kUnqualifiedType});
+  };
+  const NodeId unqualified_type =
+      load_unqualified_type(expected, test_object_type(graph_, expected, ObjectType::kRecordType));
+  return test_choices(state, term, [&](const Term& choice) {
+    const NodeId is_record = test_type(state, choice, ObjectType::kRecord);
+    if (is_record == Graph::kFalseNode) return is_record;
+    const NodeId actual =
+        choice.is_virtual()
+            ? state.get_fields(choice)[0].get_node()
+            : load_word(graph_, choice.get_node(), Value::kObjectTag, Graph::kFalseNode, is_record);
+    return graph_.add_or(
+        graph_.add_or(graph_.add_node(kEqual, actual, expected),
+                      graph_.add_node(kEqual, actual, unqualified_type)),
+        graph_.add_node(kEqual, load_unqualified_type(actual, is_record), expected));
+  });
+}
+
+NodeId ObjectModel::test_truth(const State& state, const Term& term) {
+  return test_choices(state, term,
+                      [&](const Term& choice) { return loops::test_truth(graph_, choice); });
+}
+
+NodeId ObjectModel::test_identity(const State& state, const Term& left, const Term& right) {
+  const auto are_disjoint = [&](const Term& number, const Term& other) {
+    return number.is_untagged_number() && other.types == kOtherType &&
+           (!other.is_tagged() || graph_.get_constant(other.get_node()));
+  };
+  return test_choices(state, left, [&](const Term& first) {
+    return test_choices(state, right, [&](const Term& second) {
+      if (first.is_virtual() && second.is_virtual() && first != second &&
+          objects[first.index].family >= 0 && objects[second.index].family >= 0) {
+        throw Unsupported{"compares objects that it allocated on different paths"};
+      }
+      if (first.is_tagged() && second.is_virtual()) return test_identity(state, second, first);
+      if (first.is_virtual() && objects[first.index].family >= 0 && second.is_tagged()) {
+        // It may be a copy of an existing object.
+        graph_.add_check(graph_.add_not(test_type(state, second, objects[first.index].type)));
+      }
+      if (has_layout(first, kPrivateList) && second.is_tagged()) {
+        return graph_.add_and(
+            graph_.add_not(test_type(state, first, kPairType)),
+            graph_.add_with_constant(kEqual, second.get_node(), kNull.get_bits()));
+      }
+      if (first.is_virtual() || second.is_virtual()) return convert_to_mask(first == second);
+      if (are_disjoint(first, second) || are_disjoint(second, first)) return Graph::kFalseNode;
+      if (first.is_fixnum() && second.is_fixnum()) {
+        return graph_.add_node(kEqual, first.get_node(), second.get_node());
+      }
+      return graph_.add_node(kEqual, convert_to_tagged_node(graph_, first),
+                             convert_to_tagged_node(graph_, second));
+    });
+  });
+}
+
+std::optional<Term> ObjectModel::find_association(const State& state, Term& list, const Term& key,
+                                                  size_t position) {
+  for (size_t index = 0; is_virtual_pair(list) && index < kMaxVirtualListLength; ++index) {
+    const Term entry = state.get_fields(list)[0];
+    const NodeId is_match = test_identity(state, key, load_slot(state, entry, kPairType, 0));
+    graph_.add_check(index == position ? is_match : graph_.add_not(is_match));
+    if (index == position) return entry;
+    list = state.get_fields(list)[1];
+  }
+  return std::nullopt;
+}
+
+NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectType type) {
+  graph_.add_check(test_type(state, object, type));
+  if (!object.is_virtual()) {
+    const NodeId length = load_length(graph_, object.get_node());
+    return type == ObjectType::kF64Vector ? graph_.add_with_constant(kShiftRight, length, 3)
+                                          : length;
+  }
+  if (objects[object.index].layout == kChoice) {
+    throw Unsupported{"uses an object whose structure depends on a branch"};
+  }
+  const State::Fields& fields = state.get_fields(object);
+  return objects[object.index].layout == kSlots ? graph_.add_constant(fields.size())
+                                                : fields[1].get_node();
+}
+
+NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectType type,
+                                 NodeId index) {
+  if (has_layout(object, kPrivateList)) throw Unsupported{"changes a list that it builds"};
+  NodeId is_valid = test_type(state, object, type);
+  if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
+      type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
+    is_valid = graph_.add_and(
+        is_valid, graph_.add_node(kLessUnsigned, index, get_length(state, object, type)));
+  } else if (type == ObjectType::kClosure) {
+    const NodeId as_object =
+        graph_.add_with_constant(kXor, object.get_node(), Value::kClosureTag ^ Value::kObjectTag);
+    is_valid = graph_.add_and(
+        is_valid, graph_.add_node(kLessUnsigned, index, load_length(graph_, as_object)));
+  }
+  graph_.add_check(is_valid);
+  return is_valid;
+}
+
+size_t ObjectModel::get_virtual_field(NodeId index) const {
+  const std::optional<int64_t> field = graph_.get_constant(index);
+  if (!field) throw Unsupported{"indexes the result of `vector` with a variable"};
+  return *field;
+}
+
+std::optional<size_t> ObjectModel::find_promotion(const Address& address) const {
+  const auto found = std::ranges::find(promotions, address, &Promotion::address);
+  if (found == promotions.end()) return std::nullopt;
+  return found - promotions.begin();
+}
+
+Term ObjectModel::load_field(const State& state, const Term& object, ObjectType type, NodeId index,
+                             TypeSet types) {
+  const NodeId is_valid = check_access(state, object, type, index);
+  if (object.is_virtual()) {
+    const State::Fields& fields = state.get_fields(object);
+    if (objects[object.index].layout != kSlots) return load_private_element(fields, index, types);
+    return fields[get_virtual_field(index)];
+  }
+  if (const ScratchArray* array = find_scratch_array(object, type)) {
+    return load_private_element({Term::make_fixnum(array->offset), {}, {}}, index, kFloatTypes);
+  }
+  const Address address{type, object.get_node(), index};
+  if (const auto promotion = find_promotion(address); promotion && *promotion < promoted_count) {
+    return state.fields[*promotion]->front();
+  }
+  const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
+  Term content =
+      type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
+  if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
+  const Access access{address, graph_.current, load, content};
+  for (const Access& store : accesses) {
+    if (!store.is_store() || store.address != address) continue;
+    if (graph_.implies(graph_.current, store.predicate)) {
+      content = store.content;
+    } else {
+      const auto convert =
+          type == ObjectType::kF64Vector ? convert_to_float_node : convert_to_tagged_node;
+      const NodeId word =
+          graph_.add_select(graph_.get_predicate(store.predicate).mask,
+                            convert(graph_, store.content), convert(graph_, content));
+      content = access.content;
+      content.nodes[0] = word;
+    }
+  }
+  accesses.push_back(access);
+  return content;
+}
+
+Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,
+                            const Profile::Site& site) {
+  const Term content = load_slot(state, cell, type, 0, site.types);
+  if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
+  return content;
+}
+
+NodeId ObjectModel::test_unshared(NodeId object) {
+  return graph_.add_not(graph_.add_with_constant(
+      kLessUnsigned, graph_.add_with_constant(kSubtract, object, shared_space_base),
+      kSharedSpaceSize));
+}
+
+void ObjectModel::store_field(State& state, const Term& object, ObjectType type, NodeId index,
+                              Term content) {
+  const NodeId is_valid = check_access(state, object, type, index);
+  if (type == ObjectType::kF64Vector)
+    content = Term::make_float(convert_to_float_node(graph_, content));
+  if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
+    return store_private_word(
+        state.get_fields(object)[0].get_node(), index,
+        require_float(content, "fills a new vector with values other than floats"));
+  }
+  if (object.is_virtual()) {
+    if (objects[object.index].family >= 0) {
+      throw Unsupported{"changes an object that it allocated on one of several paths"};
+    }
+    return state.set_field(object.index, get_virtual_field(index), content);
+  }
+  if (const ScratchArray* array = find_scratch_array(object, type)) {
+    const NodeId number =
+        require_float(content, "stores values other than floats in a work vector");
+    if (graph_[number].opcode < kFloatAdd || graph_[number].opcode > kFloatDivide)
+      check_different(graph_, number, Value::from_bits(kFillMarker));
+    return store_private_word(array->offset, index, number);
+  }
+  const Address address{type, object.get_node(), index};
+  const NodeId is_unshared = test_unshared(address.object);
+  graph_.add_check(is_unshared);
+  if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {
+    if (graph_.is_in_inner_loop())
+      throw Unsupported{"has an inner loop that stores into existing objects"};
+    accesses.push_back({address, graph_.current, kNoNode, content});
+  } else if (const auto promotion = find_promotion(address)) {
+    promotions[*promotion].is_written = true;
+    if (*promotion < promoted_count) state.set_field(*promotion, 0, content);
+  } else {
+    require_profiled_path();
+    const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
+    promotions.push_back(
+        {address, graph_.add_and(is_valid, is_unshared),
+         type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, 0)});
+  }
+}
+
+void ObjectModel::require_profiled_path() const {
+  if (graph_.get_predicate(graph_.current).frequency == 0) {
+    throw Unsupported{"takes a path that has not been profiled"};
+  }
+}
+
+NodeId ObjectModel::draw_word(State& state, const Term& generator) {
+  constexpr int kPositionField = 2;
+  const NodeId position_index = graph_.add_constant(kPositionField);
+  const NodeId is_valid = check_access(state, generator, ObjectType::kRng, position_index);
+  NodeId words[3];
+  for (int field = 0; field <= kPositionField; ++field) {
+    words[field] = generator.is_virtual()
+                       ? state.get_fields(generator)[field].get_node()
+                       : load_word(graph_, generator.get_node(), Value::kObjectTag,
+                                   graph_.add_constant(field), is_valid);
+  }
+  NodeId& position = words[kPositionField];
+  const Address address{ObjectType::kRng, generator.get_node(), position_index};
+  const auto increment = [&](NodeId count) {
+    return Term::make_fixnum(graph_.add_with_constant(kAdd, count, 1));
+  };
+  if (generator.is_virtual()) {
+    store_field(state, generator, ObjectType::kRng, position_index, increment(position));
+  } else if (!graph_.is_invariant(address.object)) {
+    throw Unsupported{"draws from a different existing generator in each iteration"};
+  } else if (const auto promotion = find_promotion(address); !promotion) {
+    require_profiled_path();
+    promotions.push_back({address, graph_.add_and(is_valid, test_unshared(address.object)),
+                          Term::make_fixnum(position)});
+  } else if (*promotion < promoted_count) {
+    promotions[*promotion].is_written = true;
+    const NodeId draw_count = state.fields[*promotion]->front().get_node();
+    position = graph_.add_node(kAdd, promotions[*promotion].first_position, draw_count);
+    state.set_field(*promotion, 0, increment(draw_count));
+  }
+  // Pinned, because the position looks invariant until it has been promoted.
+  return graph_.add_pinned_node({kRandomWord, {words[0], words[1], position}});
+}
+
+int ObjectModel::find_family(int index) const {
+  while (objects[index].family >= 0 && objects[index].family != index)
+    index = objects[index].family;
+  return index;
+}
+
+void ObjectModel::record_copy(int original, int copy) {
+  const auto [older, newer] = std::minmax({find_family(original), find_family(copy)});
+  objects[older].family = objects[newer].family = older;
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,278 @@
+#include "loops/translation/path_translator.h"
+
+#include "loops/intrinsics/intrinsics.h"
+#include "loops/translation/natural_loops.h"
+#include "vm/procedure_call.h"
+
+namespace alate::loops {
+namespace {
+
+bool is_loop_head(const Frame& frame, int index) {
+  return frame.code.instructions[index].get_opcode() == Opcode::kLoop ||
+         (index == 0 && std::ranges::any_of(frame.scope.sites, &Profile::Site::is_self_call));
+}
+
+/// Whether the path from `index` is worth translating: the profile took it, or it needs none.
+bool is_viable(const Frame& frame, int index, int branch_count = 6) {
+  for (;; ++index) {
+    if (frame.allowed && !(*frame.allowed)[index]) return frame.translates_exits;
+    if (frame.scope.sites[index].count > 0) return true;
+    const Instruction instruction = frame.code.instructions[index];
+    switch (instruction.get_opcode()) {
+      case Opcode::kReturn:
+        return true;
+      case Opcode::kJump:
+        index += static_cast<int>(instruction.get_c());
+        break;
+      case Opcode::kJumpIfFalse:
+      case Opcode::kJumpIfTrue:
+        if (branch_count > 0 &&
+            is_viable(frame, get_jump_target(frame.code, index), --branch_count))
+          return true;
+        break;
+      case Opcode::kCallBuiltin: {
+        const Builtin& builtin =
+            get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()));
+        if (!find_intrinsic(builtin) || builtin.effect == BuiltinEffect::kAllocatesArray ||
+            builtin.effect == BuiltinEffect::kReadsSequences)
+          return false;
+        break;
+      }
+      case Opcode::kLoop:
+      case Opcode::kCall:
+        return false;
+      default:
+        if (!can_fall_through(instruction.get_opcode())) return false;
+    }
+  }
+}
+
+Edges make_edge(int target, State state) {
+  Edges edges;
+  edges[target].push_back(std::move(state));
+  return edges;
+}
+
+Edges make_return(State state, Term result) {
+  state.registers = {result};
+  return make_edge(kReturnTarget, std::move(state));
+}
+
+}  // namespace
+
+void clear_dead_registers(const Frame& frame, int index, State& state) {
+  for (size_t number = 0; number < state.registers.size(); ++number) {
+    if (!frame.code.is_register_live(index, number)) state.registers[number] = {};
+  }
+}
+
+void append_edges(Edges& edges, Edges&& added) {
+  for (auto& [target, states] : added) std::ranges::move(states, std::back_inserter(edges[target]));
+}
+
+std::vector<int> list_written_registers(const Frame& frame, const Region& region) {
+  std::vector<int> registers;
+  for (size_t index = region.start; index < region.members->size(); ++index) {
+    const Instruction instruction = frame.code.instructions[index];
+    if (!(*region.members)[index] || frame.scope.sites[index].count == 0 ||
+        get_opcode_info(instruction.get_opcode()).operands[0] != Operand::kWrite ||
+        !frame.code.is_register_live(region.start, instruction.get_a())) {
+      continue;
+    }
+    registers.push_back(instruction.get_a());
+  }
+  return registers;
+}
+
+void PathTranslator::require_complete_translation() const {
+  if (!obstacle_.empty()) throw Unsupported{obstacle_};
+}
+
+double PathTranslator::get_frequency(const Frame& frame, int index) const {
+  return static_cast<double>(frame.scope.sites[index].count) /
+         static_cast<double>(iteration_count_);
+}
+
+/// Calls `translate`, and leaves the lanes of `predicate` to the scalar tier if that fails.
+void PathTranslator::translate_or_fail(PredicateId predicate, const auto& translate) {
+  try {
+    graph_.current = predicate;
+    translate();
+  } catch (Unsupported& unsupported) {
+    if (obstacle_.empty() && graph_.get_predicate(predicate).frequency > 0) {
+      obstacle_ = std::move(unsupported.reason);
+    }
+    graph_.fail_predicate(predicate);
+  }
+}
+
+Edges PathTranslator::translate_region(const Frame& frame, const Region& region, State entry) {
+  Edges exits;
+  Edges pending;
+  pending[region.start].push_back(std::move(entry));
+  while (!pending.empty()) {
+    auto edges = pending.extract(pending.begin());
+    const int index = edges.key();
+    State state = merge_paths(frame, index, std::move(edges.mapped()));
+    const int end = pending.empty() ? INT32_MAX : pending.begin()->first;
+    Edges successors;
+    translate_or_fail(state.predicate, [&] {
+      successors = is_loop_head(frame, index) && (!region.members || index != region.start)
+                       ? translate_inner_loop(frame, index, state)
+                       : translate_block(frame, index, end, std::move(state));
+    });
+    for (auto& [target, states] : successors) {
+      const bool is_inside = region.members ? target > region.start && (*region.members)[target]
+                                            : target != kReturnTarget;
+      for (State& successor : states) {
+        if (target != kReturnTarget) clear_dead_registers(frame, target, successor);
+        (is_inside ? pending : exits)[target].push_back(std::move(successor));
+      }
+    }
+  }
+  return exits;
+}
+
+Edges PathTranslator::translate_branch(const Frame& frame, State state, NodeId condition,
+                                       int if_true, int if_false) {
+  const auto is_pruned = [&](int target) {
+    // Only the count of the next instruction excludes other paths.
+    const int next = std::min(if_true, if_false);
+    const double frequency = target == next ? get_frequency(frame, next)
+                                            : graph_.get_predicate(state.predicate).frequency -
+                                                  get_frequency(frame, next);
+    return !is_viable(frame, target) || (is_viable(frame, if_true + if_false - target) &&
+                                         is_negligible_branch(condition, frequency));
+  };
+  if (condition == Graph::kTrueNode || (condition != Graph::kFalseNode && is_pruned(if_false))) {
+    graph_.add_check(condition);
+    return make_edge(if_true, std::move(state));
+  }
+  if (condition == Graph::kFalseNode || is_pruned(if_true)) {
+    graph_.add_check(graph_.add_not(condition));
+    return make_edge(if_false, std::move(state));
+  }
+  const Graph::Branch branches[] = {{condition, get_frequency(frame, if_true)},
+                                    {graph_.add_not(condition), get_frequency(frame, if_false)}};
+  state.predicate = graph_.split_predicate(branches);
+  Edges edges = make_edge(if_true, state);
+  ++state.predicate;
+  edges[if_false].push_back(std::move(state));
+  return edges;
+}
+
+/// Translates from `index` to the next transfer of control, loop head or `end`.
+Edges PathTranslator::translate_block(const Frame& frame, int index, int end, State state) {
+  do {
+    begin_instruction(frame, index, state);
+    const Instruction instruction = frame.code.instructions[index];
+    const Profile::Site& site = frame.scope.sites[index];
+    const int target = get_jump_target(frame.code, index++);
+    const auto get_a = [&] { return state.registers[instruction.get_a()]; };
+    const auto test_a = [&] { return model_.test_truth(state, get_a()); };
+    switch (instruction.get_opcode()) {
+      case Opcode::kLoop:
+        break;
+      case Opcode::kJump:
+        return make_edge(target, std::move(state));
+      case Opcode::kJumpIfFalse:
+        return translate_branch(frame, state, test_a(), index, target);
+      case Opcode::kJumpIfTrue:
+        return translate_branch(frame, state, test_a(), target, index);
+      case Opcode::kReturn:
+        return make_return(state, get_a());
+      case Opcode::kTailCall:
+      case Opcode::kTailApply:
+        return translate_tail_call(site, instruction, std::move(state));
+      default: {
+        const Term result =
+            instruction.get_opcode() == Opcode::kCall
+                ? translate_call(
+                      frame, index - 1, state,
+                      read_registers(state, instruction.get_b(), instruction.get_c() + 1))
+                : instructions_.translate_instruction(frame.scope, site, instruction, state);
+        if (get_opcode_info(instruction.get_opcode()).operands[0] == Operand::kWrite) {
+          state.registers[instruction.get_a()] = untag_if_monomorphic(result);
+        }
+      }
+    }
+  } while (index != end && !is_loop_head(frame, index));
+  return make_edge(index, std::move(state));
+}
+
+/// Untagging at the definition shares the work between the branches and loops that use it.
+Term PathTranslator::untag_if_monomorphic(const Term& term) {
+  const bool is_monomorphic = term.types == kFixnumType || term.types == kImmediateFloatType;
+  return term.is_tagged() && is_monomorphic && !graph_.is_invariant(term.get_node())
+             ? untag_number(graph_, term)
+             : term;
+}
+
+// Calls. `operands` are the procedure and its arguments.
+
+Edges PathTranslator::translate_tail_call(const Profile::Site& site, Instruction instruction,
+                                          State state) {
+  std::vector<Term> operands;
+  if (instruction.get_opcode() == Opcode::kTailCall) {
+    operands = read_registers(state, instruction.get_b(), instruction.get_c() + 1);
+  } else {
+    operands = PrivateLists(graph_, model_)
+                   .spread_list(state, state.registers[instruction.get_b()], site.last_length,
+                                site.argument_types);
+    operands.insert(operands.begin(), state.registers[instruction.get_a()]);
+  }
+  if (site.is_self_call) {
+    graph_.add_check(model_.test_identity(state, operands[0], state.registers[0]));
+    std::copy(operands.begin() + 1, operands.end(), state.registers.begin() + 1);
+    return make_edge(0, std::move(state));
+  }
+  const Term result = inline_callees(site, state, operands);
+  return make_return(std::move(state), result);
+}
+
+/// Returns the paths that return from `callee`.
+Edges PathTranslator::inline_callee(const Profile::Site& site, const Profile::Callee& callee,
+                                    State state, std::vector<Term> operands) {
+  if (callee.code == nullptr) {
+    if (operands.size() != 1) throw Unsupported{"raises an error"};
+    const Term result = instructions_.read_parameter(site, state, operands[0]);
+    return make_return(std::move(state), result);
+  }
+  if (callee.code->builtin != nullptr) {
+    const Term result = instructions_.call_builtin(site, state, *callee.code->builtin,
+                                                   std::span(operands).subspan(1));
+    return make_return(std::move(state), result);
+  }
+  instructions_.bind_arguments(callee, state, std::move(operands));
+  return translate_region(make_frame(callee.scope_index), {}, std::move(state));
+}
+
+Term PathTranslator::inline_callees(const Profile::Site& site, State& state,
+                                    const std::vector<Term>& operands) {
+  std::vector<Term> registers = std::exchange(state.registers, {});
+  Edges returns;
+  for (const Profile::Callee& callee : site.callees) {
+    graph_.current = state.predicate;
+    const NodeId is_callee = instructions_.test_callee(state, operands[0], callee);
+    const bool is_last = is_callee == Graph::kTrueNode || &callee == &site.callees.back();
+    if (is_callee == Graph::kFalseNode && !is_last) continue;
+    State entry = state;
+    if (!is_last) {
+      const double frequency = graph_.get_predicate(state.predicate).frequency / 2;
+      const Graph::Branch branches[] = {{is_callee, frequency},
+                                        {graph_.add_not(is_callee), frequency}};
+      entry.predicate = graph_.split_predicate(branches);
+      state.predicate = entry.predicate + 1;
+    }
+    translate_or_fail(entry.predicate, [&] {
+      if (is_last) graph_.add_check(is_callee);
+      append_edges(returns, inline_callee(site, callee, std::move(entry), operands));
+    });
+    if (is_last) break;
+  }
+  if (returns.empty()) throw Unsupported{"makes a call that has not been profiled"};
+  state = merge_states(std::move(returns[kReturnTarget]));
+  return std::exchange(state.registers, std::move(registers))[0];
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+
+#include "loops/translation/instruction_translator.h"
+#include "loops/translation/private_lists.h"
+
+namespace alate::loops {
+
+/// The target of a return. The only register of its state is the result.
+constexpr int kReturnTarget = -1;
+
+/// The paths that are waiting at each instruction.
+using Edges = std::map<int, std::vector<State>>;
+
+struct Frame {
+  int scope_index;
+  const Profile::Scope& scope;
+  const Code& code;
+  /// In the outermost frame, the instructions of the loop.
+  const std::vector<bool>* allowed = nullptr;
+  bool translates_exits = false;  ///< The branches that leave `allowed` are no checks.
+};
+
+/// A whole frame, or one pass of the loop that has `members`.
+struct Region {
+  int start = 0;
+  const std::vector<bool>* members = nullptr;
+};
+
+/// Abstract interpretation of bytecode. It translates both sides of a branch and inlines calls. A
+/// subclass translates the loops.
+class PathTranslator {
+ protected:
+  /// Frequencies are relative to `iteration_count`.
+  PathTranslator(const Profile& profile, uint64_t iteration_count, Graph& graph, ObjectModel& model)
+      : profile_(profile),
+        graph_(graph),
+        model_(model),
+        merger_(graph, model),
+        instructions_(profile, graph, model),
+        iteration_count_(iteration_count) {}
+  ~PathTranslator() = default;
+
+  /// Returns the paths that leave the loop.
+  virtual Edges translate_inner_loop(const Frame& frame, int head, const State& entry) = 0;
+  virtual State merge_states(std::vector<State> states) {
+    return merger_.merge_states(std::move(states));
+  }
+  /// As merge_states, for paths that have reached instruction `index`.
+  virtual State merge_paths(const Frame& /*frame*/, int /*index*/, std::vector<State> states) {
+    return merge_states(std::move(states));
+  }
+  /// Whether a branch on `condition` that a path takes `frequency` times should be a check.
+  virtual bool is_negligible_branch(NodeId /*condition*/, double /*frequency*/) const {
+    return false;
+  }
+  /// Precedes the translation of instruction `index`.
+  virtual void begin_instruction(const Frame& /*frame*/, int /*index*/, const State& /*state*/) {}
+  /// For the kCall at `index`. `operands` are the procedure and its arguments.
+  virtual Term translate_call(const Frame& frame, int index, State& state,
+                              const std::vector<Term>& operands) {
+    return inline_callees(frame.scope.sites[index], state, operands);
+  }
+
+  Frame make_frame(int scope_index) const {
+    const Profile::Scope& scope = profile_.scopes[scope_index];
+    return {scope_index, scope, *scope.code};
+  }
+  /// Returns the paths that leave `region`, including its back edges.
+  Edges translate_region(const Frame& frame, const Region& region, State entry);
+  double get_frequency(const Frame& frame, int index) const;
+  /// Throws Unsupported unless the translation covers every profiled path exactly.
+  void require_complete_translation() const;
+
+  const Profile& profile_;
+  Graph& graph_;
+  ObjectModel& model_;
+  Merger merger_;
+  InstructionTranslator instructions_;
+  std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
+
+ private:
+  void translate_or_fail(PredicateId predicate, const auto& translate);
+  Edges translate_branch(const Frame& frame, State state, NodeId condition, int if_true,
+                         int if_false);
+  Edges translate_block(const Frame& frame, int index, int end, State state);
+  Edges translate_tail_call(const Profile::Site& site, Instruction instruction, State state);
+  Edges inline_callee(const Profile::Site& site, const Profile::Callee& callee, State state,
+                      std::vector<Term> operands);
+  Term inline_callees(const Profile::Site& site, State& state, const std::vector<Term>& operands);
+  Term untag_if_monomorphic(const Term& term);
+
+  const uint64_t iteration_count_;
+};
+
+void clear_dead_registers(const Frame& frame, int index, State& state);
+void append_edges(Edges& edges, Edges&& added);
+/// The registers that are live at the head of the loop `region`, and that the profile wrote in it.
+std::vector<int> list_written_registers(const Frame& frame, const Region& region);
+
+}  // namespace alate::loops

@@ -1,0 +1,336 @@
+#include "loops/translation/private_lists.h"
+
+#include <algorithm>
+
+#include "bytecode/builtin.h"
+#include "loops/intrinsics/callbacks.h"
+
+namespace alate::loops {
+namespace {
+
+using enum simd::Opcode;
+using Layout = VirtualObject::Layout;
+
+[[noreturn]] void throw_irregular_list() {
+  throw Unsupported{"has an inner loop that builds a list of differing elements"};
+}
+
+int count_words(const ElementPart& part) {
+  if (part.representation == Representation::kVirtual) return 0;
+  if (part.representation != Representation::kNumber) return 1;
+  return (part.types & kRatioType) != 0 ? 3 : 2;
+}
+
+int64_t count_words(const ElementStructure& structure) {
+  int64_t count = 0;
+  for (const ElementPart& part : structure) count += count_words(part);
+  return count;
+}
+
+}  // namespace
+
+PrivateLists::View PrivateLists::get_view(const State& state, const Term& list) {
+  const State::Fields& fields = state.get_fields(list);
+  return {fields[0].get_node(), fields[1].get_node(), fields[2].get_node(), fields[3].get_node(),
+          fields[4].get_node()};
+}
+
+Term PrivateLists::make_view(State& state, const Term& source, const View& view) {
+  return model_.make_object(
+      state, model_.objects[source.index],
+      {Term::make_fixnum(view.buffer), Term::make_fixnum(view.length),
+       Term::make_fixnum(view.first), Term::make_fixnum(view.step), Term::make_fixnum(view.last)});
+}
+
+NodeId PrivateLists::locate_element(const View& view, NodeId index) {
+  return graph_.add_node(kAdd, view.first, graph_.add_node(kMultiply, view.step, index));
+}
+
+ElementStructure PrivateLists::get_structure(const State& state, const Term& element) const {
+  ElementStructure structure;
+  for (std::vector<Term> pending = {element}; !pending.empty();) {
+    const Term term = pending.back();
+    pending.pop_back();
+    require_inspectable(term);
+    structure.push_back({term.representation, term.types});
+    if (!term.is_virtual()) continue;
+    if (!model_.has_layout(term, Layout::kSlots) || structure.size() > kMaxVirtualListLength)
+      throw_irregular_list();
+    structure.back().type = model_.objects[term.index].type;
+    structure.back().field_count = state.get_fields(term).size();
+    std::ranges::reverse_copy(state.get_fields(term), std::back_inserter(pending));
+  }
+  return structure;
+}
+
+std::optional<ElementStructure> PrivateLists::find_pushed_structure(const State& state,
+                                                                    const Term& list,
+                                                                    const Term& tail) const {
+  if (list == tail || !list.is_virtual()) return std::nullopt;
+  const State::Fields& fields = state.get_fields(list);
+  if (model_.has_layout(list, Layout::kChoice)) {
+    const auto structure = find_pushed_structure(state, fields[1], tail);
+    return structure ? structure : find_pushed_structure(state, fields[2], tail);
+  }
+  if (!model_.is_virtual_pair(list) || fields[1] != tail) return std::nullopt;
+  return get_structure(state, fields[0]);
+}
+
+Term PrivateLists::make_list(State& state, ElementStructure structure, int64_t capacity) {
+  const int64_t size = count_words(structure);
+  const NodeId buffer = model_.allocate_private_words(graph_.add_constant(capacity * size));
+  const Term list = model_.make_object(
+      state,
+      {.layout = Layout::kPrivateList, .structure = std::move(structure), .capacity = capacity},
+      {});
+  model_.record_copy(list.index, list.index);
+  return make_view(state, list,
+                   {buffer, Graph::kFalseNode, graph_.add_with_constant(kSubtract, buffer, size),
+                    graph_.add_constant(-size), buffer});
+}
+
+Shape PrivateLists::make_growing_shape(State& state, const Term& list) {
+  View longer = get_view(state, list);
+  longer.length = longer.first = kNoNode;
+  Shape shape(list);
+  Merger(graph_, model_).widen_shape(shape, state, state, make_view(state, list, longer));
+  return shape;
+}
+
+void PrivateLists::flatten_element(const State& state, const Term& element,
+                                   const ElementPart*& part, std::vector<NodeId>& nodes) {
+  const ElementPart& expected = *part++;
+  if (expected.representation != Representation::kVirtual) {
+    const ElementPart actual{element.representation, element.types};
+    if (actual.representation != expected.representation ||
+        count_words(actual) != count_words(expected))
+      throw_irregular_list();
+    nodes.insert(nodes.end(), element.nodes.begin(), element.nodes.begin() + count_words(expected));
+    return;
+  }
+  if (!model_.has_layout(element, Layout::kSlots) ||
+      model_.objects[element.index].type != expected.type ||
+      state.get_fields(element).size() != expected.field_count) {
+    throw_irregular_list();
+  }
+  model_.record_list_element(element.index);
+  for (const Term& field : state.get_fields(element)) flatten_element(state, field, part, nodes);
+}
+
+void PrivateLists::store_element(const State& state, const Term& list, NodeId offset,
+                                 const Term& element) {
+  std::vector<NodeId> nodes;
+  const ElementPart* part = model_.objects[list.index].structure.data();
+  flatten_element(state, element, part, nodes);
+  for (size_t index = 0; index < nodes.size(); ++index)
+    model_.store_private_word(offset, graph_.add_constant(index), nodes[index]);
+}
+
+NodeId PrivateLists::store_pushed_elements(const State& state, const Term& list, const Term& tail) {
+  const View view = get_view(state, tail);
+  if (list == tail) return view.length;
+  if (model_.has_layout(list, Layout::kChoice)) {
+    const State::Fields& fields = state.get_fields(list);
+    const PredicateId parent = graph_.current;
+    const double frequency = graph_.get_predicate(parent).frequency;
+    const Graph::Branch branches[] = {{fields[0].get_node(), frequency},
+                                      {graph_.add_not(fields[0].get_node()), frequency}};
+    const PredicateId first = graph_.split_predicate(branches);
+    NodeId lengths[2];
+    for (int index = 0; index < 2; ++index) {
+      graph_.current = first + index;
+      lengths[index] = store_pushed_elements(state, fields[1 + index], tail);
+    }
+    graph_.current = parent;
+    return graph_.add_select(fields[0].get_node(), lengths[0], lengths[1]);
+  }
+  if (!model_.is_virtual_pair(list) || state.get_fields(list)[1] != tail) throw_irregular_list();
+  graph_.add_check(
+      graph_.add_with_constant(kLess, view.length, model_.objects[tail.index].capacity));
+  store_element(state, tail, graph_.add_node(kSubtract, view.first, view.step),
+                state.get_fields(list)[0]);
+  return graph_.add_with_constant(kAdd, view.length, 1);
+}
+
+Term PrivateLists::push_elements(State& state, const Term& list, const Term& tail) {
+  View view = get_view(state, tail);
+  view.length = store_pushed_elements(state, list, tail);
+  const int64_t size = count_words(model_.objects[tail.index].structure);
+  view.first = graph_.add_node(kAdd, graph_.add_with_constant(kMultiply, view.length, size),
+                               graph_.add_with_constant(kSubtract, view.buffer, size));
+  return make_view(state, tail, view);
+}
+
+Term PrivateLists::tabulate_list(State& state, NodeId count, const Profile::Site& site,
+                                 const std::function<Term(NodeId)>& get_element) {
+  graph_.add_check(graph_.add_with_constant(kLessUnsigned, count, site.max_length + 1));
+  Term list;
+  View view{};
+  model_.add_element_loop(count, site.last_length, [&](NodeId index) {
+    const Term element = get_element(index);
+    list = make_list(state, get_structure(state, element), site.max_length);
+    const NodeId buffer = get_view(state, list).buffer;
+    view = {buffer, count, buffer,
+            graph_.add_constant(count_words(model_.objects[list.index].structure))};
+    store_element(state, list, locate_element(view, index), element);
+  });
+  view.last = locate_element(view, graph_.add_with_constant(kSubtract, count, 1));
+  return make_view(state, list, view);
+}
+
+Term PrivateLists::copy_part(State& state, const Term& term, const ElementPart*& part) {
+  const ElementPart& own = *part++;
+  if (own.representation != Representation::kVirtual) {
+    Shape shape(term);
+    shape.is_variable = true;
+    shape.representation = own.representation;
+    shape.types = own.types;
+    Term source = term;
+    if (source.is_tagged()) source.types = own.types;
+    if (source.is_tagged() && own.representation == Representation::kBoolean) {
+      source = Term::make_boolean(test_truth(graph_, source));
+      graph_.add_check(model_.test_identity(state, source, term));
+    }
+    if ((source.types & ~own.types) != 0 || !source.has_nodes()) throw_irregular_list();
+    Merger merger(graph_, model_);
+    std::vector<NodeId> nodes;
+    merger.flatten_term(shape, State{graph_.current}, source, nodes);
+    const NodeId* first_node = nodes.data();
+    return merger.build_term(shape, state, first_node);
+  }
+  if (own.type == ObjectType::kRecord || own.type == ObjectType::kVector) {
+    graph_.add_check(graph_.add_with_constant(kEqual, model_.get_length(state, term, own.type),
+                                              own.field_count));
+  } else if (own.type != kPairType) {
+    throw_irregular_list();
+  }
+  State::Fields fields;
+  for (size_t index = 0; index < own.field_count; ++index) {
+    fields.push_back(copy_part(state, model_.load_slot(state, term, own.type, index), part));
+  }
+  const Term copy =
+      model_.make_object(state, {.type = own.type, .is_heap_copy = true}, std::move(fields));
+  model_.record_copy(term.is_virtual() ? term.index : copy.index, copy.index);
+  model_.copied_types.push_back(own.type);
+  return copy;
+}
+
+Term PrivateLists::copy_object(State& state, const Term& term, const ElementStructure& structure) {
+  const ElementPart* part = structure.data();
+  return copy_part(state, term, part);
+}
+
+Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
+                                     const ElementStructure& structure, int64_t capacity) {
+  const Term result = make_list(state, structure, capacity);
+  model_.objects[result.index].is_heap_copy = true;
+  model_.has_list_search = true;
+  const NodeId buffer = get_view(state, result).buffer;
+  View view{buffer, Graph::kFalseNode, buffer, graph_.add_constant(count_words(structure))};
+  // Each returns the index of the first new element, or stores one.
+  const auto extend_result = [&](NodeId count) {
+    const NodeId first = std::exchange(view.length, graph_.add_node(kAdd, view.length, count));
+    graph_.add_check(graph_.add_with_constant(kLessUnsigned, view.length, capacity + 1));
+    return first;
+  };
+  const auto store_copy = [&](NodeId index, const Term& element) {
+    store_element(state, result, locate_element(view, index),
+                  copy_object(state, element, structure));
+  };
+  for (Term list : lists) {
+    for (; model_.is_virtual_pair(list); list = state.get_fields(list)[1]) {
+      model_.record_copy(list.index, result.index);
+      store_copy(extend_result(graph_.add_constant(1)), Term(state.get_fields(list)[0]));
+    }
+    if (model_.has_layout(list, Layout::kPrivateList)) {
+      const NodeId count = get_view(state, list).length;
+      const NodeId first = extend_result(count);
+      model_.add_element_loop(count, capacity / 4, [&](NodeId index) {
+        store_copy(graph_.add_node(kAdd, first, index), load_element(state, list, index));
+      });
+    } else if (list != make_constant_term(graph_, kNull)) {
+      NodeId cursor = convert_to_tagged_node(graph_, list);
+      const NodeId count = convert_to_fixnum_node(
+          graph_,
+          add_callback(graph_, callbacks::kCallUnaryBuiltin, kFixnumType, cursor, cursor,
+                       graph_.add_constant(reinterpret_cast<int64_t>(find_builtin("length")))));
+      const NodeId first = extend_result(count);
+      model_.add_element_loop(count, 1, {&cursor, 1}, [&](NodeId index) {
+        const Term pair = Term::make_tagged(cursor, kOtherType);
+        store_copy(graph_.add_node(kAdd, first, index),
+                   model_.load_slot(state, pair, kPairType, 0));
+        cursor = convert_to_tagged_node(graph_, model_.load_slot(state, pair, kPairType, 1));
+      });
+    }
+  }
+  view.last = locate_element(view, graph_.add_with_constant(kSubtract, view.length, 1));
+  return make_view(state, result, view);
+}
+
+std::vector<Term> PrivateLists::spread_list(State& state, Term list, size_t count,
+                                            std::span<const TypeSet> types) {
+  const Term empty_list = make_constant_term(graph_, kNull);
+  std::vector<Term> elements;
+  while (elements.size() < (model_.is_virtual_pair(list) ? kMaxVirtualListLength : count) &&
+         list != empty_list) {
+    if (model_.has_layout(list, Layout::kPrivateList)) {
+      elements.push_back(load_element(state, list, Graph::kFalseNode));
+      list = drop_elements(state, list, graph_.add_constant(1));
+    } else {
+      elements.push_back(model_.load_slot(
+          state, list, kPairType, 0, elements.size() < types.size() ? types[elements.size()] : 0));
+      list = model_.load_slot(state, list, kPairType, 1);
+    }
+  }
+  graph_.add_check(model_.test_identity(state, list, empty_list));
+  return elements;
+}
+
+Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*& part,
+                                 int64_t& word_index) {
+  const ElementPart& own = *part++;
+  if (own.representation == Representation::kVirtual) {
+    State::Fields fields(own.field_count);
+    for (Term& field : fields) field = build_element(state, offset, part, word_index);
+    const Term object = model_.make_object(state, own.type, std::move(fields));
+    model_.record_list_element(object.index);
+    model_.objects[object.index].is_heap_copy = true;  // As it may be.
+    return object;
+  }
+  Term term{own.representation, own.types};
+  if (own.representation == Representation::kNumber) term.nodes[2] = graph_.add_float(1);
+  for (int index = 0; index < count_words(own); ++index) {
+    term.nodes[index] = graph_.add_pinned_node(
+        {kLoadPrivate, {graph_.add_with_constant(kAdd, offset, word_index++), kNoNode, kNoNode}});
+  }
+  // In the other lanes the word is arbitrary, and so must not be taken for a pointer.
+  if (term.is_tagged())
+    term.nodes[0] = graph_.add_and(term.get_node(), graph_.get_predicate(graph_.current).mask);
+  return term;
+}
+
+Term PrivateLists::load_element(State& state, const Term& list, NodeId index) {
+  const View view = get_view(state, list);
+  graph_.add_check(graph_.add_node(kLessUnsigned, index, view.length));
+  const ElementStructure structure = model_.objects[list.index].structure;
+  const ElementPart* part = structure.data();
+  int64_t word_index = 0;
+  return build_element(state, locate_element(view, index), part, word_index);
+}
+
+Term PrivateLists::drop_elements(State& state, const Term& list, NodeId count) {
+  const View view = get_view(state, list);
+  graph_.add_check(graph_.add_not(graph_.add_node(kLessUnsigned, view.length, count)));
+  return make_view(state, list,
+                   {view.buffer, graph_.add_node(kSubtract, view.length, count),
+                    locate_element(view, count), view.step, view.last});
+}
+
+Term PrivateLists::reverse_list(State& state, const Term& list) {
+  const View view = get_view(state, list);
+  return make_view(state, list,
+                   {view.buffer, view.length, view.last,
+                    graph_.add_node(kSubtract, Graph::kFalseNode, view.step), view.first});
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,319 @@
+// A loop is translated repeatedly, until the shapes of its variables stop changing.
+#include "loops/translation/translator.h"
+
+#include "loops/translation/linear_sum.h"
+#include "loops/translation/loop_variables.h"
+#include "loops/translation/natural_loops.h"
+#include "loops/translation/path_translator.h"
+
+namespace alate::loops {
+namespace {
+
+class Translator final : PathTranslator {
+ public:
+  Translator(const Profile& profile, uint64_t iteration_count, const RegisterSource& make_registers,
+             Translation& translation)
+      : PathTranslator(profile, iteration_count, translation.graph, translation.model),
+        translation_(translation),
+        make_registers_(make_registers) {}
+
+  void translate_outer_loop(int scope_index, int head) {
+    Frame frame = make_frame(scope_index);
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    frame.allowed = &members;
+    const Region region{head, &members};
+    LoopVariables variables = predict_variables(frame, region, make_initial_state());
+    int attempt_count = 0;
+    for (bool has_changed = true; has_changed;) {
+      if (++attempt_count > 2 * kMaxAttemptCount)
+        throw Unsupported{"has variables whose structure keeps changing"};
+      State entry = make_initial_state();
+      const size_t scratch_count = model_.scratch_arrays.size();
+      variables.convert_initial_values(entry);
+      std::vector<NodeId> phis;
+      State header = variables.add_phis(entry, variables.flatten_variables(entry), phis);
+      Edges exits = translate_region(frame, region, header);
+      if (model_.scratch_arrays.size() != scratch_count) {
+        model_.promotions.resize(model_.promoted_count);
+        continue;
+      }
+      if (!exits.contains(head)) throw Unsupported{obstacle_};
+      const State& last = translation_.final_state = merger_.merge_states(std::move(exits[head]));
+      exits.erase(head);
+      fail_paths(exits);
+
+      has_changed = update_promotions();
+      if (has_changed) {
+        variables.forget_objects();
+        continue;
+      }
+      for (const Variable variable : find_changed_variables(header, last)) {
+        has_changed |=
+            !is_counter(variable) && variables.revise_outer_variable(variable, entry, header, last);
+      }
+      if (has_changed) continue;
+      require_complete_translation();
+      if (model_.get_iteration_field(last, ObjectModel::kParameters) != Term{})
+        throw Unsupported{"continues inside a parameterize"};
+      require_unchanged_originals();
+      variables.close_phis(last, phis);
+      translation_.pass_count = get_pass_counter().read_term(last).get_node();
+      for (const auto& [site, frequency] : loop_frequencies_)
+        translation_.profiled_pass_count += frequency;
+      translation_.variables = variables.list_variables(entry, last);
+    }
+  }
+
+ private:
+  // The outer loop.
+
+  /// Also forgets the previous attempt.
+  State make_initial_state() {
+    restore_checkpoint({.private_word_count = Graph::kFalseNode});
+
+    graph_.current = Graph::kEachIteration;
+    model_.objects.clear();
+    model_.copied_types.clear();
+    model_.promoted_count = model_.promotions.size();
+    State state;
+    for (Promotion& promotion : model_.promotions) {
+      promotion.is_written = false;
+      graph_.add_check(promotion.is_writable);
+      const bool is_generator = promotion.address.type == ObjectType::kRng;
+      if (is_generator) promotion.first_position = graph_.add_phi(promotion.initial.get_node());
+      model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
+    }
+    model_.make_object(state, ObjectType::kBox, State::Fields(ObjectModel::kIterationFieldCount));
+    make_registers_(state);
+    model_.initialize_scratch_arrays(state);
+    return state;
+  }
+
+  /// Whether `variable` starts at 0 in each iteration: a count of draws, log words or passes.
+  bool is_counter(Variable variable) const {
+    if (variable.owner == kRegisterOwner || std::cmp_greater(variable.owner, model_.promoted_count))
+      return false;
+    return std::cmp_equal(variable.owner, model_.promoted_count) ||
+           model_.promotions[variable.owner].address.type == ObjectType::kRng;
+  }
+
+  void require_unchanged_originals() const {
+    const auto is_copied = [&](const Address& address) {
+      return std::ranges::count(model_.copied_types, address.type) > 0;
+    };
+    if (std::ranges::any_of(model_.promotions, is_copied, &Promotion::address) ||
+        std::ranges::any_of(model_.accesses, [&](const Access& access) {
+          return access.is_store() && is_copied(access.address);
+        })) {
+      throw Unsupported{"both passes on and changes objects of one type"};
+    }
+  }
+
+  /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
+  bool update_promotions() {
+    std::vector<Promotion>& promotions = model_.promotions;
+    const bool has_new_promotions = promotions.size() > model_.promoted_count;
+    for (Promotion& promotion : std::span(promotions).subspan(model_.promoted_count)) {
+      for (const Access& access : model_.accesses) {
+        if (access.address == promotion.address) promotion.initial.types |= access.content.types;
+      }
+      if (promotion.initial.types == 0) promotion.initial.types = kOtherType;
+    }
+    return std::erase_if(promotions, std::not_fn(&Promotion::is_written)) > 0 || has_new_promotions;
+  }
+
+  bool is_negligible_branch(NodeId condition, double frequency) const override {
+    constexpr double kMaxFrequency = 1.0 / 16;
+    if (!translation_.excludes_boundaries || graph_.current != Graph::kEachIteration ||
+        frequency > kMaxFrequency)
+      return false;
+    const NodeId negated = graph_.get_negated_operand(condition);
+    const Node& test = graph_[negated == kNoNode ? condition : negated];
+    const auto is_index = [&](const auto& term) {
+      return graph_.is_invariant(term.first) || graph_[term.first].opcode == Operation::kPhi;
+    };
+    return (test.opcode == Operation::kEqual || test.opcode == Operation::kLess) &&
+           std::ranges::all_of(LinearSum(graph_, test.operands[0], test.operands[1]).terms,
+                               is_index);
+  }
+
+  // Loops in general.
+
+  struct Checkpoint {
+    size_t root_count = 0;
+    size_t access_count = 0;
+    NodeId private_word_count = Graph::kFalseNode;
+    size_t array_count = 0;
+    std::string obstacle;
+  };
+
+  Checkpoint make_checkpoint() const {
+    return {graph_.roots.size(), model_.accesses.size(), model_.private_word_count,
+            model_.carried_array_offsets.size(), obstacle_};
+  }
+
+  void restore_checkpoint(const Checkpoint& checkpoint) {
+    graph_.roots.resize(checkpoint.root_count);
+    model_.accesses.resize(checkpoint.access_count);
+    model_.private_word_count = checkpoint.private_word_count;
+    model_.carried_array_offsets.resize(checkpoint.array_count);
+    obstacle_ = checkpoint.obstacle;
+  }
+
+  /// Saves an attempt, by assuming that each register that the profile wrote is a loop variable.
+  LoopVariables predict_variables(const Frame& frame, const Region& region, const State& entry) {
+    LoopVariables variables(graph_, model_, frame.scope.sites[region.start]);
+    for (const int index : list_written_registers(frame, region))
+      variables.assume_variable({kRegisterOwner, index}, entry);
+    return variables;
+  }
+
+  // Inner loops.
+
+  Variable get_pass_counter() const {
+    return {static_cast<int>(model_.promoted_count), ObjectModel::kPassCount};
+  }
+
+  void count_passes(State& state, int64_t count) {
+    const NodeId total = graph_.add_with_constant(
+        Operation::kAdd, get_pass_counter().read_term(state).get_node(), count);
+    get_pass_counter().write_term(state, Term::make_fixnum(total));
+  }
+
+  Edges translate_inner_loop(const Frame& frame, int head, const State& entry) override {
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    const Region region{head, &members};
+    const Checkpoint checkpoint = make_checkpoint();
+    LoopVariables variables = predict_variables(frame, region, entry);
+    variables.assume_variable(get_pass_counter(), entry);
+    try {
+      for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
+        Edges exits;
+        widening = try_inner_loop(frame, region, entry, variables, exits);
+        if (widening == Widening::kUnchanged) return exits;
+        restore_checkpoint(checkpoint);
+      }
+    } catch (const Unsupported&) {
+      restore_checkpoint(checkpoint);
+      if ((frame.scope.sites[head].pass_counts & 1) != 0) throw;
+    }
+    return unroll_loop(frame, region, entry);
+  }
+
+  Widening try_inner_loop(const Frame& frame, const Region& region, State entry,
+                          LoopVariables& variables, Edges& exits) {
+    const Profile::Site& head = frame.scope.sites[region.start];
+    graph_.current = entry.predicate;
+    variables.convert_initial_values(entry);
+    count_passes(entry, -1);  // The last pass usually only tests for the end.
+    const std::vector<NodeId> initial_nodes = variables.flatten_variables(entry);
+    const auto first_object = static_cast<int>(model_.objects.size());
+    const auto count_copied_objects = [&] {
+      int count = 0;
+      for (const VirtualObject& object : std::span(model_.objects).first(first_object))
+        count += (object.family >= 0) + object.is_heap_copy;
+      return count;
+    };
+    const auto copied_count = count_copied_objects();
+    const LoopId loop = graph_.begin_loop(get_frequency(frame, region.start));
+    std::vector<NodeId> phis;
+    const State header = variables.add_phis(entry, initial_nodes, phis);
+    const size_t array_count = model_.carried_array_offsets.size();
+    variables.record_carried_arrays(header);
+    State counted = header;
+    count_passes(counted, 1);
+    exits = translate_region(frame, region, std::move(counted));
+    model_.carried_array_offsets.resize(array_count);
+    NodeId repeats = Graph::kFalseNode;
+    if (auto back_edges = exits.extract(region.start)) {
+      State last = merger_.merge_states(std::move(back_edges.mapped()));
+      const Widening widening = variables.revise_inner_loop(entry, header, last);
+      if (widening != Widening::kUnchanged) return widening;
+      variables.push_list_elements(header, last);
+      variables.close_phis(last, phis);
+      // The next pass must not change an object that this one has copied.
+      if (count_copied_objects() != copied_count) return Widening::kChanged;
+      graph_.current = header.predicate;
+      repeats = graph_.add_relative_condition(last.predicate, header.predicate);
+    }
+    finish_inner_loop(loop, repeats, exits);
+    loop_frequencies_[&head] = std::max(
+        0.0, get_frequency(frame, region.start) - graph_.get_predicate(entry.predicate).frequency);
+    return Widening::kUnchanged;
+  }
+
+  /// Moves the paths of `exits` to after `loop`.
+  void finish_inner_loop(LoopId loop, NodeId repeats, Edges& exits) {
+    if (exits.empty()) throw Unsupported{"has an inner loop with no supported exit"};
+    const PredicateId body = graph_.get_loops()[loop].body;
+    std::map<NodeId, NodeId> final_values;
+    const auto finalize_term = [&](Term term) {
+      for (NodeId& node : term.nodes) {
+        if (node == kNoNode || !graph_.is_in_loop(node, loop)) continue;
+        if (!final_values.contains(node)) final_values[node] = graph_.add_final_value(loop, node);
+        node = final_values[node];
+      }
+      return term;
+    };
+    std::vector<State*> states;
+    std::vector<Graph::Branch> branches;
+    for (auto& [target, edges] : exits) {
+      for (State& state : edges) states.push_back(&state);
+    }
+    for (State* state : states) {
+      for (Term& term : state->registers) term = finalize_term(term);
+      for (size_t owner = 0; owner < state->fields.size(); ++owner) {
+        for (size_t field = 0; state->fields[owner] && field < state->fields[owner]->size();
+             ++field) {
+          const Term term = finalize_term((*state->fields[owner])[field]);
+          if (term != (*state->fields[owner])[field]) state->set_field(owner, field, term);
+        }
+      }
+      graph_.current = body;
+      const NodeId condition = graph_.add_relative_condition(state->predicate, body);
+      branches.push_back({graph_.add_final_value(loop, condition),
+                          graph_.get_predicate(state->predicate).frequency});
+    }
+    graph_.end_loop(loop, repeats);
+    PredicateId predicate = states.size() == 1 ? graph_.current : graph_.split_predicate(branches);
+    for (State* state : states) state->predicate = predicate++;
+  }
+
+  /// For a loop whose variables change their structure, such as `map` over a short list.
+  Edges unroll_loop(const Frame& frame, const Region& region, State state) {
+    const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
+    if ((pass_counts & 1) != 0) {
+      throw Unsupported{"has a long inner loop that passes on a new list or vector"};
+    }
+    Edges exits;
+    for (uint32_t remaining = pass_counts >> 1; remaining != 0; remaining >>= 1) {
+      Edges edges = translate_region(frame, region, std::move(state));
+      auto back_edges = edges.extract(region.start);
+      (remaining & 1) != 0 ? append_edges(exits, std::move(edges)) : fail_paths(edges);
+      if (!back_edges) return exits;
+      state = merger_.merge_states(std::move(back_edges.mapped()));
+    }
+    graph_.fail_predicate(state.predicate);
+    return exits;
+  }
+
+  void fail_paths(const Edges& edges) {
+    for (const auto& [target, states] : edges) {
+      for (const State& state : states) graph_.fail_predicate(state.predicate);
+    }
+  }
+
+  Translation& translation_;
+  const RegisterSource& make_registers_;
+  std::map<const Profile::Site*, double> loop_frequencies_;
+};
+
+}  // namespace
+
+void translate_loop(const Profile& profile, Profile::Position head,
+                    const RegisterSource& make_registers, Translation& translation) {
+  Translator(profile, profile.get_site(head).count, make_registers, translation)
+      .translate_outer_loop(head.scope_index, head.instruction_index);
+}
+
+}  // namespace alate::loops
