@@ -1,5 +1,6 @@
 ;;; One value of every type, and the checks that it must pass after it is read from a stored file.
 ;;; stored_values_N.bin is (serialize (make-golden-values)) from format version N. Never rewrite one.
+;;; A golden file whose name ends in a release was written by that release, in the same way.
 
 (load "tests/scheme/check.scm")
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import tarfile
 
+import pytest
 from harness import REPOSITORY_ROOT, wait_until
 
 PUT_DATASETS = """
@@ -69,16 +70,19 @@ def start_golden_store(alate, archive_name):
     return cluster
 
 
-def test_stored_code_runs_and_stored_values_can_be_put_again(alate):
-    cluster = start_golden_store(alate, "stored_digests_1.tar.xz")
+@pytest.mark.parametrize("archive_name",
+                         ["stored_digests_1.tar.xz", "stored_digests_1_0.3.0.tar.xz"])
+def test_stored_code_runs_and_stored_values_can_be_put_again(alate, archive_name):
+    cluster = start_golden_store(alate, archive_name)
     assert cluster.evaluate("""(load "tests/golden/stored_digests.scm")
                                (check-golden-store)
                                'checked""", "--user=ann") == "checked"
 
 
-def test_a_store_of_format_1_opens(alate):
+@pytest.mark.parametrize("archive_name", ["store_1.tar.xz", "store_1_0.3.0.tar.xz"])
+def test_a_store_of_format_1_opens(alate, archive_name):
     """The archive is a stopped store on which the user `ann` ran PUT_DATASETS and store_1.scm."""
-    cluster = start_golden_store(alate, "store_1.tar.xz")
+    cluster = start_golden_store(alate, archive_name)
     assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
     assert cluster.evaluate("""
       (define (is-refused? thunk) (guard (raised (#t (not (node-down-error? raised)))) (thunk) #f))
