@@ -5,7 +5,7 @@
 #include "codec/wire/wire.h"
 #include "data/hash_table.h"
 #include "heap/unlimited_allocation.h"
-#include "node/carried_reads.h"
+#include "node/race_checks/carried_reads.h"
 #include "process/symbols.h"
 #include "value/symbol.h"
 

@@ -6,8 +6,8 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "heap/condition.h"
-#include "node/carried_reads.h"
 #include "node/components/job_component.h"
+#include "node/race_checks/carried_reads.h"
 
 namespace alate {
 namespace {

@@ -17,9 +17,9 @@ void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet&
                               CodeOrigin origin);
 
 /// Rewrites each store that may depend on a read of its cell, so that it passes the reads that it
-/// depends on if the cell is shared; see node/cell_access_log.h. `cells` are the local variables
-/// that need cells. Returns false if `root` has no store; otherwise it may have new assigned
-/// variables.
+/// depends on if the cell is shared; see node/race_checks/cell_access_log.h. `cells` are the local
+/// variables that need cells. Returns false if `root` has no store; otherwise it may have new
+/// assigned variables.
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
                       SetterValues setter_values);
 

@@ -11,8 +11,8 @@ std::span<Expression*> get_sent_operands(Expression& expression);
 bool starts_processes(const Expression& expression);
 
 /// Makes each message, and the procedure of each new process or task, carry the reads of cells that
-/// its value depends on, directly or through variables; see node/carried_reads.h. `cells` are the
-/// local variables that need cells.
+/// its value depends on, directly or through variables; see node/race_checks/carried_reads.h.
+/// `cells` are the local variables that need cells.
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells);
 
 }  // namespace alate

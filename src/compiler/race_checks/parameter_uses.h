@@ -6,7 +6,7 @@
 #include "compiler/passes/expression.h"
 
 // If a procedure that is called by name stores or sends an argument, the caller passes the reads
-// that the argument depends on, through builtins/sharing/argument_reads.cpp. A *setter* is a
+// that the argument depends on, through builtins/race_checks/argument_reads.cpp. A *setter* is a
 // procedure that stores an argument. A callee that is not defined yet counts as a setter of all its
 // arguments, and so does every unknown callee once the program uses a setter as a value.
 //
@@ -25,8 +25,8 @@ inline constexpr size_t kGuardParameterIndex = size_t{1} << 20;
 inline constexpr size_t kParameterizationIndex = kGuardParameterIndex + 1;
 
 enum class ArgumentReadKind : uint8_t {
-  kForStore,    ///< Read sets of node/cell_access_log.h.
-  kForMessage,  ///< Sources of builtins/sharing/read_attachment.cpp.
+  kForStore,    ///< Read sets of node/race_checks/cell_access_log.h.
+  kForMessage,  ///< Sources of builtins/race_checks/read_attachment.cpp.
 };
 
 /// Identifies the reads of one argument to the caller and the callee.

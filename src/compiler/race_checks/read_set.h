@@ -4,7 +4,7 @@
 
 namespace alate {
 
-/// The variables from which code computes a read set of node/cell_access_log.h.
+/// The variables from which code computes a read set of node/race_checks/cell_access_log.h.
 struct ReadSet {
   /// Two values of the read clock. A null `end` is the clock when the set is computed. Code that
   /// uses `end` increments its reference_count.

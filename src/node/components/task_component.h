@@ -71,7 +71,7 @@ bool acquire_exclusive_run(Exclusivity reason);
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);
 /// The TaskGroup::context of tasks that run on behalf of `owner`. See
-/// node/task_reads.h for `has_read_trailer`. With it, a raised value is paired with its
+/// node/race_checks/task_reads.h for `has_read_trailer`. With it, a raised value is paired with its
 /// `error-task-index`.
 Bytes encode_task_context(const OwnerId& owner, bool has_read_trailer = false);
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "node/task_reads.h"
+#include "node/race_checks/task_reads.h"
 #include "objects/bound_object.h"
 #include "vm/call_context.h"
 

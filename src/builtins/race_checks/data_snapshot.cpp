@@ -1,4 +1,4 @@
-#include "builtins/sharing/data_snapshot.h"
+#include "builtins/race_checks/data_snapshot.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 

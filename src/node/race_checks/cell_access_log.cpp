@@ -1,4 +1,4 @@
-#include "node/cell_access_log.h"
+#include "node/race_checks/cell_access_log.h"
 
 #include <boost/container/small_vector.hpp>
 

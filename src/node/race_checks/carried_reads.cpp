@@ -1,6 +1,6 @@
-#include "node/carried_reads.h"
+#include "node/race_checks/carried_reads.h"
 
-#include "node/cell_access_log.h"
+#include "node/race_checks/cell_access_log.h"
 
 namespace alate {
 

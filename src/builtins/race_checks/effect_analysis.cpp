@@ -1,4 +1,4 @@
-#include "builtins/sharing/effect_analysis.h"
+#include "builtins/race_checks/effect_analysis.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
 

@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 
 // A task's result ends with a trailer that lists the shared cells that the task read, so that they
-// count as reads of the process that receives the result; see node/cell_access_log.h.
+// count as reads of the process that receives the result; see node/race_checks/cell_access_log.h.
 
 namespace alate {
 

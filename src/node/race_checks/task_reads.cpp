@@ -1,4 +1,4 @@
-#include "node/task_reads.h"
+#include "node/race_checks/task_reads.h"
 
 #include <algorithm>
 

@@ -4,8 +4,8 @@
 
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
-#include "node/carried_reads.h"
-#include "node/cell_access_log.h"
+#include "node/race_checks/carried_reads.h"
+#include "node/race_checks/cell_access_log.h"
 #include "objects/shared_cell.h"
 #include "vm/invoke_builtin.h"
 

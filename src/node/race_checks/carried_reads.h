@@ -1,12 +1,12 @@
 #pragma once
 
-#include "node/task_reads.h"
+#include "node/race_checks/task_reads.h"
 #include "process/carrier.h"
 #include "vm/call_context.h"
 
 // A message, a reply or a job's result carries the reads of shared cells that it may depend on, so
-// that they count as reads of its receiver; see node/cell_access_log.h. For those of the procedure
-// of a new process, see %attach-captured-reads in lib/boxes.scm.
+// that they count as reads of its receiver; see node/race_checks/cell_access_log.h. For those of
+// the procedure of a new process, see %attach-captured-reads in lib/boxes.scm.
 
 namespace alate {
 
