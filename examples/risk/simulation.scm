@@ -49,4 +49,4 @@
   (- (quantile pnl (- 1 confidence))))
 
 (define (compute-expected-shortfall pnl confidence)
-  (- (tail-mean pnl (- 1 confidence))))
+  (expected-shortfall pnl (- 1 confidence)))

@@ -16,11 +16,12 @@
         (else (%raise-argument-error caller "a path or a binary output port" destination))))
 
 ;; Reads one JSON document from `source`, a path or an input port. An object becomes an alist with
-;; symbols as keys, an array a vector, and null the symbol null. Integers are exact.
+;; symbols as keys, an array a vector, null the symbol null, and {} the symbol empty-object.
+;; Integers are exact.
 (define (read-json source) (%read-json (%read-source-bytes 'read-json source)))
 
-;; Writes `value` as a line of JSON to `destination`, a path or an output port. A hash table or an
-;; alist with symbols as keys becomes an object, and any other list or vector an array.
+;; Writes `value` as a line of JSON to `destination`, a path or an output port. A hash table or a
+;; non-empty alist with symbols as keys becomes an object, and any other list or vector an array.
 (define (write-json value #!optional (destination (current-output-port)))
   (let ((bytes (%write-json value)))
     (if (textual-port? destination)

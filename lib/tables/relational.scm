@@ -7,7 +7,8 @@
 
 ;; Returns a table with a row for each pair of rows of `left` and `right` that agree in `keys`, a
 ;; column name or a list of them. If `kind` is 'left instead of 'inner, it also has the unmatched
-;; rows of `left`, with #f in the other columns. A key that is #f or "" matches nothing.
+;; rows of `left`, with #f in the other columns. A key that is #f, "" or NaN matches nothing. Key
+;; columns of different types, such as numbers and strings, raise.
 (define (table-join left right keys #!optional (kind 'inner))
   (unless (memq kind '(inner left)) (%raise-argument-error 'table-join "inner or left" kind))
   (let* ((keys (%convert-key-names 'table-join keys))

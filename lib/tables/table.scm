@@ -94,10 +94,25 @@
 ;; Returns `table` with the column `name` added, or replaced if it exists. `column` is a list,
 ;; vector or f64vector.
 (define (table-add-column table name column)
-  (let ((alist (table->alist table)) (new-entry (cons name column)))
-    (make-table (if (assq name alist)
-                    (map (lambda (entry) (if (eq? (car entry) name) new-entry entry)) alist)
-                    (append alist (list new-entry))))))
+  (let ((table (%require-table table)) (new-entry (cons name column)))
+    (if (or (null? (%table-names table)) (memq name (%table-names table)))
+        (make-table (%replace-entry (table->alist table) new-entry))
+        (%append-column table new-entry))))
+
+(define (%require-table value) (%check-table 'table-add-column value) value)
+
+(define (%replace-entry alist new-entry)
+  (if (null? alist)
+      (list new-entry)
+      (map (lambda (entry) (if (eq? (car entry) (car new-entry)) new-entry entry)) alist)))
+
+;; The columns of `table` are valid, so `entry` is checked against only the first.
+(define (%append-column table entry)
+  (let* ((names (%table-names table))
+         (columns (%table-columns table))
+         (checked-table (make-table (list (cons (car names) (car columns)) entry))))
+    (%make-table (append names (cdr (%table-names checked-table)))
+                 (append columns (cdr (%table-columns checked-table))))))
 
 (define (%gather-rows table row-indexes)
   (%make-table (%table-names table)

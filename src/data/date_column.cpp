@@ -1,6 +1,9 @@
 #include "data/date_column.h"
 
+#include <map>
+
 #include "data/errors.h"
+#include "data/time_of_day.h"
 #include "value/utf8.h"
 
 namespace alate {
@@ -73,11 +76,66 @@ DateOrder infer_order(std::span<const Value> cells) {
               get_date_text(*example), order == DateOrder::kDayFirst ? "day" : "month");
 }
 
+/// Writes the timestamps of one column so that the order of their texts is their order in time.
+class TimestampFormatter {
+ public:
+  /// `parsed` has a time of day, and is the cell at `index`.
+  std::string format_timestamp(const ParsedDate& parsed, size_t index) {
+    std::optional<TimeOfDay> time = parse_time_of_day(parsed.time.substr(1));
+    if (!time)
+      throw_error("the time of day \"{:.60}\" at index {} is invalid", parsed.time.substr(1),
+                  index);
+    if (separator_ == '\0') separator_ = parsed.time[0];
+    std::chrono::sys_days date = parsed.date;
+    const std::chrono::sys_seconds instant =
+        date + time->clock_time - time->utc_offset.value_or(std::chrono::minutes(0));
+    if (time->utc_offset) {
+      // Equal instants get equal texts. Unlike "Z", "+" precedes a point and every digit.
+      date = std::chrono::floor<std::chrono::days>(instant);
+      time->clock_time = instant - date;
+      time->field_count = 3;
+      time->fraction = time->fraction.substr(0, time->fraction.find_last_not_of('0') + 1);
+      time->zone = "+00:00";
+    }
+    const auto zone = zone_indexes_.try_emplace(std::string(time->zone), index).first;
+    timestamps_.push_back({instant, index, zone->second});
+    return format_date(date) + (time->utc_offset ? 'T' : separator_) + format_time_of_day(*time);
+  }
+
+  /// Throws if the order of two timestamps depends on the unknown offset of a zone.
+  void check_zones() {
+    constexpr std::chrono::hours kMaxOffsetDifference(26);
+    if (zone_indexes_.size() < 2) return;
+    std::ranges::stable_sort(timestamps_, {}, &Timestamp::instant);
+    const auto conflict =
+        std::ranges::adjacent_find(timestamps_, [&](const Timestamp& left, const Timestamp& right) {
+          return left.zone_index != right.zone_index &&
+                 right.instant - left.instant <= kMaxOffsetDifference;
+        });
+    if (conflict == timestamps_.end()) return;
+    throw_error(
+        "the order of the times at index {} and index {} is unknown, because their time zones "
+        "differ; write each zone as a UTC offset, such as -05:00",
+        conflict[0].index, conflict[1].index);
+  }
+
+ private:
+  struct Timestamp {
+    std::chrono::sys_seconds instant;  ///< As if the zone were UTC, where its offset is unknown.
+    size_t index;
+    size_t zone_index;
+  };
+
+  char separator_ = '\0';                       // The first between a date and a time.
+  std::map<std::string, size_t> zone_indexes_;  // The index of the first cell in each zone.
+  std::vector<Timestamp> timestamps_;
+};
+
 }  // namespace
 
 void normalize_dates(Heap& heap, std::span<Value> cells, std::optional<DateOrder> declared_order) {
   const DateOrder order = declared_order ? *declared_order : infer_order(cells);
-  char time_separator = '\0';  // All get the first, so that it does not affect their order.
+  TimestampFormatter formatter;
   for (size_t index = 0; index < cells.size(); ++index) {
     const std::string text = get_date_text(cells[index]);
     const std::optional<ParsedDate> parsed = parse_date(text, order);
@@ -87,13 +145,11 @@ void normalize_dates(Heap& heap, std::span<Value> cells, std::optional<DateOrder
     }
     cells[index] = kFalse;
     if (!parsed) continue;
-    std::string date = format_date(*parsed);
-    if (!parsed->time.empty()) {
-      if (time_separator == '\0') time_separator = parsed->time[0];
-      date[std::size("YYYY-MM-DD") - 1] = time_separator;
-    }
-    cells[index] = heap.make_string(date);
+    cells[index] =
+        heap.make_string(parsed->time.empty() ? format_date(parsed->date)
+                                              : formatter.format_timestamp(*parsed, index));
   }
+  formatter.check_zones();
   heap.charge_fuel(50 * cells.size());
 }
 

@@ -52,51 +52,6 @@ std::optional<std::array<DateField, 3>> take_fields(std::string_view& text, Date
   return {{fields[2], fields[is_day_first], fields[!is_day_first]}};
 }
 
-void skip_spaces(std::string_view& text) {
-  for (const std::string_view space : {" ", "\u00a0", "\u202f"}) {
-    while (text.starts_with(space)) text.remove_prefix(space.size());
-  }
-}
-
-/// Removes `letter`, in either case, and an optional point from the start of `text`.
-bool take_initial(std::string_view& text, char letter) {
-  if (text.empty() || downcase_ascii(text[0]) != letter) return false;
-  text.remove_prefix(text.substr(1).starts_with('.') ? 2 : 1);
-  return true;
-}
-
-/// Consumes a marker such as "AM", "p.m.", "p. m." or "p". Returns 'a' or 'p', or zero if `text`
-/// starts with none.
-char take_meridiem_marker(std::string_view& text) {
-  skip_spaces(text);
-  const bool is_morning = take_initial(text, 'a');
-  if (!is_morning && !take_initial(text, 'p')) return '\0';
-  const auto starts_with_letter = [](std::string_view rest) {
-    return !rest.empty() && downcase_ascii(rest[0]) != upcase_ascii(rest[0]);
-  };
-  std::string_view rest = text;
-  skip_spaces(rest);
-  if (take_initial(rest, 'm') && !starts_with_letter(rest)) text = rest;
-  if (starts_with_letter(text)) return '\0';
-  return is_morning ? 'a' : 'p';
-}
-
-/// `time` is a separator and a digit, followed by the rest of a time of day.
-std::string format_time(std::string_view time) {
-  std::string text(time);
-  const size_t digit_count = std::min(text.find_first_not_of("0123456789", 1), text.size()) - 1;
-  if (digit_count % 2 == 1) text.insert(text.begin() + 1, '0');
-  const size_t end = std::min(text.find_first_not_of("0123456789:.,", 1), text.size());
-  std::string_view rest = std::string_view(text).substr(end);
-  const char marker = take_meridiem_marker(rest);
-  if (marker == '\0') return text;
-  const bool is_afternoon = marker == 'p';
-  text.erase(end, text.size() - rest.size() - end);
-  if (const int hour = (text[1] - '0') * 10 + (text[2] - '0'); hour <= 12)
-    text.replace(1, 2, fmt::format("{:02}", hour % 12 + (is_afternoon ? 12 : 0)));
-  return text;
-}
-
 }  // namespace
 
 std::optional<ParsedDate> parse_date(std::string_view text, DateOrder order) {
@@ -115,10 +70,9 @@ std::optional<ParsedDate> parse_date(std::string_view text, DateOrder order) {
   return date.ok() ? std::optional(ParsedDate{date, text}) : std::nullopt;
 }
 
-std::string format_date(const ParsedDate& parsed) {
-  return fmt::format("{:04}-{:02}-{:02}{}", int{parsed.date.year()}, unsigned{parsed.date.month()},
-                     unsigned{parsed.date.day()},
-                     parsed.time.empty() ? "" : format_time(parsed.time));
+std::string format_date(std::chrono::year_month_day date) {
+  return fmt::format("{:04}-{:02}-{:02}", int{date.year()}, unsigned{date.month()},
+                     unsigned{date.day()});
 }
 
 }  // namespace alate

@@ -27,7 +27,7 @@ inline bool is_date(std::string_view text) {
   return parse_date(text, DateOrder::kMonthFirst) || parse_date(text, DateOrder::kDayFirst);
 }
 
-/// Writes YYYY-MM-DD and the time, with a two-digit hour of the 24-hour clock.
-std::string format_date(const ParsedDate& parsed);
+/// Returns YYYY-MM-DD.
+std::string format_date(std::chrono::year_month_day date);
 
 }  // namespace alate

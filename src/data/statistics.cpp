@@ -67,6 +67,19 @@ double compute_tail_mean(std::span<const double> sample, double probability) {
   return compute_mean(values);
 }
 
+double compute_expected_shortfall(std::span<const double> sample, double probability) {
+  std::vector<double> values(sample.begin(), sample.end());
+  const double tail_size = static_cast<double>(sample.size()) * probability;
+  const double full_count = std::max(std::ceil(tail_size) - 1, 0.0);
+  const auto boundary = values.begin() + static_cast<ptrdiff_t>(full_count);
+  std::nth_element(values.begin(), boundary, values.end());
+  if (full_count == 0) return 0 - *boundary;
+  std::sort(values.begin(), boundary);
+  const double mean = compute_mean({values.begin(), boundary});
+  if (std::isinf(mean)) return -(mean + *boundary);
+  return 0 - std::lerp(mean, *boundary, (tail_size - full_count) / tail_size);
+}
+
 double compute_dot_product(std::span<const double> left, std::span<const double> right) {
   // Independent partial sums hide the latency of addition and let the compiler use vectors.
   constexpr size_t kLaneCount = 8;

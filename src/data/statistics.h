@@ -19,6 +19,10 @@ double compute_quantile(std::span<const double> sample, double probability);
 /// The mean of the values at or below the quantile.
 double compute_tail_mean(std::span<const double> sample, double probability);
 
+/// The negated mean of exactly the lowest `probability` of the sample. The value at the boundary
+/// has a fractional weight. The result does not depend on the order of `sample`.
+double compute_expected_shortfall(std::span<const double> sample, double probability);
+
 /// `right` must be as long as `left`. Both may be empty.
 double compute_dot_product(std::span<const double> left, std::span<const double> right);
 

@@ -3,6 +3,7 @@
 #include "data/date_column.h"
 #include "data/errors.h"
 #include "data/lists.h"
+#include "data/time_of_day.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -48,13 +49,17 @@ Value count_days_between(const std::string& start, const std::string& end) {
 }
 
 std::string add_days(const std::string& text, int64_t day_count) {
-  ParsedDate parsed = convert_date(text);
+  const ParsedDate parsed = convert_date(text);
   if (day_count < count_days(parsed.date, std::chrono::year(0) / 1 / 1) ||
       day_count > count_days(parsed.date, std::chrono::year(9999) / 12 / 31)) {
     throw_error("{} plus {} days is outside the years [0, 9999]", text, day_count);
   }
-  parsed.date = std::chrono::sys_days(parsed.date) + std::chrono::days(day_count);
-  return format_date(parsed);
+  std::string result =
+      format_date(std::chrono::sys_days(parsed.date) + std::chrono::days(day_count));
+  if (parsed.time.empty()) return result;
+  const std::optional<TimeOfDay> time = parse_time_of_day(parsed.time.substr(1));
+  if (!time) throw_error("\"{:.60}\" has an invalid time of day", text);
+  return result + parsed.time[0] + format_time_of_day(*time);
 }
 
 double compute_elapsed_year_fraction(std::chrono::year_month_day date) {
@@ -102,7 +107,8 @@ constexpr Builtin kDateBuiltins[] = {
      .entry = invoke_builtin<compute_year_fraction>},
     {.signature = "(parse-dates dates [order])",
      .summary = "Converts a list or vector of dates as files write them to strings of the form "
-                "YYYY-MM-DD. `order`, 'month-first, 'day-first or 'year-first, is needed if "
+                "YYYY-MM-DD, which `string<?` orders by time. A time with a UTC offset is "
+                "converted to UTC. `order`, 'month-first, 'day-first or 'year-first, is needed if "
                 "no date shows it.",
      .entry = invoke_builtin<parse_dates>},
 };

@@ -14,6 +14,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// The symbol for `{}`. An empty alist is also an empty list, which is `[]`.
+constexpr std::string_view kEmptyObjectName = "empty-object";
+
 void check_depth(size_t depth) {
   constexpr size_t kMaxDepth = 500;
   if (depth > kMaxDepth) {
@@ -55,7 +58,7 @@ class JsonReader final : public Json::json_sax_t {
       if (!keys.insert(name.get_bits()).second) throw SchemeError("duplicate key", {name});
       members.append_element(heap_.make_pair(name, get_car(get_cdr(rest))));
     }
-    return append_value(members.finish_list());
+    return append_value(keys.empty() ? intern_symbol(kEmptyObjectName) : members.finish_list());
   }
 
   bool parse_error(size_t /*offset*/, const std::string& /*token*/,
@@ -89,7 +92,7 @@ class JsonReader final : public Json::json_sax_t {
 };
 
 bool is_json_object(Value list) {
-  bool has_only_members = true;
+  bool has_only_members = !list.is_null();
   for (const Value entry : ListElements(list)) {
     has_only_members &= entry.is_pair() && is_symbol(get_car(entry));
   }
@@ -164,6 +167,8 @@ class JsonWriter {
       text_ += value.is_false() ? "false" : "true";
     } else if (is_symbol(value) && get_symbol_name(value) == "null") {
       text_ += "null";
+    } else if (is_symbol(value) && get_symbol_name(value) == kEmptyObjectName) {
+      text_ += "{}";
     } else if (is_symbol(value) || StringRef::matches(value)) {
       write_string(value);
     } else if (is_exact_integer(value)) {

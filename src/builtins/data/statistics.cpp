@@ -99,6 +99,11 @@ double find_tail_mean(Heap& heap, Value sequence, Value probability) {
                            convert_to_probability(probability));
 }
 
+double find_expected_shortfall(Heap& heap, Value sequence, Value probability) {
+  return compute_expected_shortfall(NumberSequence(heap, sequence).check_sample(1),
+                                    convert_to_probability(probability));
+}
+
 /// Returns the elements of a sequence of numbers if they are all exact; otherwise none.
 std::vector<Value> get_exact_elements(Value sequence) {
   std::vector<Value> elements;
@@ -200,8 +205,13 @@ constexpr Builtin kStatisticsBuiltins[] = {
      .summary = "Returns the quantile at 0.5.",
      .entry = invoke_builtin<find_median>},
     {.signature = "(tail-mean numbers probability)",
-     .summary = "Returns the mean of the values at or below the quantile at `probability`.",
+     .summary = "Returns the mean of the values at or below the quantile at `probability`. "
+                "It includes every tie, so it is not the `expected-shortfall`.",
      .entry = invoke_builtin<find_tail_mean>},
+    {.signature = "(expected-shortfall outcomes probability)",
+     .summary = "Returns the negated mean of exactly the lowest `probability` of `outcomes`, such "
+                "as 0.01 for the 99% level. The outcome at the boundary has a fractional weight.",
+     .entry = invoke_builtin<find_expected_shortfall>},
     {.signature = "(dot-product left right)",
      .summary = "Returns the sum of the products of two lists, vectors or f64vectors of equal "
                 "length. It is exact if every element is.",

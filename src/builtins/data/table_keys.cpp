@@ -5,7 +5,9 @@
 #include "builtins/data/array_operations.h"
 #include "data/equality.h"
 #include "data/hashing.h"
+#include "data/printer.h"
 #include "value/call_limits.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -27,10 +29,49 @@ KeyColumns convert_key_columns(PairRef list) {
 /// Makes 7.0 the key 7, because pandas writes integers as floats if their column has a missing
 /// value.
 Value normalize_key(Value cell) {
-  if (!cell.is_immediate_float()) return cell;
-  const double number = cell.get_immediate_float();
+  if (!is_float(cell)) return cell;
+  const double number = convert_to_double(cell);
   const bool is_integral = std::abs(number) <= 0x1p53 && number == std::trunc(number);
   return is_integral ? Value::from_fixnum(static_cast<int64_t>(number)) : cell;
+}
+
+bool is_missing_key(Value cell) {
+  return cell.is_false() || (StringRef::matches(cell) && StringRef(cell).get_length() == 0) ||
+         (is_float(cell) && std::isnan(convert_to_double(cell)));
+}
+
+/// The first key of a column that is a number, a string, a symbol and anything else, or #f.
+using KeysByType = std::array<Value, 4>;
+
+KeysByType find_keys_by_type(std::span<const Value> column) {
+  KeysByType keys{kFalse, kFalse, kFalse, kFalse};
+  for (const Value cell : column) {
+    Value& key = keys[is_number(cell) ? 0 : StringRef::matches(cell) ? 1 : is_symbol(cell) ? 2 : 3];
+    if (key.is_false() && !is_missing_key(cell)) key = cell;
+  }
+  return keys;
+}
+
+/// Returns a key of `keys` whose type is not in `other_keys`, or #f.
+Value find_unmatched_type(const KeysByType& keys, const KeysByType& other_keys) {
+  for (size_t type = 0; type < keys.size(); ++type) {
+    if (!keys[type].is_false() && other_keys[type].is_false()) return keys[type];
+  }
+  return kFalse;
+}
+
+/// Throws if each column has a type of key that the other lacks, as 7203 and "7203" are.
+void check_key_types(std::span<const Value> left, std::span<const Value> right, size_t key_index) {
+  const KeysByType left_keys = find_keys_by_type(left);
+  const KeysByType right_keys = find_keys_by_type(right);
+  const Value left_key = find_unmatched_type(left_keys, right_keys);
+  const Value right_key = find_unmatched_type(right_keys, left_keys);
+  if (left_key.is_false() || right_key.is_false()) return;
+  throw_error(
+      "table-join: key column {} has different types: {} in the left table and {} in the right; "
+      "give both columns one type, such as `string` in the column types of read-csv",
+      key_index + 1, format_value(left_key, kBriefPrintOptions),
+      format_value(right_key, kBriefPrintOptions));
 }
 
 struct RowKey {
@@ -51,10 +92,8 @@ struct RowKey {
   friend size_t hash_value(const RowKey& key) { return key.hash; }
 
   bool has_missing_cell() const {
-    return std::ranges::any_of(*columns, [this](auto column) {
-      const Value cell = column[row];
-      return cell.is_false() || (StringRef::matches(cell) && StringRef(cell).get_length() == 0);
-    });
+    return std::ranges::any_of(*columns,
+                               [this](auto column) { return is_missing_key(column[row]); });
   }
 
   const KeyColumns* columns;
@@ -91,6 +130,8 @@ Value assign_group_indexes(Heap& heap, PairRef column_list) {
 Value match_rows(Heap& heap, PairRef left_list, PairRef right_list, Value keeps_unmatched) {
   const KeyColumns left = convert_key_columns(left_list);
   const KeyColumns right = convert_key_columns(right_list);
+  for (size_t index = 0; index < std::min(left.size(), right.size()); ++index)
+    check_key_types(left[index], right[index], index);
   // The right rows of one key form a linked list, in ascending order.
   struct Link {
     uint32_t next_row;

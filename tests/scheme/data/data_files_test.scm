@@ -4,7 +4,10 @@
 (define (format-json value)
   (let ((port (open-output-string))) (write-json value port) (get-output-string port)))
 
-(check-equal (parse-json "{\"a\": [1, 2.0, null], \"b\": {}}") '((a . #(1 2.0 null)) (b)))
+(check-equal (parse-json "{\"a\": [1, 2.0, null], \"b\": {}}") '((a . #(1 2.0 null)) (b . empty-object)))
+(check-equal (map format-json `(() ((trades)) ,(make-hash-table))) '("[]\n" "{\"trades\":[]}\n" "{}\n"))
+(for-each (lambda (text) (check-equal (format-json (parse-json text)) text))
+          '("{}\n" "[]\n" "[{},[],[{}],\"empty-object\"]\n" "{\"a\":{},\"b\":[],\"c\":{\"d\":{}}}\n"))
 (check-equal (format-json (list 1/2 'buy #s8(-1) (alist->hash-table '(("k" . #f)))))
              "[0.5,\"buy\",[-1],{\"k\":false}]\n")
 (check-error-message (parse-json "[1,\n]") "read-json: parse error at line 2")

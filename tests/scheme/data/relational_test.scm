@@ -25,3 +25,18 @@
 (check-equal (table->alist (table-pivot trades 'book 'desk 'pnl column-sum))
              '((book . #(1 2)) (fx . #(60 30)) (rates . #(20 #f)) (missing . #(40 #f))))
 (check-equal (table->alist (table-pivot empty-trades 'book 'desk 'pnl mean)) '((book . #())))
+
+;; A missing key matches nothing, and key columns of different types raise.
+(define (count-matches left-keys right-keys)
+  (table-row-count (table-join (make-table `((key . ,left-keys))) (make-table `((key . ,right-keys))) 'key)))
+(check-equal (count-matches '(+nan.0 #f "" 0.0 -0.0 7.0) '(+nan.0 #f "" 0 7)) 3)
+(check-equal (count-matches '(+nan.0 #f) '("a")) 0)
+(check-equal (count-matches '(1 "a") '("a")) 1)
+(let ((columns '((7203 #f) ("7203" "") (|7203|) ((7203)))))
+  (for-each (lambda (left)
+              (for-each (lambda (right)
+                          (if (eq? left right)
+                              (check-equal (count-matches left right) 1)
+                              (check-error-message (count-matches left right) "key column 1 has different types")))
+                        columns))
+            columns))

@@ -104,3 +104,16 @@
       (check-equal (variance terms)
                    (/ (sum-in-order (map (lambda (term) (square (- term expected))) terms))
                       (- (length terms) 1))))))
+
+;; The expected shortfall equals a model that repeats each outcome 100 times, and so needs no weights.
+(let ((rng (make-rng 1)))
+  (do ((run 0 (+ run 1))) ((= run 200))
+    (let* ((outcomes (list-tabulate (+ 1 (rng-integer! rng 30)) (lambda (index) (- (rng-integer! rng 7) 4))))
+           (percentage (+ 1 (rng-integer! rng 100)))
+           (tail (take (append-map (lambda (outcome) (make-list 100 outcome)) (sort outcomes <))
+                       (* percentage (length outcomes)))))
+      (check-true (< (abs (+ (expected-shortfall outcomes (/ percentage 100)) (mean tail))) 1e-12)))))
+(check-equal (map (lambda (probability) (expected-shortfall '(0 -8 0 0) probability)) '(0 0.25 0.5 1))
+             '(8.0 8.0 4.0 2.0))
+(check-equal (list (expected-shortfall '(-inf.0 1 2) 0.5) (expected-shortfall '(0 0 +inf.0) 0.5)) '(+inf.0 0.0))
+(check-error-message (expected-shortfall '(1 +nan.0) 0.5) "index 1 is NaN")
