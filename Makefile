@@ -1,10 +1,21 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
+# An integration test or a case starts its own cluster, and many check a time limit.
+UNIT_JOBS ?= $(JOBS)
+INTEGRATION_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+CASE_JOBS ?= $(shell echo $$(( ($(JOBS) * 5 + 3) / 8 )))
+CCACHE ?= $(shell command -v ccache)
 CMAKE_FLAGS ?=
 SANITIZED_TARGET ?= test
+# Each test target writes a JUnit file here.
+REPORT_DIRECTORY ?= $(BUILD)/reports
+# `make check` lints the files that differ from this branch.
+BASE ?= main
 
-.PHONY: all configure test test-unit test-integration test-cases test-address test-thread demo \
-  reference package lint clean
+.PHONY: all configure build-tests check test test-unit test-integration test-cases test-address \
+  test-thread demo reference known-issues package lint lint-changed clean
+
+.NOTPARALLEL:
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target alate
@@ -12,34 +23,43 @@ all: configure
 configure:
 	@scripts/install_packages.sh build
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS) \
-	  $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache)
+	  $(if $(CCACHE),-DCMAKE_CXX_COMPILER_LAUNCHER=$(CCACHE))
+
+build-tests: configure
+	cmake --build $(BUILD) -j $(JOBS) -- -k 0
+
+check:
+	@scripts/install_packages.sh check
+	$(MAKE) --keep-going lint-changed test-unit test-cases CTEST_FLAGS="-E SafeguardTest" \
+	  CASE_FLAGS="--no-cluster --skip-exclusive"
 
 test: test-unit test-integration
 
-test-unit: configure
+test-unit: build-tests
 	@scripts/install_packages.sh test
-	cmake --build $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+	@mkdir -p $(REPORT_DIRECTORY)
+	ctest --test-dir $(BUILD) -j $(UNIT_JOBS) --output-on-failure --timeout 1200 \
+	  --output-junit $(abspath $(REPORT_DIRECTORY))/unit.xml $(CTEST_FLAGS)
 
 # loadgroup assigns the tests one at a time. The default gives adjacent slow tests to one worker.
 test-integration: all
 	@scripts/install_packages.sh test
-	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) \
-	  --dist loadgroup
+	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $(INTEGRATION_JOBS) \
+	  --dist loadgroup --junitxml=$(REPORT_DIRECTORY)/integration.xml $(PYTEST_FLAGS)
 
-# Each case starts its own cluster, and many check a time limit, so a case gets three cores.
 test-cases: all
 	@scripts/install_packages.sh test
-	ALATE=$(BUILD)/alate /usr/bin/python3 tests/cases/run_cases.py \
-	  --jobs $$(( ($(JOBS) + 2) / 3 )) $(CASE_FLAGS)
-
-.NOTPARALLEL:
+	ALATE=$(BUILD)/alate /usr/bin/python3 tests/cases/run_cases.py --jobs $(CASE_JOBS) \
+	  --report $(REPORT_DIRECTORY)/cases.xml $(CASE_FLAGS)
 
 # Removing a safeguard checks the tests, not memory or threads, and its search of seeds would take
 # over ten times as long. Sanitizers do not see generated code, so few random programs suffice.
+# The tests of the fault checkers and of the case runner run no C++.
 test-address test-thread: export CTEST_FLAGS = -E SafeguardTest
 test-address test-thread: export ALATE_RANDOM_PROGRAM_COUNT = 4
 test-address test-thread: export CASE_FLAGS = --sanitized
+test-address test-thread: export PYTEST_FLAGS = --ignore=tests/integration/test_fault_checkers.py \
+  --ignore=tests/integration/test_case_runner.py
 
 test-address:
 	$(MAKE) $(SANITIZED_TARGET) BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined
@@ -56,12 +76,19 @@ demo: all
 reference: all
 	$(BUILD)/alate reference > docs/reference.md
 
+known-issues:
+	/usr/bin/python3 scripts/generate_known_issues.py
+
 package: all
 	cd $(BUILD) && cpack
 
 lint:
 	@scripts/install_packages.sh build test lint
-	scripts/lint.sh
+	JOBS=$(JOBS) scripts/lint.sh
+
+lint-changed:
+	@scripts/install_packages.sh build test lint
+	JOBS=$(JOBS) scripts/lint.sh --since $(BASE)
 
 clean:
 	rm -rf $(BUILD)

@@ -19,16 +19,19 @@ function(add_layer name)
   add_library(alate_${name} STATIC ${files} ${stamp})
   list(TRANSFORM ARGN PREPEND alate_ OUTPUT_VARIABLE libraries)
   target_link_libraries(alate_${name} PUBLIC ${libraries} alate_dependencies)
+  use_precompiled_header(alate_${name})
+endfunction()
 
-  # A precompiled header shortens a clean build, but it defeats a compiler cache.
+# A precompiled header shortens a clean build, but it defeats a compiler cache.
+function(use_precompiled_header target)
   if(CMAKE_CXX_COMPILER_LAUNCHER)
     return()
-  elseif(ARGN)
-    target_precompile_headers(alate_${name} REUSE_FROM alate_base)
-  else()
+  elseif(target STREQUAL alate_base)
     target_precompile_headers(alate_base PRIVATE
       <algorithm> <atomic> <chrono> <deque> <functional> <map> <memory> <mutex> <optional> <set>
       <span> <string> <vector> <boost/unordered/unordered_flat_map.hpp> <fmt/format.h>)
+  else()
+    target_precompile_headers(${target} REUSE_FROM alate_base)
   endif()
 endfunction()
 

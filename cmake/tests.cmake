@@ -15,6 +15,7 @@ foreach(layer ${ALATE_LAYERS})
     target_sources(${layer}_test PRIVATE ${sources})
     target_include_directories(${layer}_test PRIVATE tests)
     target_link_libraries(${layer}_test PRIVATE GTest::gmock GTest::gtest_main)
+    use_precompiled_header(${layer}_test)
     gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. NO_PRETTY_VALUES
       WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
