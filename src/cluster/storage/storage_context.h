@@ -32,8 +32,6 @@ class StorageHost {
   /// False while the start of this server can still fail. Its store is not registered until then.
   virtual bool has_started() { return true; }
   virtual uint64_t get_cluster_id() = 0;
-  /// Only orders the puts and drops of clusters that were recovered independently.
-  virtual uint64_t get_unix_milliseconds() { return 0; }
   /// The members that this node last knew of, also before a restart. The result is valid until the
   /// endpoint is next driven.
   virtual std::span<const CatalogStatus::Member> get_catalog_members() { return {}; }

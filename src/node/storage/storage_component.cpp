@@ -117,10 +117,6 @@ std::vector<Member> StorageComponent::list_down_servers() {
   return service_.get_server_registry().list_down_servers(read_unix_time());
 }
 
-uint64_t StorageComponent::get_unix_milliseconds() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-}
-
 void StorageComponent::stop_threads() {
   wait_until([this] { return service_.flush_markers(); }, kMarkerFlushTimeout);
   disk_threads_.stop_threads();

@@ -30,7 +30,6 @@ class StorageComponent final : private StorageHost {
  private:
   void encode_dataset(Payload value, EncodeCallback on_done) override;
   void decode_dataset(const std::string& name, SharedBytes content, ValueCallback on_done) override;
-  uint64_t get_unix_milliseconds() override;
   bool is_durable() override { return catalog_.get_data_directory().has_value(); }
   bool has_started() override { return has_started_; }
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }

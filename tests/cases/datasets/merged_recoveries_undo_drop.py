@@ -1,7 +1,8 @@
-# Two clusters that were recovered independently drop and put the same names. After their merge,
-# the later operation on each name counts. In the control, only one cluster uses the names.
-# Promise: docs/storage.md#reconciliation, "Records that the catalog lacks are committed again,
-# unless their name has since been dropped or used again".
+# Two clusters that were recovered independently drop and put the same names. After their merge, a
+# put counts only if it followed the drop in its own cluster's history, whatever the clocks said.
+# Each other name stays dropped and is logged, and a repeated put restores it. In the control, only
+# one cluster uses the names.
+# Promise: docs/storage.md#reconciliation.
 # case: timeout=150 severity=1
 from harness import IS_CONTROL, Cluster, check_equal, run_alate, wait_until
 
@@ -19,13 +20,15 @@ def run_on_machine(machine: str, source: str) -> None:
     cluster.stop_machines(machine)
 
 
-cluster.connect_client().run_setup("(dataset-put! 'prices 1) (dataset-put! 'rates 2) (sleep 1)")
+cluster.connect_client().run_setup("""(dataset-put! 'prices 1) (dataset-put! 'rates 2)
+                                      (dataset-put! 'curve 3) (dataset-drop! 'curve) (sleep 1)""")
 cluster.stop_machines("cba")
 recover_machine("a")
-run_on_machine("a", "(dataset-drop! 'rates)" + ("(dataset-put! 'rates 2)" if IS_CONTROL else ""))
+run_on_machine("a", "(dataset-drop! 'rates)")
 recover_machine("b")
 # The other puts give the later ones higher revisions than any in the cluster of a.
-run_on_machine("b", "(for-each (lambda (index) (dataset-put! index 0)) (iota 200))" + (
+run_on_machine("b", """(for-each (lambda (index) (dataset-put! index 0)) (iota 200))
+    (dataset-put! 'curve 3) (dataset-drop! 'curve) (dataset-put! 'curve 3)""" + (
     "" if IS_CONTROL else """(dataset-drop! 'prices) (dataset-put! 'prices 1)
                              (dataset-drop! 'rates) (dataset-put! 'rates 2)"""))
 cluster.start_machines("a")
@@ -33,8 +36,14 @@ run_on_machine("a", "(dataset-drop! 'prices)")
 recover_machine("a")
 recover_machine("b", "--follow")
 client = cluster.connect_client()
-check_equal("the dataset that was put last has returned", True, wait_until(
-    lambda: client.evaluate_source("(capture-error (+ (dataset-ref 'rates) (dataset-ref 199)))")
-    == "2", 20))
-check_equal("the dataset that was dropped last", "dropped", client.evaluate_source(
-    "(sleep 3) (guard (_ (#t 'dropped)) (dataset-ref 'prices))"))
+check_equal("the dataset that was put after a common drop has returned", True, wait_until(
+    lambda: client.evaluate_source("(capture-error (+ (dataset-ref 'curve) (dataset-ref 199)))")
+    == "3", 20))
+check_equal("the datasets that one cluster dropped", "(dropped dropped)", client.evaluate_source(
+    "(sleep 3) (map (lambda (name) (guard (_ (#t 'dropped)) (dataset-ref name))) '(prices rates))"))
+conflicts = [line for line in cluster.read_logs().splitlines()
+             if "dataset_put_conflicts_with_drop" in line]
+check_equal("the logged conflicts", [] if IS_CONTROL else ["prices", "rates"],
+            [name for name in ("curve", "prices", "rates") if name in " ".join(conflicts)])
+check_equal("the dataset after a repeated put", "2",
+            client.evaluate_source("(begin (dataset-put! 'rates 2) (dataset-ref 'rates))"))

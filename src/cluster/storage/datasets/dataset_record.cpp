@@ -10,8 +10,9 @@ Bytes DatasetMetadata::encode() const {
   write_fixed_list(writer, extra_holders);
   writer.write_varint(holder_names.size());
   for (const std::string& name : holder_names) writer.write_bytes(name);
-  if (!full_substitutes.empty() || put_time != 0) write_fixed_list(writer, full_substitutes);
-  if (put_time != 0) writer.write_varint(put_time);
+  if (!full_substitutes.empty() || version != NameVersion())
+    write_fixed_list(writer, full_substitutes);
+  version.write(writer);
   return bytes;
 }
 
@@ -25,7 +26,7 @@ DatasetMetadata DatasetMetadata::read(ByteReader& reader) {
     metadata.holder_names.emplace_back(reader.read_bytes());
   }
   if (!reader.is_at_end()) metadata.full_substitutes = read_fixed_list<NodeId>(reader);
-  if (!reader.is_at_end()) metadata.put_time = reader.read_varint();
+  metadata.version = NameVersion::read(reader);
   return metadata;
 }
 

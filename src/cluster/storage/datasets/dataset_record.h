@@ -23,8 +23,7 @@ struct DatasetMetadata {
   std::vector<NodeId> extra_holders;      ///< Added because of load.
   std::vector<std::string> holder_names;  ///< The holders whenever they are available.
   std::vector<NodeId> full_substitutes;   ///< They had no memory to replace a holder.
-  /// Only with `has_tombstone`. In Unix milliseconds, and at least its Tombstone::drop_time.
-  uint64_t put_time = 0;
+  NameVersion version;  ///< With `has_tombstone`, the successor of Tombstone::version.
 
   Bytes encode() const;
   static DatasetMetadata read(ByteReader& reader);

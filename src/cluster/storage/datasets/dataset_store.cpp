@@ -306,7 +306,7 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
   add_file_removal(transaction, kDatasetFilePrefix + name);
   const Tombstone tombstone{
       record->metadata.digest, file.first_revision, file.user, record->metadata.has_tombstone,
-      std::max(context_.host.get_unix_milliseconds(), record->metadata.put_time)};
+      record->metadata.version.make_successor(context_.host.get_cluster_id())};
   transaction.writes.push_back({get_tombstone_key(name), tombstone.encode()});
   const CompletionCallback finish = [=](std::optional<Failure> failure) {
     // An earlier attempt may have been applied.

@@ -145,8 +145,6 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     CatalogTransaction transaction;
     if (is_enabled(Safeguard::kWriteOnceCommit)) transaction.conditions = conditions_;
     metadata_.has_tombstone = conditions_[1].revision != kAbsentRevision;
-    if (metadata_.has_tombstone)
-      metadata_.put_time = std::max(metadata_.put_time, context_.host.get_unix_milliseconds());
     upload_->record.metadata = metadata_.encode();
     upload_->record.first_revision = first_revision_;
     if (owner_) upload_->record.user = *owner_;
@@ -190,7 +188,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (!tombstone) return finish_put(make_unreadable_record_failure(name_));
     if (tombstone->digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = tombstone->first_revision;
-    metadata_.put_time = tombstone->drop_time;
+    metadata_.version = tombstone->version.make_successor(context_.host.get_cluster_id());
     owner_.reset();
     // The caller may have completed the put through another node before this drop.
     confirm_attempt(true, [this] { write_value(); });
@@ -211,7 +209,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (!record) return finish_put(make_unreadable_record_failure(name_));
     if (record->metadata.digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = record->file.first_revision;
-    metadata_.put_time = record->metadata.put_time;
+    metadata_.version = record->metadata.version;
     owner_ = record->file.user;
     if (record->file.is_inline()) return load_existing_value(record);
     // The holders may have a value whose replicas are all lost.
@@ -242,7 +240,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
             return finish_put(record);
           DatasetMetadata metadata{request_.digest, record->metadata.has_content,
                                    request_.has_fixed_holders, record->metadata.has_tombstone};
-          metadata.put_time = record->metadata.put_time;
+          metadata.version = record->metadata.version;
           for (const NodeId node : holders)
             metadata.holder_names.push_back(context_.membership.get_name(node));
           submit_transaction({conditions_, record->make_update(metadata).writes});

@@ -317,10 +317,15 @@ bool FileIndex::allows_dataset(const std::string& key, const CatalogEntry& entry
   if (!entry.exists()) return true;
   if (!entry.key.starts_with(kTombstoneKeyPrefix)) return false;
   const uint64_t cluster_id = entries_.at(key).marker_cluster_id;
-  // No revision orders the drop and a put in a cluster that was recovered independently.
-  const uint64_t drop_time = Tombstone::decode(entry.value).value_or(Tombstone()).drop_time;
-  if (!history_.has_former_cluster(cluster_id) && record->metadata.put_time != drop_time)
-    return record->metadata.put_time > drop_time;
+  const NameVersion& put_version = record->metadata.version;
+  const NameVersion drop_version = Tombstone::decode(entry.value).value_or(Tombstone()).version;
+  if (put_version != drop_version) {
+    if (put_version.includes_version(drop_version)) return true;
+    if (!drop_version.includes_version(put_version))
+      log_warning("dataset_put_conflicts_with_drop", {{"name", record->name}});
+    return false;
+  }
+  // Both are from releases without versions.
   // The revision of a tombstone of a later cluster is not comparable with that of a marker.
   return entry.revision < std::min(record->file.revision, history_.get_end_revision(cluster_id));
 }

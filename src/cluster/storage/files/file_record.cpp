@@ -82,8 +82,8 @@ Bytes Tombstone::encode() const {
   ByteWriter writer(bytes);
   writer.write_varint(first_revision);
   writer.write_bytes(user);
-  if (is_replacement || drop_time != 0) writer.write_byte(is_replacement);
-  if (drop_time != 0) writer.write_varint(drop_time);
+  if (is_replacement || version != NameVersion()) writer.write_byte(is_replacement);
+  version.write(writer);
   return bytes;
 }
 
@@ -92,8 +92,7 @@ std::optional<Tombstone> Tombstone::decode(ByteView bytes) {
     ByteReader reader(bytes);
     return Tombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
                      std::string(reader.read_bytes()),
-                     !reader.is_at_end() && reader.read_byte() == 1,
-                     reader.is_at_end() ? 0 : reader.read_varint()};
+                     !reader.is_at_end() && reader.read_byte() == 1, NameVersion::read(reader)};
   } catch (const DecodeError&) {
     return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "cluster/catalog/catalog.h"
 #include "cluster/catalog/catalog_status.h"
+#include "cluster/storage/recovery/name_version.h"
 
 namespace alate {
 
@@ -75,8 +76,7 @@ struct Tombstone {
   Revision first_revision = kAbsentRevision;
   std::string user;
   bool is_replacement = false;  ///< Of an earlier tombstone.
-  /// In Unix milliseconds, and at least the DatasetMetadata::put_time of the dropped record.
-  uint64_t drop_time = 0;
+  NameVersion version;          ///< Of a dataset: the successor of the dropped record's.
 
   Bytes encode() const;
   static std::optional<Tombstone> decode(ByteView bytes);

@@ -58,10 +58,6 @@ void CatalogHistory::handle_entry(const CatalogResult& result) {
                                       });
 }
 
-bool CatalogHistory::has_former_cluster(uint64_t cluster_id) const {
-  return std::ranges::count(former_clusters_, cluster_id, &FormerCluster::cluster_id) > 0;
-}
-
 Revision CatalogHistory::get_end_revision(uint64_t cluster_id) const {
   const auto cluster = std::ranges::find(former_clusters_, cluster_id, &FormerCluster::cluster_id);
   return former_clusters_.end() - cluster > 1 ? std::next(cluster)->start_revision : revision_;

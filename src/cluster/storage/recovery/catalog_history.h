@@ -24,7 +24,6 @@ class CatalogHistory {
   Revision get_start_revision() const { return revision_; }
   /// The same, but also kAbsentRevision if no forced recovery has been counted.
   Revision get_recovery_revision() const { return count_ > 1 ? revision_ : kAbsentRevision; }
-  bool has_former_cluster(uint64_t cluster_id) const;
   /// The start revision of the cluster that succeeded the former cluster `cluster_id`. For an id
   /// that this catalog has not had, it is this cluster's, because any former one may precede that.
   Revision get_end_revision(uint64_t cluster_id) const;
