@@ -27,6 +27,8 @@ EtcdCatalog::EtcdCatalog(Reactor& reactor, ConnectFunction connect, StoreId stor
     : reactor_(reactor),
       route_{{reactor, std::move(connect)}},
       batcher_(route_, make_store_key(kLanePrefix, store_id) + "/", random_id),
+      read_barrier_(route_, std::bind_front(&EtcdCatalog::queue_ordered_read, this),
+                    std::bind_front(&EtcdCatalog::send_requests, this)),
       watches_(std::bind_front(&Reactor::start_timer, &reactor, Duration::zero())) {}
 
 void EtcdCatalog::get_entry(std::string key, Callback callback) {
@@ -35,7 +37,7 @@ void EtcdCatalog::get_entry(std::string key, Callback callback) {
 
 void EtcdCatalog::list_entries(CatalogRange range, Callback callback) {
   range.limit = std::clamp<size_t>(range.limit, 1, kMaxPageEntryCount);
-  page_reader_.add_request(
+  read_barrier_.add_request(
       register_request({.range = std::move(range), .callback = std::move(callback)}));
 }
 
@@ -46,8 +48,10 @@ void EtcdCatalog::commit_transaction(CatalogTransaction transaction, Callback ca
     return reactor_.start_timer(Duration::zero(),
                                 [failure, callback = std::move(callback)] { callback({failure}); });
   }
-  batcher_.add_request(
-      register_request({.transaction = std::move(transaction), .callback = std::move(callback)}));
+  const PendingRequestPtr request =
+      register_request({.transaction = std::move(transaction), .callback = std::move(callback)});
+  if (request->transaction.writes.empty()) return read_barrier_.add_request(request);
+  batcher_.add_request(request);
 }
 
 WatchId EtcdCatalog::start_watch(std::string prefix, Revision after_revision,
@@ -65,8 +69,14 @@ PendingRequestPtr EtcdCatalog::register_request(PendingRequest request) {
   return requests_.emplace_back(std::make_shared<PendingRequest>(std::move(request)));
 }
 
+void EtcdCatalog::queue_ordered_read(PendingRequestPtr request) {
+  if (request->range) return page_reader_.add_request(std::move(request));
+  batcher_.add_request(std::move(request));
+}
+
 void EtcdCatalog::send_requests() {
   is_send_scheduled_ = false;
+  read_barrier_.send_barrier();
   batcher_.send_batches();
   page_reader_.send_requests();
 }

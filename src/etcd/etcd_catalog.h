@@ -4,6 +4,7 @@
 #include "cluster/catalog/catalog_status.h"
 #include "cluster/catalog/deferred_watches.h"
 #include "etcd/page_reader.h"
+#include "etcd/read_barrier.h"
 #include "etcd/transaction_batcher.h"
 #include "etcd/watch_streams.h"
 
@@ -43,12 +44,14 @@ class EtcdCatalog final : public Catalog {
 
  private:
   PendingRequestPtr register_request(PendingRequest request);
+  void queue_ordered_read(PendingRequestPtr request);
   void send_requests();
 
   Reactor& reactor_;
   EtcdRoute route_;
   TransactionBatcher batcher_;
   PageReader page_reader_{route_};
+  ReadBarrier read_barrier_;
   WatchStreams streams_{route_};
   DeferredWatches watches_;
   RequestQueue requests_;  // By deadline.

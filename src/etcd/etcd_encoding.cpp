@@ -41,6 +41,11 @@ Bytes encode_key_range(const std::string& start, const std::string& end) {
          encode_protobuf_field(rpc::RangeRequest::kRangeEnd, end);
 }
 
+Bytes encode_read_revision(Revision revision) {
+  return encode_protobuf_field(rpc::RangeRequest::kRevision, revision) +
+         encode_protobuf_field(rpc::RangeRequest::kSerializable, revision != 0);
+}
+
 Bytes encode_record(ByteView key, ByteView value) {
   Bytes record(value);
   ByteWriter(record).write_fixed(compute_checksum(key, value));
@@ -70,7 +75,7 @@ Bytes encode_condition_reads(FieldNumber branch, const CatalogTransaction& trans
   for (const auto& condition : transaction.conditions) {
     reads += encode_operation(branch, rpc::Operation::kRange,
                               encode_protobuf_field(rpc::RangeRequest::kKey, condition.key) +
-                                  encode_protobuf_field(rpc::RangeRequest::kRevision, revision));
+                                  encode_read_revision(revision));
   }
   return reads;
 }

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <charconv>
 #include <csignal>
 
@@ -18,6 +20,15 @@ namespace fs = std::filesystem;
 constexpr std::string_view kUrlScheme = "unix://";
 /// At its quota etcd refuses every transaction with a put, and each deletion comes with one.
 constexpr uint64_t kDeletionReserveBytes = uint64_t{2} << 30;
+constexpr uint64_t kQuotaBytes = kMaxCatalogBytes + kDeletionReserveBytes;
+static_assert(kQuotaBytes <= uint64_t{8} << 30, "etcd supports no larger database");
+
+/// Above its quota etcd also refuses reads, and release 0.3.0 let a database grow to 10 GiB.
+uint64_t compute_quota_bytes(const fs::path& etcd_path) {
+  const fs::path database = etcd_path / "member/snap/db";
+  const uint64_t size = fs::exists(database) ? fs::file_size(database) : 0;
+  return size > kQuotaBytes ? size + kDeletionReserveBytes : kQuotaBytes;
+}
 
 /// posix_spawn() cannot set the parent-death signal, and fork() would copy a node's page tables.
 [[gnu::noinline]] pid_t spawn_dependent_process(char* const* arguments, const char* directory,
@@ -81,7 +92,7 @@ std::vector<std::string> make_server_arguments(const fs::path& etcd_path) {
       "--pre-vote",
       "--strict-reconfig-check=false",   // VoterPlanner checks; etcd's check adds 5 s per change.
       "--auto-compaction-retention=5m",  // A watch starts at the first page of a long listing.
-      fmt::format("--quota-backend-bytes={}", kMaxCatalogBytes + kDeletionReserveBytes),
+      fmt::format("--quota-backend-bytes={}", compute_quota_bytes(etcd_path)),
       "--max-txn-ops=65536",
       "--max-request-bytes=4194304",
       "--snapshot-count=5000",  // An entry is a whole batch, and is in memory until a snapshot.
@@ -100,6 +111,30 @@ fs::path EtcdProcess::locate_program(const char* program) {
                              " in the directory of alate; copy it from the build directory");
   }
   return path;
+}
+
+void EtcdProcess::check_server_version() {
+  constexpr std::string_view kVersionPrefix = "etcd Version: 3.4.";
+  constexpr int kMinPatchLevel = 23;
+  std::string path = locate_program(kServerProgram);
+  std::string option = "--version";
+  const std::array<char*, 3> arguments{path.data(), option.data()};
+  const FileDescriptor output(::memfd_create("etcd-version", MFD_CLOEXEC));
+  const pid_t pid = spawn_dependent_process(arguments.data(), "/", output.get());
+  if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot run " + path);
+  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+
+  std::string line(100, '\0');
+  line.resize(std::max<ssize_t>(::pread(output.get(), line.data(), line.size(), 0), 0));
+  line = line.substr(0, line.find('\n'));
+  int patch_level = 0;
+  if (line.starts_with(kVersionPrefix))
+    std::from_chars(line.data() + kVersionPrefix.size(), line.data() + line.size(), patch_level);
+  if (patch_level < kMinPatchLevel) {
+    throw std::runtime_error(
+        fmt::format("{} must be etcd 3.4.{} or a later 3.4 release, but its --version prints {:?}",
+                    path, kMinPatchLevel, line));
+  }
 }
 
 EtcdProcess::EtcdProcess(const StoreDirectory& directory, const char* program,

@@ -16,7 +16,7 @@ inline constexpr const char* kPeerSocketName = "peer:0";
 inline constexpr const char* kClientSocketName = "client:0";
 
 /// From this size of its database on, the catalog accepts only transactions that delete a key.
-inline constexpr uint64_t kMaxCatalogBytes = uint64_t{8} << 30;
+inline constexpr uint64_t kMaxCatalogBytes = uint64_t{6} << 30;
 
 std::string format_member_socket_name(const CatalogMember& member);
 std::string format_member_url(const CatalogMember& member);
@@ -36,6 +36,11 @@ class EtcdProcess {
 
   /// Throws if `program` is not installed.
   static std::filesystem::path locate_program(const char* program);
+
+  /// Throws unless kServerProgram is installed, and is a release of etcd 3.4 from 3.4.23 on.
+  /// Another series would convert the store's files, or ignore options that the guarantees depend
+  /// on.
+  static void check_server_version();
 
   /// Appends the output to the store's etcd log. Throws if the process cannot be created.
   EtcdProcess(const StoreDirectory& directory, const char* program,

@@ -136,7 +136,7 @@ void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallbac
 // A member syncs its commit index only with the next log entry. Until then, a restart makes it
 // forget that a change of members has committed, and require a quorum of the former voters.
 void LocalEtcd::persist_commit_index() {
-  send_step("KV/DeleteRange", encode_protobuf_field(rpc::RangeRequest::kKey, "cluster/unused"),
+  send_step("KV/DeleteRange", encode_protobuf_field(rpc::RangeRequest::kKey, kUnusedKey),
             [this](const EtcdResponse&) { read_decommissioned_stores(); });
 }
 

@@ -16,8 +16,9 @@ void PageReader::send_requests() {
   for (;;) {
     discard_completed_requests(queue_);
     if (queue_.empty() || !route_.is_usable || scan_count_ == kMaxScanCount) return;
-    const CatalogRange& range = queue_.front()->range;
+    const CatalogRange& range = *queue_.front()->range;
     const auto scan = std::make_shared<Scan>(Scan{queue_.front(), range.prefix});
+    scan->page.revision = scan->request->read_revision;
     queue_.pop_front();
     if (range.after_key >= range.prefix) scan->start = range.after_key + '\0';
     ++scan_count_;
@@ -26,7 +27,7 @@ void PageReader::send_requests() {
 }
 
 void PageReader::find_subrange_end(const ScanPtr& scan) {
-  const std::string& prefix = scan->request->range.prefix;
+  const std::string& prefix = scan->request->range->prefix;
   const Bytes request = encode_key_range(kSampleKeyPrefix + scan->start,
                                          compute_prefix_end(kSampleKeyPrefix + prefix)) +
                         encode_protobuf_field(RangeRequest::kLimit, kSamplesPerSubrange) +
@@ -41,13 +42,11 @@ void PageReader::find_subrange_end(const ScanPtr& scan) {
 }
 
 void PageReader::read_subrange(const ScanPtr& scan, const std::string& end) {
-  const CatalogRange& range = scan->request->range;
+  const CatalogRange& range = *scan->request->range;
   const size_t limit = range.limit + 1 - scan->page.entries.size();  // One more reveals `has_more`.
-  // Only the first subrange needs a quorum.
-  const Bytes request =
-      encode_key_range(scan->start, end) + encode_protobuf_field(RangeRequest::kLimit, limit) +
-      encode_protobuf_field(RangeRequest::kRevision, scan->page.revision) +
-      encode_protobuf_field(RangeRequest::kSerializable, scan->page.revision != 0);
+  const Bytes request = encode_key_range(scan->start, end) +
+                        encode_protobuf_field(RangeRequest::kLimit, limit) +
+                        encode_read_revision(scan->page.revision);
   send_range(scan, request, [this, scan, end, &range](ProtobufMessage response) {
     CatalogResult& page = scan->page;
     if (page.revision == 0) page.revision = read_response_revision(response);

@@ -11,6 +11,7 @@ namespace alate {
 /// Reads pages of keys. Whatever its limit, an etcd range visits every key up to its end while it
 /// blocks writes. A page is therefore assembled, at one revision, from subranges that end at
 /// sampled keys (kSampleKeyPrefix). The samples affect only the cost of a page, never its content.
+/// The revision is PendingRequest::read_revision, or the latest one if that is zero.
 class PageReader {
  public:
   explicit PageReader(EtcdRoute& route) : route_(route) {}

@@ -29,8 +29,8 @@ void RecordVerifier::request_page(std::string after_key) {
     if (page.has_more) return request_page(page.entries.back().key);
     is_intact_ = true;
   };
-  request_ = std::make_shared<PendingRequest>(
-      PendingRequest{.range = {.after_key = std::move(after_key)}, .callback = handle_page});
+  request_ = std::make_shared<PendingRequest>(PendingRequest{
+      .range = CatalogRange{.after_key = std::move(after_key)}, .callback = handle_page});
   reader_.add_request(request_);
 }
 

@@ -15,10 +15,11 @@ inline constexpr std::chrono::seconds kAttemptTimeout{2};
 
 /// A request that is attempted until it completes or its deadline passes.
 struct PendingRequest {
-  CatalogTransaction transaction;  ///< Unless it is a listing.
-  CatalogRange range;              ///< For a listing.
-  Catalog::Callback callback;      ///< Empty once the request has completed.
+  CatalogTransaction transaction;     ///< Unless it is a listing.
+  std::optional<CatalogRange> range;  ///< For a listing.
+  Catalog::Callback callback;         ///< Empty once the request has completed.
   Instant deadline;
+  Revision read_revision = 0;  ///< Of a read that a ReadBarrier has ordered.
   bool may_have_applied = false;
   bool was_write_refused = false;
   std::string last_error;

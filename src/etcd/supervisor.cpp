@@ -343,7 +343,7 @@ class Supervisor final : public CatalogSupervisor {
 }  // namespace
 
 std::unique_ptr<CatalogSupervisor> create_catalog_supervisor(const SupervisorOptions& options) {
-  EtcdProcess::locate_program(EtcdProcess::kServerProgram);
+  EtcdProcess::check_server_version();
   const StoreDirectory directory(options.state_directory);
   directory.create_store();
   return std::make_unique<Supervisor>(options, directory.load_state());

@@ -119,24 +119,27 @@ void TransactionBatcher::send_read_batch() {
   const auto batch = std::make_shared<Batch>(take_batch(read_queue_));
   if (batch->empty()) return;
   ++read_batch_count_;
-  evaluate_conditions(*batch, 0, [this, batch] {
+  // Each barrier of the batch has returned, so the latest revision was current during every read.
+  const Revision revision =
+      std::ranges::max(*batch, {}, &PendingRequest::read_revision)->read_revision;
+  evaluate_conditions(*batch, revision, revision, [this, batch] {
     --read_batch_count_;
     return_batch(*batch, read_queue_);
   });
 }
 
-void TransactionBatcher::evaluate_conditions(const Batch& batch, Revision revision,
+void TransactionBatcher::evaluate_conditions(const Batch& batch, Revision read_revision,
+                                             Revision result_revision,
                                              std::function<void()> on_end) {
   // etcd logs any transaction with a nested one, so the reads are not nested.
   CatalogTransaction combined;
   for (const PendingRequestPtr& request : batch)
     std::ranges::copy(request->transaction.conditions, std::back_inserter(combined.conditions));
-  const Bytes body = encode_condition_reads(TxnRequest::kSuccess, combined, revision);
-  auto on_response = [this, batch, revision, combined = std::move(combined),
+  const Bytes body = encode_condition_reads(TxnRequest::kSuccess, combined, read_revision);
+  auto on_response = [this, batch, result_revision, combined = std::move(combined),
                       on_end = std::move(on_end)](const EtcdResponse& response) {
     record_error(batch, route_.decode_response(response, [&] {
-      complete_evaluation(batch, decode_condition_reads(combined, response.body),
-                          revision != 0 ? revision + 1 : read_response_revision(response.body));
+      complete_evaluation(batch, decode_condition_reads(combined, response.body), result_revision);
     }));
     on_end();
     send_batches();
@@ -154,7 +157,8 @@ void TransactionBatcher::send_write_batch(WriteLane& lane) {
   if (lane.batch.empty()) return;
   lane.is_busy = true;
   if (lane.is_applied)
-    return evaluate_conditions(lane.batch, lane.revision - 1, [&lane] { lane.is_busy = false; });
+    return evaluate_conditions(lane.batch, lane.revision - 1, lane.revision,
+                               [&lane] { lane.is_busy = false; });
 
   const CatalogTransaction fence{{{lane.key, lane.revision}}, {{lane.key, lane.request_id}}};
   Bytes body = encode_transaction(fence) + encode_condition_reads(TxnRequest::kFailure, fence);

@@ -14,18 +14,18 @@ namespace alate {
 /// fenced:
 ///
 /// 1. A batch is sent on a lane, which has its own key. It applies only if that key has the
-/// expected
-///    revision, and it writes its request id there. So at most one attempt per revision applies.
+///    expected revision, and it writes its request id there. So at most one attempt per revision
+///    applies.
 /// 2. A retry that finds its own request id evaluates the conditions at the preceding revision to
 ///    learn the outcomes. One that finds another id knows that no attempt of its batch can apply.
 /// 3. etcd evaluates all conditions before any write, so no transaction of a batch writes a key
-/// that
-///    another one uses.
+///    that another one uses.
 class TransactionBatcher {
  public:
   /// No other running batcher may have `lane_prefix`. `first_request_id` is random.
   TransactionBatcher(EtcdRoute& route, const std::string& lane_prefix, uint64_t first_request_id);
 
+  /// A request without writes must have its PendingRequest::read_revision.
   void add_request(PendingRequestPtr request);
   void send_batches();
 
@@ -45,8 +45,9 @@ class TransactionBatcher {
   Batch take_batch(RequestQueue& queue) const;
   static void return_batch(Batch& batch, RequestQueue& queue);
   void send_read_batch();
-  /// Evaluates the conditions of `batch` at `revision`, or at the latest one if that is zero.
-  void evaluate_conditions(const Batch& batch, Revision revision, std::function<void()> on_end);
+  /// Evaluates the conditions of `batch` at `read_revision`, and reports `result_revision`.
+  void evaluate_conditions(const Batch& batch, Revision read_revision, Revision result_revision,
+                           std::function<void()> on_end);
   void send_write_batch(WriteLane& lane);
   void handle_write_response(WriteLane& lane, const CatalogTransaction& fence,
                              ProtobufMessage response);

@@ -10,6 +10,10 @@ namespace alate {
 
 /// Feeds all watches of a machine from one etcd watch per first segment of their prefixes, because
 /// etcd encodes each change again for every watch.
+///
+/// If a compaction overtakes a slow watch, etcd 3.4 can skip changes without notice (its issue
+/// 17529). So changes are published only once the same member has then shown that it still has the
+/// preceding published revision. Otherwise the feed reports a compaction.
 class WatchStreams {
  public:
   explicit WatchStreams(EtcdRoute& route) : route_(route) {}
@@ -28,17 +32,20 @@ class WatchStreams {
 
   struct WatchStream {
     ChangeFeed feed{kHistoryLimit};
-    Revision revision = 0;  // Every change up to it was published.
-    bool is_open = false;
+    Revision published_revision = 0;  // Every change up to it was published.
+    Revision received_revision = 0;   // `unpublished_changes` are those up to it.
     std::vector<CatalogChange> unpublished_changes;
+    bool is_open = false;
+    bool has_unpublished_deletion = false;
+    std::shared_ptr<bool> pending_check;  // Its reset makes the response obsolete.
 
-    void publish_changes() {
-      if (!unpublished_changes.empty())
-        feed.publish_changes(std::exchange(unpublished_changes, {}));
-    }
+    /// Discards what is unpublished, and continues after `revision`.
+    void reset_position(Revision revision);
+    void publish_until(Revision revision);
   };
 
-  static void apply_message(WatchStream& stream, ProtobufMessage message);
+  void apply_message(WatchStream& stream, ProtobufMessage message);
+  void check_and_publish(WatchStream& stream);
 
   EtcdRoute& route_;
   std::map<std::string, WatchStream> streams_;

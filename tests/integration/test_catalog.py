@@ -313,3 +313,18 @@ def test_missing_etcd_is_named_and_only_servers_need_it(alate):
         [copy, "node", "--name=a", f"--listen=127.0.0.1:{alate.allocate_ports()}"], **options)
     assert server.returncode == 1 and "alate-etcd" in server.stderr
     os.remove(copy)
+
+
+@pytest.mark.parametrize("version", ["3.5.23", "3.4.9"])
+def test_unsupported_etcd_is_refused_before_it_opens_the_store(alate, version):
+    copy = shutil.copy(EXECUTABLE, alate.directory)
+    etcd = alate.directory / "alate-etcd"
+    etcd.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    etcd.chmod(0o700)
+    server = subprocess.run(
+        [copy, "node", "--name=a", f"--listen=127.0.0.1:{alate.allocate_ports()}"],
+        env=alate.environment, capture_output=True, text=True, timeout=120)
+    assert server.returncode == 1
+    assert "must be etcd 3.4.23" in server.stderr and version in server.stderr
+    assert not list(alate.directory.rglob("data/etcd"))
+    os.remove(copy)

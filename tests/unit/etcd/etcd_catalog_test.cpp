@@ -23,6 +23,11 @@ KeyValues collect_existing_entries(const CatalogResult& result) {
   return values;
 }
 
+void run_iteration(Reactor& reactor) {
+  reactor.wait_for_events(reactor.prepare_wait(std::chrono::milliseconds(1)));
+  reactor.dispatch_events();
+}
+
 class EtcdCatalogTest : public testing::Test, public TestMachines {
  protected:
   void mirror_prefix(char label, const std::string& prefix, KeyValues& values) {
@@ -35,6 +40,19 @@ class EtcdCatalogTest : public testing::Test, public TestMachines {
     };
     get_machine(label).get_catalog().start_watch(prefix, get_entry(label, prefix).revision,
                                                  apply_update);
+  }
+
+  void compact_history(char label, Revision revision) {
+    EtcdProcess compaction(get_machine(label).get_directory(), EtcdProcess::kControlProgram,
+                           {std::string("--endpoints=unix://") + kClientSocketName, "compact",
+                            std::to_string(revision)});
+    wait_until([&] { return compaction.poll_exit_status().has_value(); });
+    ASSERT_EQ(compaction.poll_exit_status(), 0);
+  }
+
+  ConnectFunction make_connect_function(char label) {
+    const auto path = get_machine(label).get_directory().get_sockets_path() / kClientSocketName;
+    return [path](const StreamConnectionPtr& connection) { connection->connect_to_path(path); };
   }
 };
 
@@ -231,11 +249,7 @@ TEST_F(EtcdCatalogTest, WatchFromACompactedRevisionEnds) {
   const Revision first = commit_transaction('a', {.writes = {{"k/1", "1"}}}).revision;
   commit_transaction('a', {.writes = {{"k/1", "2"}}});
   const Revision last = commit_transaction('a', {.writes = {{"k/1"}}}).revision;
-  EtcdProcess compaction(
-      get_machine('a').get_directory(), EtcdProcess::kControlProgram,
-      {std::string("--endpoints=unix://") + kClientSocketName, "compact", std::to_string(last)});
-  wait_until([&] { return compaction.poll_exit_status().has_value(); });
-  ASSERT_EQ(compaction.poll_exit_status(), 0);
+  compact_history('a', last);
 
   for (const Revision after_revision : {last - 1, first}) {
     bool is_compacted = false;
@@ -248,6 +262,82 @@ TEST_F(EtcdCatalogTest, WatchFromACompactedRevisionEnds) {
   mirror_prefix('a', "k/", watched);
   commit_transaction('a', {.writes = {{"k/2", "3"}}});
   wait_until([&] { return watched == KeyValues{{"k/2", "3"}}; });
+}
+
+TEST_F(EtcdCatalogTest, EachReadFollowsALogEntryThatConcurrentReadsShare) {
+  start_machines("a");
+  Reactor reactor;
+  EtcdClient client(reactor, make_connect_function('a'));
+  const auto read_log_index = [&] {
+    std::optional<uint64_t> index;
+    client.send_request("Maintenance/Status", {}, kCatalogTimeout, [&](const EtcdResponse& status) {
+      index = status.body.get_integer(rpc::StatusResponse::kRaftIndex);
+    });
+    while (!index) run_iteration(reactor);
+    return *index;
+  };
+  const uint64_t first_index = read_log_index();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_FALSE(get_entry('a', "key").failure);
+    ASSERT_FALSE(list_entries('a', {"k/"}).failure);
+  }
+  const uint64_t second_index = read_log_index();
+  EXPECT_GE(second_index - first_index, 40);
+
+  EtcdCatalog catalog(reactor, make_connect_function('a'), 1, 1);
+  int pending_count = 0;
+  for (; pending_count < 1000; ++pending_count) {
+    catalog.get_entry(std::to_string(pending_count), [&](const CatalogResult& result) {
+      EXPECT_FALSE(result.failure);
+      --pending_count;
+    });
+  }
+  catalog.handle_tick();
+  while (pending_count > 0) {
+    run_iteration(reactor);
+    catalog.handle_tick();
+  }
+  EXPECT_LT(read_log_index() - second_index, 20);
+}
+
+TEST_F(EtcdCatalogTest, SlowWatchThatACompactionOvertakesSkipsNoChangeSilently) {
+  start_machines("a");
+  Reactor reactor;
+  EtcdCatalog slow_catalog(reactor, make_connect_function('a'), 1, 1);
+  size_t written_count = 0;
+  size_t watched_count = 0;
+  bool has_ended = false;
+  slow_catalog.start_watch("k/", get_entry('a', "k/").revision, [&](const WatchUpdate& update) {
+    has_ended |= update.is_compacted;
+    for (const CatalogChange& change : update.changes) {
+      EXPECT_EQ(change.key, "k/" + std::to_string(watched_count++));
+      has_ended |= HasFailure();
+    }
+  });
+  const auto write_keys = [&](size_t count) {
+    Revision revision = 0;
+    for (; count > 0; --count) {
+      const std::string key = "k/" + std::to_string(written_count++);
+      revision = commit_transaction('a', {.writes = {{key, Bytes(400 << 10, 'x')}}}).revision;
+    }
+    return revision;
+  };
+  const auto read_changes = [&] {
+    slow_catalog.handle_tick();
+    run_iteration(reactor);
+  };
+  write_keys(1);
+  while (watched_count == 0) read_changes();
+
+  // The socket and then etcd's queue of responses fill, and the watch falls behind.
+  compact_history('a', write_keys(150));
+  // etcd skips changes if its queue accepts the delayed response, and is then full for 100 ms.
+  for (int count = 0; count < 10; ++count) {
+    read_changes();
+    std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  }
+  write_keys(1);
+  while (!has_ended && watched_count < written_count) read_changes();
 }
 
 }  // namespace
