@@ -8,6 +8,6 @@
 - **Failed attempt:** Refusing all of them [lost the `down` of bystanders](bug-retried-monitor-is-dropped-silently.md).
   So did a count that `demonitor` did not lower, which a model tester showed with `monitor_after_demonitors_is_dropped`.
 - **Cost:** A flooding process that catches the limit error gets no `down` for its refused monitors. Those within 200 ms of the error raise no second one.
-- **Still open:** The same tester found these, and no fix was coded. A refused monitor reports node-down to the flooder if the target migrates, because no move confirms it.
+- **Still open then** (closed in [watches.md](watches.md))**:** The same tester found these, and no fix was coded. A refused monitor reports node-down to the flooder if the target migrates, because no move confirms it.
   And hundreds of senders together still kill the target. The expected failures are `refused_monitor_reports_false_node_down` and `many_monitor_floods_kill_other_clients_process`.
 - **Test:** `tests/cases/messages/monitor_flood_kills_other_clients_process.py`

@@ -7,5 +7,5 @@
   and a monitor after a flood of messages raised that flood's error again.
 - **Fix:** Only the monitors of a sender that itself floods the target are refused.
 - **Cost:** A count for each of up to 1,024 senders, while the target is flooded.
-- **Still open:** From reading the code, a `link` to a flooded target within 200 ms of a limit error is refused with no second error. It has no case.
+- **Still open then** (closed in [watches.md](watches.md))**:** From reading the code, a `link` to a flooded target within 200 ms of a limit error is refused with no second error. It has no case.
 - **Tests:** `retried_monitor_is_dropped_silently`, `monitor_of_second_flooded_target_is_dropped` and `monitor_repeats_limit_error_of_send`.

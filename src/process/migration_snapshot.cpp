@@ -5,6 +5,7 @@
 #include "codec/segments/distinct_copies.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
+#include "process/messaging/watch_quota.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -18,7 +19,8 @@ enum StateSlot : uint8_t {
   kScalars,  ///< A bytevector that holds a Scalars.
   kMachineState,
   kEntries,  ///< The examined messages.
-  kWatches,  ///< A vector with the key, the kind, the peer and the two tags of each.
+  kWatches,  ///< A vector with the key, the kind, the peer, two tags and the payer index of each.
+  kPayers,   ///< A bytevector of PayerNames. Their indexes start at 1.
   kLosses,   ///< A vector with the target and the node name of each.
   kRequestRef,
   kRequestTarget,
@@ -43,7 +45,8 @@ struct Scalars {
   SignalFailure answer_failure;
   uint8_t must_exit;
   ExitKind exit_kind;
-  std::array<uint8_t, 2> unused;
+  uint8_t uses_client_files;
+  uint8_t unused;
 };
 
 void export_request(const Request& request, Instant now, StateSlots& slots, Scalars& scalars) {
@@ -56,6 +59,23 @@ void export_request(const Request& request, Instant now, StateSlots& slots, Scal
   scalars.is_answered = true;
   scalars.answer_failure = request.answer->failure;
   slots[kFailedNode] = request.answer->failed_node;
+}
+
+void export_watches(Heap& heap, const WatchMap& watches, StateSlots& slots) {
+  std::vector<Value> fields;
+  std::map<const MemoryShare*, int64_t> payer_indexes{{nullptr, 0}};
+  Bytes payer_names;
+  ByteWriter writer(payer_names);
+  watches.visit_watches([&](Value key, const Watch& watch) {
+    const auto [entry, is_new] = payer_indexes.try_emplace(watch.payer, std::ssize(payer_indexes));
+    if (is_new) watch.payer->get_name().write(writer);
+    fields.insert(fields.end(),
+                  {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer,
+                   Value::from_fixnum(watch.own_tag), Value::from_fixnum(watch.peer_tag),
+                   Value::from_fixnum(entry->second)});
+  });
+  slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
+  slots[kPayers] = heap.make_bytevector(payer_names);
 }
 
 /// The snapshot leaves the process intact, because the migration may abort.
@@ -78,7 +98,8 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
                   .expansion_bytes = extension.flow.expansion_bytes,
                   .traps_exits = process.flags.traps_exits,
                   .must_exit = process.flags.must_exit,
-                  .exit_kind = extension.exit_kind};
+                  .exit_kind = extension.exit_kind,
+                  .uses_client_files = process.flags.uses_client_files};
   slots[kResultRef] = extension.result_ref;
   ProcessSnapshot snapshot{
       .owner = process.owner->get_id(),
@@ -86,14 +107,8 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
       .memory_size = process.get_memory_size() + process.mailbox.get_incoming_bytes(),
       .overlay_size = heap.get_overlay_size()};
 
+  export_watches(heap, process.watches, slots);
   std::vector<Value> fields;
-  process.watches.visit_watches([&](Value key, const Watch& watch) {
-    fields.insert(fields.end(),
-                  {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer,
-                   Value::from_fixnum(watch.own_tag), Value::from_fixnum(watch.peer_tag)});
-  });
-  slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
-  fields.clear();
   for (const Loss& loss : extension.losses)
     fields.insert(fields.end(), {loss.target, loss.node_name.get_value()});
   slots[kLosses] = heap.make_object(ObjectType::kVector, fields);
@@ -172,14 +187,27 @@ std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,
   return VectorRef(vector).get_slots();
 }
 
-std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state) {
-  constexpr size_t kFieldCount = 5;
+std::vector<MemorySharePtr> read_payers(const StateSlots& state) {
+  check_state(BytevectorRef::matches(state[kPayers]));
+  std::vector<MemorySharePtr> payers{nullptr};
+  for (ByteReader reader(get_bytes(BytevectorRef(state[kPayers]))); !reader.is_at_end();) {
+    const PayerName name = PayerName::read(reader);
+    payers.push_back(get_runtime().owners.obtain_share(name.client, name.user));
+  }
+  return payers;
+}
+
+std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state,
+                                                  std::span<const MemorySharePtr> payers) {
+  constexpr size_t kFieldCount = 6;
   auto fields = get_fields(state, kWatches, kFieldCount);
   std::vector<std::pair<Value, Watch>> watches;
   for (; !fields.empty(); fields = fields.subspan(kFieldCount)) {
+    const auto payer_index = static_cast<size_t>(fields[5].get_fixnum());
+    check_state(payer_index < payers.size());
     const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2],
                       static_cast<WatchTag>(fields[3].get_fixnum()),
-                      static_cast<WatchTag>(fields[4].get_fixnum())};
+                      static_cast<WatchTag>(fields[4].get_fixnum()), payers[payer_index].get()};
     check_state(watch.kind == Watch::Kind::kLink ? fields[0].is_pid() : fields[0].is_ref());
     check_state(watch.kind == Watch::Kind::kNodeMonitor ? is_symbol(watch.peer)
                                                         : watch.peer.is_pid());
@@ -255,7 +283,8 @@ void restore_process(Value pid, const OwnerId& owner, RestoredState restored) {
   const StateSlots root =
       read_slots((restored.summary ? restored.summary : restored.state)->get_graph());
   const Scalars scalars = read_scalars(root[kScalars]);
-  auto watches = read_watches(root);
+  const std::vector<MemorySharePtr> payers = read_payers(root);
+  auto watches = read_watches(root, payers);
   auto losses = read_losses(root);
   auto request = read_request(root, scalars);
   if (request && request->answer) request->answer->message = std::move(restored.answer);
@@ -275,6 +304,7 @@ void restore_process(Value pid, const OwnerId& owner, RestoredState restored) {
   if (result_ref.is_ref()) process.get_extension().result_ref = result_ref;
   process.has_interrupt = true;
   process.flags.traps_exits = scalars.traps_exits;
+  process.flags.uses_client_files = scalars.uses_client_files;
   process.flags.has_name = true;  // From an earlier stay on this node, possibly.
   process.flags.accepts_direct_delivery = false;
   process.flags.migration_phase = MigrationPhase::kPaused;
@@ -296,6 +326,7 @@ void import_snapshot(Value state) {
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries), scalars.examined_bytes);
     import_receipt_ids(heap, load_slot(state, kReceiptIds));
+    refuse_excess_watches(worker.get_runtime(), process);
   } catch (const std::exception& error) {
     const UnlimitedAllocation unlimited(heap);
     MessagePtr reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));

@@ -13,30 +13,44 @@ ProcessExtension& Process::get_extension() {
 
 void Process::add_watch(Value key, Watch watch) {
   mark_if_collecting(watch.peer);
-  if (watches.insert_watch(key, watch))
-    watch_count_.store(watches.get_size(), std::memory_order_relaxed);
+  if (const ProcessExtension* extension = find_extension())
+    watch.error_count = extension->watch_error_count;
+  if (!watches.insert_watch(key, watch)) return;
+  if (watch.payer != nullptr) return watch.payer->charge_watch();
+  watch_count_.store(watch_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
 void Process::accept_watch(const Signal& signal) {
-  if (signal.kind != SignalKind::kLink)
-    return add_watch(signal.ref, {Watch::Kind::kWatcher, signal.sender, 0, signal.tag});
-  const WatchTag own_tag = watches.remove_watch(signal.sender).value_or(Watch()).own_tag;
-  add_watch(signal.sender, {Watch::Kind::kLink, signal.sender, own_tag, signal.tag});
+  if (signal.kind != SignalKind::kLink) {
+    add_watch(signal.ref, {Watch::Kind::kWatcher, signal.sender, 0, signal.tag, signal.payer});
+  } else if (Watch* link = watches.find_watch(signal.sender)) {
+    link->peer_tag = signal.tag;
+  } else {
+    add_watch(signal.sender, {Watch::Kind::kLink, signal.sender, 0, signal.tag, signal.payer});
+  }
 }
 
 void Process::add_link(Value peer, WatchTag tag) {
-  const WatchTag peer_tag = watches.remove_watch(peer).value_or(Watch()).peer_tag;
+  const WatchTag peer_tag = remove_watch(peer).value_or(Watch()).peer_tag;
   add_watch(peer, {Watch::Kind::kLink, peer, tag, peer_tag});
 }
 
 void Process::accept_unlink(const Signal& signal) {
-  const std::optional<Watch> link = remove_watch(signal.sender);
-  if (link && link->own_tag != 0 && link->own_tag != signal.tag) add_watch(signal.sender, *link);
+  Watch* link = watches.find_watch(signal.sender);
+  if (link != nullptr && link->own_tag != 0 && link->own_tag != signal.tag) {
+    link->peer_tag = 0;
+  } else {
+    remove_watch(signal.sender);
+  }
 }
 
 std::optional<Watch> Process::remove_watch(Value key) {
-  const std::optional<Watch> watch = watches.remove_watch(key);
-  watch_count_.store(watches.get_size(), std::memory_order_relaxed);
+  std::optional<Watch> watch = watches.remove_watch(key);
+  if (watch && watch->payer != nullptr) {
+    std::exchange(watch->payer, nullptr)->release_watch();
+  } else if (watch) {
+    watch_count_.store(watch_count_.load(std::memory_order_relaxed) - 1, std::memory_order_relaxed);
+  }
   return watch;
 }
 
@@ -71,6 +85,9 @@ void Process::reset_state() {
   mailbox.append_taken(mailbox.detach_incoming());
   mailbox.clear();
   request.reset();
+  watches.visit_watches([](Value, const Watch& watch) {
+    if (watch.payer != nullptr) watch.payer->release_watch();
+  });
   watches.clear();
   delete find_extension();
   extension_.store(nullptr, std::memory_order_relaxed);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -56,8 +55,6 @@ struct FlowState {
   size_t last_full_bytes = 0;  ///< The backlog at the previous sample, if the mailbox was full.
   std::unique_ptr<SharedBacklog> shared_backlog;
   std::unique_ptr<BacklogAllowance> allowance;
-  /// By sender: the monitors that it has added since links and monitors took half of the share.
-  std::unique_ptr<std::map<GlobalId, size_t>> excess_monitor_counts;
   // As a sender.
   Instant throttle_end;
 };
@@ -75,6 +72,9 @@ struct ProcessExtension {
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   FlowState flow;
   Instant last_limit_error;
+  /// How many limit errors refused links and monitors have raised, modulo 256.
+  uint8_t watch_error_count = 0;
+  bool is_watch_error_pending = false;
   bool was_far_over_limit = false;  ///< When a memory review last stopped it.
   /// The kExit tags of the latest scopes that were killed, and from which it has recovered.
   std::vector<WatchTag> killed_scopes;
@@ -121,6 +121,8 @@ struct ProcessFlags {
   bool has_used_transport : 1 = false;
   bool has_used_timer : 1 = false;
   bool defers_migration : 1 = false;
+  /// A relative path names a file of its client, because the runtime has chosen its node.
+  bool uses_client_files : 1 = false;
   bool has_collected_for_spawn : 1 = false;
   bool needs_collection : 1 = false;  ///< Its next activation ends with a major collection.
   bool is_collected : 1 = false;      ///< Its last activation did.
@@ -137,9 +139,6 @@ struct ProcessFlags {
 /// compare `pid`.
 class alignas(64) Process : public RunQueueNode, public TimerNode {
  public:
-  /// Roughly one end of a link or monitor, with what the router keeps if the other is remote.
-  static constexpr size_t kWatchBytes = 160;
-
   Value get_pid() const { return pid.load(std::memory_order_acquire); }
   Account& get_account() const { return owner->get_account(); }
 
@@ -233,7 +232,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   size_t get_memory_size() const {
     const ProcessExtension* extension = find_extension();
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
-           watch_count_.load(std::memory_order_relaxed) * kWatchBytes +
+           watch_count_.load(std::memory_order_relaxed) * MemoryShare::kWatchBytes +
            (extension == nullptr ? 0 : extension->namespace_bytes + extension->attachment_bytes);
   }
   Duration get_clock_offset() const {
@@ -281,7 +280,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
 
   std::atomic<ProcessExtension*> extension_ = nullptr;
   std::atomic<uint32_t> charged_granules_ = 0;
-  std::atomic<uint32_t> watch_count_ = 0;
+  std::atomic<uint32_t> watch_count_ = 0;  // Of those without a Watch::payer.
 };
 
 static_assert(sizeof(Process) <= 256, "an idle process must fit in 512 bytes with its heap");

@@ -78,10 +78,17 @@ class ExitNotifier {
     process_.watches.visit_watches([&](Value, const Watch& watch) {
       if (is_found || watch.is_passive()) return;
       is_found = (watch.kind == Watch::Kind::kLink || watch.kind == Watch::Kind::kWatcher) &&
-                 (runtime_.transport == nullptr || get_scheduler().has_process(watch.peer) ||
-                  !runtime_.transport->is_node_unreachable(watch.peer));
+                 is_observer(watch.peer);
     });
     return is_found;
+  }
+
+  /// A client may have been killed unnoticed, so it never replaces the log of a daemon or job.
+  bool is_observer(Value pid) const {
+    RemoteTransport* transport = runtime_.transport;
+    if (transport == nullptr || get_scheduler().has_process(pid)) return true;
+    return !transport->is_node_unreachable(pid) &&
+           (process_.owner->get_id().client != kNoNode || !transport->is_on_client(pid));
   }
 
   /// No share is charged for a reason in transit, so many peers get one copy of it.

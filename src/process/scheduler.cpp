@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "jit/tier.h"
 #include "process/messaging/signal_delivery.h"
+#include "process/messaging/watch_quota.h"
 #include "process/symbols.h"
 #include "process/workers/watchdog.h"
 #include "process/workers/worker.h"
@@ -109,8 +110,9 @@ size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches
 
 void Scheduler::kill_client(NodeId client) {
   runtime_->owners.record_killed_client(client);
-  if (!runtime_->owners.may_have_owners(client)) return;
-  kill_owners([&](const OwnerId& id) { return id.client == client; });
+  if (runtime_->owners.may_have_owners(client))
+    kill_owners([&](const OwnerId& id) { return id.client == client; });
+  remove_client_monitors(*runtime_, client);
 }
 
 void Scheduler::permit_effects(Owner& owner) {
@@ -152,7 +154,8 @@ void Scheduler::run_on_process(Value pid, ProcessAction action) {
 
 DeliveryStatus Scheduler::deliver_signal(const Signal& signal, MessagePtr&& payload) {
   // A process that learns of an exit may reuse the name at once.
-  if (signal.kind == SignalKind::kDown || signal.kind == SignalKind::kExit) {
+  if ((signal.kind == SignalKind::kDown || signal.kind == SignalKind::kExit) &&
+      !is_watch_refusal(signal)) {
     const bool has_exited =
         signal.failure == SignalFailure::kNone || signal.failure == SignalFailure::kNoProcess;
     runtime_->names.unregister_remote_process(signal.sender, has_exited);

@@ -13,10 +13,9 @@ void add_own_watch(CallContext& call, Value key, Watch watch) {
 std::optional<Watch> remove_own_watch(CallContext& call, Value key) {
   Process& process = get_process(call);
   const std::lock_guard guard(process.lock);
-  const std::optional<Watch> watch = process.remove_watch(key);
-  if (!watch || watch->kind != Watch::Kind::kWatcher) return watch;
-  process.add_watch(key, *watch);  // It is another process's monitor.
-  return std::nullopt;
+  const Watch* watch = process.watches.find_watch(key);
+  const bool is_foreign_monitor = watch != nullptr && watch->kind == Watch::Kind::kWatcher;
+  return is_foreign_monitor ? std::nullopt : process.remove_watch(key);
 }
 
 Value link_process(CallContext& call, PidRef peer) {

@@ -33,8 +33,10 @@ bool acquire_signal_permission(CallContext& call, Value target) {
 
 void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref,
                          WatchTag tag) {
-  const Signal signal{
+  Signal signal{
       .kind = kind, .sender = get_current_pid(), .target = target, .ref = ref, .tag = tag};
+  if (kind == SignalKind::kLink || kind == SignalKind::kMonitor)
+    signal.payer = &get_process(call).get_account().get_share();
   if (route_signal(get_runtime(), signal, kFalse, &call.get_heap()) != SendStatus::kNodeDown)
     return;
   if (const auto answer = make_failure_answer(signal, SignalFailure::kNodeDownNotApplied)) {

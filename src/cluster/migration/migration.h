@@ -120,6 +120,7 @@ class Migration final : public Service, private RouteListener {
   void handle_vote(NodeId destination, const Location& location, FrameType vote);
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
+  void send_watcher_routes(GlobalId pid, const Departure& departure);
   void send_watch_ages(GlobalId pid, const Departure& departure);
   void release_watches(GlobalId pid, Route route, const Departure& departure);
   /// Answers the first request with `failure`.

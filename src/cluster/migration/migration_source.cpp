@@ -179,12 +179,24 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   former_nodes_.erase(pid);
   signal_service_.get_registry().remove_resident(pid, /*has_exited=*/false);
   signal_service_.get_loss_reporter().remove_sender(pid);
+  send_watcher_routes(pid, departure.mapped());
   decisions_.send_decision(route.node, {pid, route});
   send_watch_ages(pid, departure.mapped());
   signal_service_.get_resolver().set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
   signal_service_.get_resolver().update_route(pid, route);
   notify_watchers(pid, route, departure.mapped());
   release_watches(pid, route, departure.mapped());
+}
+
+/// The destination would otherwise send `down` and kMoved to the node on which a watcher was
+/// spawned.
+void Migration::send_watcher_routes(GlobalId pid, const Departure& departure) {
+  std::set<GlobalId> watchers;
+  for (const RoutedSignal& watch : departure.watches) {
+    const Route route = signal_service_.get_route(watch.sender);
+    if (watch.sender != pid && route.version != 0 && watchers.insert(watch.sender).second)
+      signal_service_.get_resolver().send_route(departure.get_destination(), {watch.sender, route});
+  }
 }
 
 /// The durations in the state omit its time in transit, which only this node can measure.
@@ -206,7 +218,7 @@ void Migration::release_watches(GlobalId pid, Route route, const Departure& depa
   std::set<NodeId> target_nodes;
   for (const RoutedSignal& watch : departure.watches) {
     if (watch.sender != pid) continue;
-    signal_service_.get_watches().remove_watch(watch);
+    signal_service_.get_watches().release_watch(watch);
     if (watch.kind != SignalKind::kLink && watch.target.serial != 0)
       target_nodes.insert(signal_service_.get_route(watch.target).node);
   }

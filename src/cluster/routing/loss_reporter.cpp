@@ -14,6 +14,9 @@
 namespace alate {
 namespace {
 
+/// Positive, so that the node's lock is released between two steps.
+constexpr std::chrono::microseconds kWatchFailureInterval{50};
+
 bool follows_gap_at(const RoutedSignal& dropped, const RoutedSignal& later) {
   return later.sender == dropped.sender && later.target == dropped.target &&
          would_reveal_gap(later.kind);
@@ -36,8 +39,10 @@ void LossReporter::fail_epoch(NodeId peer) {
   }
 
   // Losses are marked before any watcher is told, so that it cannot send past the gap.
+  const bool was_failing = context_.watches.has_failure_steps();
   const std::vector<RoutedSignal> watches =
-      context_.watches.list_watches(is_enabled(Safeguard::kWatchFailure) ? peer : kNoNode);
+      context_.watches.begin_failure(is_enabled(Safeguard::kWatchFailure) ? peer : kNoNode);
+  if (!was_failing) schedule_watch_failures();
   std::vector<LostSignal> unsent = mark_losses(lost, peer);
   for (const GlobalId pid : context_.holds.restart_holds(peer)) {
     const auto signals =
@@ -61,6 +66,46 @@ void LossReporter::fail_epoch(NodeId peer) {
   abandon_unsent_signals(unsent, peer);
   context_.retries.retry_lost_signals(peer);
   context_.sender.wake_blocked_senders(peer);
+}
+
+void LossReporter::schedule_watch_failures() {
+  if (!context_.watches.has_failure_steps()) return;
+  context_.endpoint.start_timer(kWatchFailureInterval, [this] {
+    auto [node, watches_by_watcher] = context_.watches.continue_failure();
+    for (auto& [watcher, watches] : watches_by_watcher) report_watch_failures(watches, node);
+    schedule_watch_failures();
+  });
+}
+
+void LossReporter::report_watch_failures(std::span<RoutedSignal> watches, NodeId node) {
+  constexpr SignalFailure kFailure = SignalFailure::kNodeDownUnknown;
+  const GlobalId watcher = watches.front().sender;
+  if (context_.resolver.is_frozen(watcher)) {
+    for (const RoutedSignal& watch : watches) fail_watch(watch, node, kFailure);
+    return;
+  }
+  // Since the end of the epoch, the watcher may have migrated, and `node` may have returned.
+  if (context_.routes.get_route(watcher).node != context_.self ||
+      !context_.membership.is_down(node)) {
+    for (const RoutedSignal& watch : watches) report_watch_failure(watch, node, kFailure);
+    return;
+  }
+  remove_unreported_losses(watcher, node);
+  for (RoutedSignal& watch : watches) {
+    // Routing the end of a link would take a lookup, so it also waits for the paced retries.
+    const SignalKind kind = starts_link(watch.kind) ? SignalKind::kExit : SignalKind::kDemonitor;
+    if (watch.target.serial != 0)
+      context_.retries.park_signal({kind, watcher, watch.target, watch.ref}, node);
+    watch = make_failure_answer(watch, kFailure, node);
+  }
+  context_.host.finish_deliveries(watcher);
+  context_.host.deliver_failures(watches);
+}
+
+void LossReporter::remove_unreported_losses(GlobalId sender, NodeId node) {
+  for (auto loss = unreported_losses_.lower_bound({sender, {}});
+       loss != unreported_losses_.end() && loss->first.sender == sender;)
+    loss = loss->second == node ? unreported_losses_.erase(loss) : std::next(loss);
 }
 
 SendResult LossReporter::send_after_failure(const RoutedSignal& signal, NodeId node, ByteView bytes,
@@ -200,10 +245,7 @@ void LossReporter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFail
 void LossReporter::report_watch_failure(const RoutedSignal& watch, NodeId node,
                                         SignalFailure failure) {
   using enum SignalKind;
-  // This report tells the watcher what its losses at `node` would.
-  for (auto loss = unreported_losses_.lower_bound({watch.sender, {}});
-       loss != unreported_losses_.end() && loss->first.sender == watch.sender;)
-    loss = loss->second == node ? unreported_losses_.erase(loss) : std::next(loss);
+  remove_unreported_losses(watch.sender, node);
   if (!starts_link(watch.kind) && watch.target.serial != 0) {
     const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
     context_.membership.is_down(node) ? context_.retries.park_signal(withdrawal, node)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "cluster/routing/routing_context.h"
@@ -69,6 +70,12 @@ class LossReporter {
   }
 
  private:
+  /// Starts a timer for the next step of WatchTable::continue_failure(), if one is due.
+  void schedule_watch_failures();
+  /// Reports `watches`, which have one watcher and have ended with `node`, and overwrites them.
+  void report_watch_failures(std::span<RoutedSignal> watches, NodeId node);
+  /// The failure of a watch tells `sender` what its losses at `node` would.
+  void remove_unreported_losses(GlobalId sender, NodeId node);
   /// A client's processes outlast its sleep, so messages to it, and messages and spawns from it
   /// once it has woken, wait instead of failing.
   bool may_defer_loss(const RoutedSignal& signal, NodeId node);

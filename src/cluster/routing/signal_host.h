@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -23,6 +24,10 @@ class SignalHost {
   /// has delivered none, and the signal_service passes them singly.
   virtual bool deliver_burst(const RoutedSignal& /*signal*/, ByteView /*payloads*/) {
     return false;
+  }
+  /// As deliver_signal() for each of `answers`, which have one target and one failed node.
+  virtual void deliver_failures(std::span<const RoutedSignal> answers) {
+    for (const RoutedSignal& answer : answers) deliver_signal(answer, {}, {});
   }
   /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
   virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,

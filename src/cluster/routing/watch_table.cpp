@@ -6,7 +6,6 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index_container.hpp>
 #include <deque>
-#include <map>
 
 #include "cluster/wire_format.h"
 
@@ -34,28 +33,41 @@ WatchKey make_key(const RoutedSignal& watch) {
 /// Nearly all watches are confirmed by then, and need no round trip to the former node.
 constexpr std::chrono::milliseconds kRoundTripDelay{250};
 
+/// A node, and how often its watches had been made failing when an entry was inserted.
+using Generation = std::pair<NodeId, uint32_t>;
+
+/// A visit of all shards for the entries of one generation.
+struct FailurePass {
+  Generation generation;
+  bool is_erasing = false;
+  uint64_t next_shard_index = 0;
+};
+
 constexpr int kByTarget = 1;
-constexpr int kByNode = 2;
+constexpr int kByGeneration = 2;
 
 }  // namespace
 
 struct WatchTable::Entry {
   WatchKey get_key() const { return make_key(watch); }
   GlobalId get_target() const { return watch.target; }
-  NodeId get_node() const { return route.node; }
+  Generation get_generation() const { return {route.node, failure_count}; }
   bool is_confirmed() const { return confirmed_route.version >= route.version; }
 
   RoutedSignal watch;
   Route confirmed_route;
   Route route;
   std::optional<Instant> deadline;  ///< Set while the watch is unconfirmed.
+  uint32_t failure_count = 0;
+  /// It has failed, and counts as absent. Erasing it at once would delay the later reports.
+  mutable bool has_ended = false;
 };
 
 struct WatchTable::Entries {
   using Shard = boost::multi_index_container<
       Entry, indexes::indexed_by<indexes::hashed_unique<indexes::key<&Entry::get_key>>,
                                  indexes::hashed_non_unique<indexes::key<&Entry::get_target>>,
-                                 indexes::hashed_non_unique<indexes::key<&Entry::get_node>>>>;
+                                 indexes::hashed_non_unique<indexes::key<&Entry::get_generation>>>>;
 
   Shard& get_shard(const WatchKey& key) {
     constexpr uint64_t kShardCount = 128;
@@ -67,13 +79,22 @@ struct WatchTable::Entries {
   const Entry* find_entry(const WatchKey& key) {
     const Shard& shard = get_shard(key);
     const auto entry = shard.find(key);
-    return entry == shard.end() ? nullptr : &*entry;
+    return entry == shard.end() || entry->has_ended ? nullptr : &*entry;
+  }
+  Generation get_generation(NodeId node) const {
+    const auto entry = failure_counts.find(node);
+    return {node, entry == failure_counts.end() ? 0 : entry->second};
+  }
+  bool is_failing(const Entry& entry) const {
+    return entry.get_generation() != get_generation(entry.route.node);
   }
 
   /// One table of a million links would hold the node's lock for a second while it rehashes.
   boost::container::flat_map<uint64_t, std::unique_ptr<Shard>> shards;
   /// In ascending order. A timer runs for the first. Most are obsolete by then.
   std::deque<std::pair<Instant, WatchKey>> deadlines;
+  std::map<NodeId, uint32_t> failure_counts;
+  std::deque<FailurePass> failure_passes;  ///< The erasing ones are last.
 };
 
 WatchTable::WatchTable(Endpoint& endpoint, RequestService& requests,
@@ -102,13 +123,19 @@ void WatchTable::insert_entry(Entry entry) {
     }
     entries_->deadlines.emplace_back(*entry.deadline, entry.get_key());
   }
-  if (entries_->get_shard(entry.get_key()).insert(entry).second)
-    endpoint_.watch_peer(entry.route.node);
+  entry.failure_count = entries_->get_generation(entry.route.node).second;
+  const auto [existing, is_new] = entries_->get_shard(entry.get_key()).insert(entry);
+  if (is_new) return endpoint_.watch_peer(entry.route.node);
+  if (!existing->has_ended) return;
+  remove_watch(entry.watch);
+  insert_entry(entry);
 }
 
 void WatchTable::confirm_watch(const RoutedSignal& watch, Route route) {
   const Entry* found = entries_->find_entry(make_key(watch));
-  if (found == nullptr || found->confirmed_route.version >= route.version) return;
+  if (found == nullptr || found->confirmed_route.version >= route.version ||
+      entries_->is_failing(*found))
+    return;
   const Entry entry{found->watch, route, found->route};
   remove_watch(watch);
   insert_entry(entry);
@@ -187,6 +214,11 @@ void WatchTable::remove_watch(const RoutedSignal& watch) {
   shard.erase(entry);
 }
 
+void WatchTable::release_watch(const RoutedSignal& watch) {
+  const Entry* entry = entries_->find_entry(make_key(watch));
+  if (entry != nullptr && !entries_->is_failing(*entry)) remove_watch(watch);
+}
+
 void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing) {
   using enum SignalKind;
   const GlobalId watcher = is_outgoing ? signal.sender : signal.target;
@@ -203,9 +235,14 @@ bool WatchTable::move_target(GlobalId target, Route route) {
   for (const auto& [index, shard] : entries_->shards) {
     if (shard->empty()) continue;
     auto& by_target = shard->get<kByTarget>();
-    const auto [begin, end] = by_target.equal_range(target);
-    moved.insert(moved.end(), begin, end);
-    by_target.erase(begin, end);
+    for (auto [entry, end] = by_target.equal_range(target); entry != end;) {
+      if (entries_->is_failing(*entry)) {
+        ++entry;
+      } else {
+        moved.push_back(*entry);
+        entry = by_target.erase(entry);
+      }
+    }
   }
   for (Entry& entry : moved) {
     endpoint_.unwatch_peer(entry.route.node);
@@ -215,13 +252,47 @@ bool WatchTable::move_target(GlobalId target, Route route) {
   return !moved.empty() && route.node != endpoint_.get_node_id();
 }
 
-std::vector<RoutedSignal> WatchTable::list_watches(NodeId node) const {
+std::vector<RoutedSignal> WatchTable::list_watches(NodeId node, size_t max_count) const {
   std::vector<RoutedSignal> watches;
   for (const auto& [index, shard] : entries_->shards) {
-    const auto [begin, end] = shard->get<kByNode>().equal_range(node);
-    for (auto entry = begin; entry != end; ++entry) watches.push_back(entry->watch);
+    auto [entry, end] = shard->get<kByGeneration>().equal_range(entries_->get_generation(node));
+    for (; entry != end && watches.size() < max_count; ++entry) watches.push_back(entry->watch);
   }
   return watches;
+}
+
+std::vector<RoutedSignal> WatchTable::begin_failure(NodeId node) {
+  std::vector<RoutedSignal> watches = list_watches(node, kStepSize + 1);
+  if (watches.size() <= kStepSize) return watches;
+  const Generation generation(node, entries_->failure_counts[node]++);
+  entries_->failure_passes.push_front({generation});
+  entries_->failure_passes.push_back({generation, /*is_erasing=*/true});
+  return {};
+}
+
+bool WatchTable::has_failure_steps() const { return !entries_->failure_passes.empty(); }
+
+std::pair<NodeId, std::map<GlobalId, std::vector<RoutedSignal>>> WatchTable::continue_failure() {
+  FailurePass& pass = entries_->failure_passes.front();
+  const NodeId node = pass.generation.first;
+  std::map<GlobalId, std::vector<RoutedSignal>> watches;
+  auto shard = entries_->shards.lower_bound(pass.next_shard_index);
+  for (size_t count = 0; count < kStepSize && shard != entries_->shards.end(); ++shard) {
+    auto& entries = shard->second->get<kByGeneration>();
+    for (auto [entry, end] = entries.equal_range(pass.generation); entry != end; ++count) {
+      if (pass.is_erasing) {
+        entry = entries.erase(entry);
+        endpoint_.unwatch_peer(node);
+      } else {
+        entry->has_ended = true;
+        watches[entry->watch.sender].push_back(entry->watch);
+        ++entry;
+      }
+    }
+    pass.next_shard_index = shard->first + 1;
+  }
+  if (shard == entries_->shards.end()) entries_->failure_passes.pop_front();
+  return {node, std::move(watches)};
 }
 
 size_t WatchTable::get_watch_count() const {

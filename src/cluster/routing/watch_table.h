@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -20,10 +21,16 @@ namespace alate {
 /// kFailureTimeout, that the target took it along. It also waits for a round trip to the old node,
 /// or for the end of that epoch, because a stall or backlog at either end can delay the kMoved, and
 /// then until that node holds no signal for the watcher, which may be migrating itself.
+///
+/// If an epoch ends with more than kStepSize watches, they are *failing*: each fails in one of
+/// several later steps, whatever its two processes do meanwhile, unless it is removed first.
 class WatchTable {
  public:
   /// The request is a list of pids. The reply follows the signals that are held for them.
   static constexpr std::string_view kAwaitReleaseMethod = "signals.await-release";
+
+  /// Failing this many watches takes a few milliseconds.
+  static constexpr size_t kStepSize = 8192;
 
   /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
   /// answer. `has_bounced` tells whether a frozen process has bounced a signal from a node.
@@ -38,15 +45,24 @@ class WatchTable {
   /// The last route at which the target is known to have had `watch`, if that is in the table.
   std::optional<Route> find_confirmed_route(const RoutedSignal& watch) const;
   void remove_watch(const RoutedSignal& watch);
+  /// As remove_watch() for a watcher that has migrated away, but keeps a failing watch.
+  void release_watch(const RoutedSignal& watch);
   /// Removes the watch that a local process no longer holds after it has sent or
   /// received `signal`, if there is one.
   void remove_ended_watch(const RoutedSignal& signal, bool is_outgoing);
 
   /// `target` is now at `route`. Returns whether any watch on it remains.
   bool move_target(GlobalId target, Route route);
-  /// The watches whose target is at `node`.
-  std::vector<RoutedSignal> list_watches(NodeId node) const;
+  /// The watches whose target is at `node`, apart from failing ones.
+  std::vector<RoutedSignal> list_watches(NodeId node, size_t max_count = SIZE_MAX) const;
   size_t get_watch_count() const;
+
+  /// The epoch with `node` has ended. Returns its watches, or else makes them failing.
+  std::vector<RoutedSignal> begin_failure(NodeId node);
+  bool has_failure_steps() const;
+  /// Does a step of about kStepSize entries, which ends some failing watches or frees ended ones.
+  /// Returns their node, and by watcher the watches that the caller must report.
+  std::pair<NodeId, std::map<GlobalId, std::vector<RoutedSignal>>> continue_failure();
 
  private:
   struct Entry;

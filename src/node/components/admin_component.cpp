@@ -6,6 +6,7 @@
 #include "node/components/job_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
+#include "process/messaging/watch_quota.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
 
@@ -136,6 +137,7 @@ void AdminComponent::kill_client(NodeId client) {
 
 void AdminComponent::kill_abandoned_processes(NodeId client) {
   get_scheduler().kill_owners([&](const OwnerId& owner) { return owner.client == client; });
+  remove_client_monitors(get_runtime(), client);
 }
 
 /// Any process may expect a message from one that was killed. An idle main process is in scope 0.

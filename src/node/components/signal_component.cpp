@@ -19,6 +19,7 @@
 #include "node/components/transfer_component.h"
 #include "node/event_loop.h"
 #include "process/accounting/memory_quota.h"
+#include "process/messaging/signal_delivery.h"
 #include "process/migration.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
@@ -131,6 +132,12 @@ SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
 }
 
 [[gnu::noinline]] SendStatus SignalComponent::encode_and_send(const Signal& signal, Value payload) {
+  if (signal.payer != nullptr) {
+    Bytes name;
+    ByteWriter writer(name);
+    signal.payer->get_name().write(writer);
+    return send_encoded_signal(signal, name, {});
+  }
   // No bytes stand for #f. The signals that a delivery sends have no other payload, so they leave
   // the buffer of the signal being delivered alone, and need no heap.
   if (payload.is_false()) return send_encoded_signal(signal, {}, {});
@@ -170,7 +177,7 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
   if (bytes.size() > kMaxSmallReasonBytes && !signal.is_task_result && is_exit_backlog_full(routed))
     bytes = {substitute, try_encode_small_value(get_process_symbols().memory_limit, substitute)};
   const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
-      routed, bytes, dependencies, compute_expansion_factor(bytes)));
+      routed, bytes, dependencies, signal.payer == nullptr ? compute_expansion_factor(bytes) : 1));
   if (status == SendStatus::kSent && starts_burst) {
     bursts.open_burst(signal);
     signal_service_.get_sender().begin_burst(routed.target);
@@ -292,6 +299,11 @@ bool SignalComponent::is_node_unreachable(Value pid) {
                                     signal_service_.get_resolver().is_unconfirmed_client(node));
 }
 
+bool SignalComponent::is_on_client(Value pid) {
+  const std::lock_guard lock(event_loop_);
+  return is_client_node(node_.get_membership(), signal_service_.get_route(get_global_id(pid)).node);
+}
+
 void SignalComponent::clear_loss_mark(Value sender, Value target) {
   const NodeLock lock;
   flush_signals();
@@ -328,8 +340,13 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
       !limit_sender(signal, dependencies))
     return true;
   MessagePtr message;
+  MemorySharePtr payer;
   if (signal.kind <= SignalKind::kCall && dependencies.is_empty()) {
     message = wrap_encoded_value(bytes);
+  } else if (signal.kind == SignalKind::kLink || signal.kind == SignalKind::kMonitor) {
+    ByteReader reader(bytes);
+    const PayerName name = PayerName::read(reader);
+    payer = get_runtime().owners.obtain_share(name.client, name.user);
   } else if (signal.kind == SignalKind::kReply && dependencies.is_refused) {
     message = make_refused_message();
   } else if (dependencies.is_refused && is_answer(signal.kind)) {
@@ -341,6 +358,7 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
   }
   Signal local_signal = convert_to_local_signal(signal);
   local_signal.has_blobs = !dependencies.blobs.empty();
+  local_signal.payer = payer.get();
   // The signal service freezes a process before the scheduler does, so kRetry does not occur.
   return scheduler_.deliver_signal(local_signal, std::move(message)) == DeliveryStatus::kDelivered;
 }
@@ -348,6 +366,17 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
 bool SignalComponent::deliver_burst(const RoutedSignal& signal, ByteView payloads) {
   return scheduler_.deliver_signal(convert_to_local_signal(signal),
                                    wrap_encoded_values(payloads)) == DeliveryStatus::kDelivered;
+}
+
+void SignalComponent::deliver_failures(std::span<const RoutedSignal> answers) {
+  const Value failed_node = intern_node_name(answers.front().failed_node);
+  std::vector<Signal> signals;
+  signals.reserve(answers.size());
+  for (RoutedSignal answer : answers) {
+    answer.failed_node = kNoNode;
+    signals.emplace_back(convert_to_local_signal(answer)).failed_node = failed_node;
+  }
+  alate::deliver_failures(get_runtime(), signals);
 }
 
 void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,

@@ -39,12 +39,14 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void find_remote_name(Value requester, Value ref, Value node_name, Value name) override;
   std::string find_node_name(Value pid) override;
   bool is_node_unreachable(Value pid) override;
+  bool is_on_client(Value pid) override;
   void clear_loss_mark(Value sender, Value target) override;
   void handle_process_exit(Value pid) override;
 
   bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                       const Dependencies& dependencies) override;
   bool deliver_burst(const RoutedSignal& signal, ByteView payloads) override;
+  void deliver_failures(std::span<const RoutedSignal> answers) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
   bool enqueue_message(const RoutedSignal& signal, ByteView bytes) override;

@@ -3,14 +3,32 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "base/allocation_counter.h"
+#include "base/bytes.h"
+#include "base/ids.h"
 #include "base/time.h"
 #include "value/allocation_count.h"
 #include "value/value.h"
 
 namespace alate {
+
+/// Identifies a payer on every node.
+struct PayerName {
+  void write(ByteWriter& writer) const {
+    writer.write_fixed(client);
+    writer.write_bytes(user);
+  }
+  /// Throws DecodeError.
+  static PayerName read(ByteReader& reader) {
+    return {reader.read_fixed<NodeId>(), std::string(reader.read_bytes())};
+  }
+
+  NodeId client = kNoNode;  ///< kNoNode for the jobs and daemons of `user`.
+  std::string user;         ///< Empty for a client.
+};
 
 /// The memory that one client, or all jobs and daemons of one user, use on this node. Thread-safe.
 ///
@@ -19,18 +37,22 @@ namespace alate {
 /// so it can start a review (see memory_review.h) but never causes an error by itself.
 class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
  public:
-  MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer, bool is_of_client)
+  /// Roughly one end of a link or monitor, with what the router keeps if the other is remote.
+  static constexpr size_t kWatchBytes = 160;
+
+  MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer, PayerName name)
       : allocation_counter(std::make_shared<AllocationCounter>(budget)),
         budget_(std::move(budget)),
         payer_(payer),
-        is_of_client_(is_of_client) {}
+        name_(std::move(name)) {}
   ~MemoryShare() {
     set_retained_bytes(0);
     add_unverified_bytes(-get_unverified_bytes());
   }
 
   PayerId get_payer() const { return payer_; }
-  bool is_of_client() const { return is_of_client_; }
+  const PayerName& get_name() const { return name_; }
+  bool is_of_client() const { return name_.client != kNoNode; }
   size_t get_used_bytes() const { return std::max<int64_t>(used_bytes_.load(kOrder), 0); }
   /// The part of get_used_bytes that is in the shared space.
   size_t get_retained_bytes() const { return retained_bytes_.load(kOrder); }
@@ -66,6 +88,24 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   void charge_memory(int64_t byte_count) {
     used_bytes_.fetch_add(byte_count, kOrder);
     budget_->used_bytes.fetch_add(byte_count, kOrder);
+  }
+  /// How many Watches have this share as their payer. OwnerTable keeps it while there are any.
+  size_t get_watch_count() const { return watch_count_; }
+  bool can_hold_watches(size_t added_count) const {
+    const size_t count = get_watch_count() + added_count;
+    return count < kWatchesPerCharge || count * kWatchBytes <= get_base_limit() / 2;
+  }
+  void charge_watch() {
+    if (++watch_count_ % kWatchesPerCharge == 0) charge_memory(kWatchesPerCharge * kWatchBytes);
+  }
+  void release_watch() {
+    for (size_t count = watch_count_;;) {
+      // After the decrement, nothing else may keep this share.
+      const auto charged_share = count % kWatchesPerCharge == 0 ? shared_from_this() : nullptr;
+      if (!watch_count_.compare_exchange_weak(count, count - 1)) continue;
+      if (charged_share) charge_memory(-static_cast<int64_t>(kWatchesPerCharge * kWatchBytes));
+      return;
+    }
   }
   void add_unverified_bytes(int64_t byte_count) {
     unverified_bytes_ += byte_count;
@@ -118,10 +158,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
 
  private:
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
+  static constexpr size_t kWatchesPerCharge = 16;
 
   const std::shared_ptr<MemoryBudget> budget_;
   const PayerId payer_;
-  const bool is_of_client_;
+  const PayerName name_;
+  std::atomic<size_t> watch_count_ = 0;
   std::atomic<int64_t> used_bytes_ = 0;
   std::atomic<int64_t> retained_bytes_ = 0;
   std::atomic<int64_t> unverified_bytes_ = 0;

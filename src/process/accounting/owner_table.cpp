@@ -45,7 +45,10 @@ const MemorySharePtr& OwnerTable::intern_share(NodeId client, const std::string&
   const auto [entry, is_new] =
       payers_.try_emplace({client, client == kNoNode ? user : ""}, next_payer_);
   MemorySharePtr& share = shares_[entry->second];
-  if (is_new) share = std::make_shared<MemoryShare>(budget_, next_payer_++, client != kNoNode);
+  if (is_new) {
+    share = std::make_shared<MemoryShare>(budget_, next_payer_++,
+                                          PayerName{client, entry->first.second});
+  }
   return share;
 }
 
@@ -70,7 +73,7 @@ OwnerTable::ShareList OwnerTable::prune_shares(const std::function<bool(NodeId)>
   std::erase_if(payers_, [&](const auto& entry) {
     const NodeId client = entry.first.first;
     const MemorySharePtr& share = shares_[entry.second];
-    if (share.use_count() == 1 &&
+    if (share.use_count() == 1 && share->get_watch_count() == 0 &&
         (share->get_retained_bytes() + share->get_unverified_bytes() < kNegligibleRetainedBytes ||
          (client != kNoNode && has_exited(client)))) {
       shares_.erase(entry.second);
@@ -239,6 +242,9 @@ std::set<NodeId> OwnerTable::list_hosted_clients() {
   const std::lock_guard guard(mutex_);
   for (const auto& [key, account] : accounts_) {
     if (account->live_owner_count > 0) clients.insert(std::get<NodeId>(key));
+  }
+  for (const auto& [payer, share] : shares_) {
+    if (share->get_watch_count() > 0) clients.insert(share->get_name().client);
   }
   clients.erase(kNoNode);
   return clients;

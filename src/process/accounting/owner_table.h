@@ -41,7 +41,8 @@ class OwnerTable {
   /// False only if no owner has this `client`. Does not visit the owners.
   bool may_have_owners(NodeId client);
   std::vector<AccountStats> get_account_stats();
-  /// The clients that have a process here. Linear in the accounts, not in the owners.
+  /// The clients that have a process, link or monitor here. Linear in the accounts, not in the
+  /// owners.
   std::set<NodeId> list_hosted_clients();
   size_t get_memory_bytes() const { return std::max<int64_t>(budget_->used_bytes, 0); }
   const std::shared_ptr<MemoryBudget>& get_budget() const { return budget_; }

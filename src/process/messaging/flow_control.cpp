@@ -183,38 +183,6 @@ void apply_mailbox_state(Runtime& runtime, const Signal& signal) {
   }
 }
 
-bool check_watch_flood(Runtime& runtime, Process& target) {
-  constexpr size_t kSampleCount = 1024;
-  const size_t count = target.watches.get_size();
-  if (count < kSampleCount) return false;
-  if (count % kSampleCount == 0) runtime.make_ready(target);  // An activation updates its charge.
-  const Account& account = target.get_account();
-  if (count * Process::kWatchBytes > account.get_memory_limit() / 2) return true;
-  if (ProcessExtension* extension = target.find_extension())
-    extension->flow.excess_monitor_counts.reset();
-  return false;
-}
-
-bool admit_excess_monitor(Process& target, Value sender) {
-  constexpr size_t kMaxMonitorsPerSender = 256;
-  constexpr size_t kMaxSenderCount = 1024;
-  auto& counts = target.get_extension().flow.excess_monitor_counts;
-  if (!counts || counts->size() > kMaxSenderCount)
-    counts = std::make_unique<std::map<GlobalId, size_t>>();
-  size_t& count = (*counts)[get_global_id(sender)];
-  if (count == kMaxMonitorsPerSender) return false;
-  ++count;
-  return true;
-}
-
-void release_excess_monitor(Process& target, Value sender) {
-  const ProcessExtension* extension = target.find_extension();
-  if (extension == nullptr || !extension->flow.excess_monitor_counts) return;
-  auto& counts = *extension->flow.excess_monitor_counts;
-  const auto entry = counts.find(get_global_id(sender));
-  if (entry != counts.end() && --entry->second == 0) counts.erase(entry);
-}
-
 bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {
   if (reason.get_size() <= kMaxSmallReasonBytes) return true;
   const MemoryShare& share = receiver.get_account().get_share();
@@ -230,8 +198,8 @@ void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal) 
       sender.get_extension().last_limit_error = {};
     }
     return stop_process(runtime, sender,
-                        "the messages, spawns, links or monitors of this process exceed a share of "
-                        "--max-memory at their receiver");
+                        "the messages or spawns of this process exceed a share of --max-memory at "
+                        "their receiver");
   }
   sender.get_extension().flow.throttle_end = Clock::now() + kThrottleDelay;
   sender.is_throttled = true;

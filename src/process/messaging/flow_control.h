@@ -45,16 +45,6 @@ void update_shared_backlog(Process& receiver, std::unique_ptr<SharedBacklog> bac
 /// Applies kMailboxReady, kMailboxFull or kMailboxFlooded, whose target may have exited.
 void apply_mailbox_state(Runtime& runtime, const Signal& signal);
 
-/// Called under the lock of `target` for a new link or monitor. Returns whether its links and
-/// monitors take half of its share, so that kStopFlood is due to the sender.
-bool check_watch_flood(Runtime& runtime, Process& target);
-
-/// Called under the same lock for a monitor that check_watch_flood() has reported. Returns false if
-/// `sender` holds many such monitors: those in transit could exceed the share of `target`.
-bool admit_excess_monitor(Process& target, Value sender);
-/// Called under the same lock when `sender` has removed one of its monitors.
-void release_excess_monitor(Process& target, Value sender);
-
 /// Called under the lock of `receiver`. Returns false if `reason` is large, and the mailbox is
 /// about to exhaust the share of `receiver`.
 bool has_room_for_exit_reason(const Process& receiver, const Message& reason);

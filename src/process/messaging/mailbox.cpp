@@ -20,9 +20,27 @@ Value unpack_list(Heap& heap, const Message& first) {
       element, first.kind == Mailbox::kListPrefix ? unpack_list(heap, *first.next) : kNull);
 }
 
+/// One allocation for the list of `prefix` and `last`, of which none points into a heap.
+MessagePtr make_atom_list(std::span<const Value> prefix, Value last) {
+  SmallGraph list;
+  list.offset_mask = list.word_count = 0;
+  for (size_t index = 0; index <= prefix.size(); ++index, list.word_count += 2) {
+    // The slot before a pair is the root or the previous cdr.
+    list.slots[list.word_count] =
+        Value::from_bits(list.word_count * sizeof(Value) + Value::kPairTag);
+    list.offset_mask |= (uint64_t{1} << list.word_count) >> 1;
+    mark_if_collecting(list.slots[list.word_count + 1] =
+                           index < prefix.size() ? prefix[index] : last);
+  }
+  list.slots[list.word_count] = kNull;
+  return Message::create(list);
+}
+
 }  // namespace
 
 void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
+  if (last->is_small() && last->get_size() == sizeof(Message))
+    return push_message(make_atom_list(prefix, last->place_small_value(nullptr, 0)));
   for (const Value element : prefix) {
     MessagePtr message = make_message(element);
     message->kind = kListPrefix;

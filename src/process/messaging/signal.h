@@ -10,6 +10,8 @@
 
 namespace alate {
 
+class MemoryShare;
+
 struct Signal {
   SignalKind kind = SignalKind::kMessage;
   Value sender;  ///< A pid.
@@ -27,6 +29,8 @@ struct Signal {
   /// The reason of this kDown is the result of a migrated task, so no backlog replaces it.
   bool is_task_result = false;
   WatchTag tag = 0;  ///< If has_tag(kind).
+  /// Of a kLink or kMonitor: the share of `sender` on this node. See Watch::payer.
+  MemoryShare* payer = nullptr;
 };
 
 enum class SendStatus : uint8_t {
@@ -92,6 +96,8 @@ class RemoteTransport {
   /// Whether the node that is believed to run `pid` is down, or is a client that has long been
   /// silent.
   virtual bool is_node_unreachable(Value pid) = 0;
+  /// Whether the node that is believed to run `pid` is a client.
+  virtual bool is_on_client(Value pid) = 0;
 
   /// A `recv` of `sender` has raised the loss from Scheduler::report_loss: clear the mark.
   virtual void clear_loss_mark(Value sender, Value target) = 0;

@@ -3,6 +3,7 @@
 #include "codec/wire/deferred_message.h"
 #include "process/file_flush.h"
 #include "process/messaging/flow_control.h"
+#include "process/messaging/watch_quota.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
@@ -94,16 +95,16 @@ bool is_early_signal(const Process& process, const Signal& signal) {
     process.get_extension().early_signals.emplace_back(signal, std::move(payload));
     return;
   }
+  if (is_watch_refusal(signal) &&
+      (apply_watch_refusal(runtime, process, signal) || signal.kind == kUnlink))
+    return;
   switch (signal.kind) {
     case kReply:
       return apply_answer(runtime, process, signal, std::move(payload));
-    case kLink:
-    case kMonitor:
-      return process.accept_watch(signal);
     case kUnlink:
       return process.accept_unlink(signal);
     case kDemonitor:
-      if (process.remove_watch(signal.ref)) release_excess_monitor(process, signal.sender);
+      process.remove_watch(signal.ref);
       return;
     case kExit:
       return apply_exit(runtime, process, signal, std::move(payload));
@@ -178,16 +179,14 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
     if (signal.kind == kCall && flow_signal == kMailboxFlooded) flow_signal = kMailboxFull;
   } else if (signal.kind == kQueryMailbox) {
     flow_signal = query_mailbox(runtime, *process);
+  } else if (signal.kind == kLink || signal.kind == kMonitor) {
+    if (const std::optional<Signal> refusal = admit_watch(*process, signal)) {
+      process.reset();
+      route_signal(runtime, *refusal);
+    }
   } else if (!is_message) {
     const size_t previous_bytes = process->mailbox.get_incoming_bytes();
-    if ((signal.kind == kLink || signal.kind == kMonitor) && check_watch_flood(runtime, *process)) {
-      flow_signal = kStopFlood;
-    }
-    // A link would pass the sender's exit on to the target.
-    if (!flow_signal ||
-        (signal.kind == kMonitor && admit_excess_monitor(*process, signal.sender))) {
-      apply_control_signal(runtime, *process, signal, std::move(payload));
-    }
+    apply_control_signal(runtime, *process, signal, std::move(payload));
     announce_incoming_messages(runtime, *process, previous_bytes);
   }
   process.reset();
@@ -204,6 +203,19 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
                   .failure = is_accepted ? SignalFailure::kNone : SignalFailure::kNoProcess});
   }
   return DeliveryStatus::kDelivered;
+}
+
+void deliver_failures(Runtime& runtime, std::span<const Signal> answers) {
+  for (const Signal& answer : answers)
+    runtime.names.unregister_remote_process(answer.sender, /*has_exited=*/false);
+  const LockedProcess process = runtime.processes.find_process(answers.front().target);
+  if (!process) return;
+  process->drain_send_buffers();
+  const size_t previous_bytes = process->mailbox.get_incoming_bytes();
+  for (const Signal& answer : answers)
+    process->watches.prefetch_watch(answer.kind == kExit ? answer.sender : answer.ref);
+  for (const Signal& answer : answers) apply_control_signal(runtime, *process, answer, nullptr);
+  announce_incoming_messages(runtime, *process, previous_bytes);
 }
 
 std::optional<SignalKind> deliver_remote_message(Runtime& runtime, Value sender, Value target,

@@ -18,6 +18,10 @@ void route_encoded_signal(Runtime& runtime, const Signal& signal, const Payload&
 DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr&& payload,
                               bool is_direct = false);
 
+/// As Scheduler::deliver_signal for each of `answers`, which have one target and node-down
+/// failures.
+void deliver_failures(Runtime& runtime, std::span<const Signal> answers);
+
 /// Appends a message of the running process to the mailbox of `receiver`, which accepts direct
 /// delivery and has no interrupt. Opens the worker's SendBuffer if more are likely to follow.
 void deliver_local_message(Worker& worker, LockedProcess receiver, MessagePtr message);

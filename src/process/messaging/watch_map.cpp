@@ -24,7 +24,15 @@ inline WatchMap::Slot& WatchMap::find_slot(Value key) const {
   return slots[index];
 }
 
-bool WatchMap::contains(Value key) const { return !is_empty() && find_slot(key).key == key; }
+Watch* WatchMap::find_watch(Value key) const {
+  if (is_empty()) return nullptr;
+  Slot& slot = find_slot(key);
+  return slot.key == key ? &slot.watch : nullptr;
+}
+
+void WatchMap::prefetch_watch(Value key) const {
+  if (!is_empty()) __builtin_prefetch(&storage_->get_slots()[get_home_index(key)]);
+}
 
 bool WatchMap::insert_watch(Value key, Watch watch) {
   if (storage_ == nullptr) {

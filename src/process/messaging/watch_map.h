@@ -8,6 +8,8 @@
 
 namespace alate {
 
+class MemoryShare;
+
 /// One end of a link or monitor.
 struct Watch {
   enum class Kind : uint8_t {
@@ -18,20 +20,25 @@ struct Watch {
   };
 
   Watch() = default;
-  Watch(Kind kind, Value peer, WatchTag own_tag = 0, WatchTag peer_tag = 0)
-      : kind(kind), own_tag(own_tag), peer_tag(peer_tag), peer(peer) {}
+  Watch(Kind kind, Value peer, WatchTag own_tag = 0, WatchTag peer_tag = 0,
+        MemoryShare* payer = nullptr)
+      : kind(kind), own_tag(own_tag), peer_tag(peer_tag), peer(peer), payer(payer) {}
 
   bool is_passive() const { return kind == Kind::kWatcher && peer_tag == kPassiveMonitorTag; }
 
   Kind kind = Kind::kLink;
-  WatchTag own_tag = 0;   ///< Of the last kLink that this process has sent.
-  WatchTag peer_tag = 0;  ///< Of the last kLink or kMonitor that it has received.
+  uint8_t error_count = 0;  ///< ProcessExtension::watch_error_count when this process made it.
+  WatchTag own_tag = 0;     ///< Of the last kLink that this process has sent.
+  WatchTag peer_tag = 0;    ///< Of the last kLink or kMonitor that it has received.
   Value peer;
+  /// The share of `peer`, if that has called `link` or `monitor`. Otherwise null, and this end is
+  /// part of the size of its own process.
+  MemoryShare* payer = nullptr;
 };
 
 /// The watches of one process. The key is the peer's pid for a link, and otherwise the ref.
 ///
-/// A hash table with linear probing. With the usual single entry it takes 56 bytes, where a
+/// A hash table with linear probing. With the usual single entry it takes 72 bytes, where a
 /// library's smallest flat table is larger than the whole process.
 class WatchMap {
  public:
@@ -42,7 +49,10 @@ class WatchMap {
 
   size_t get_size() const { return storage_ == nullptr ? 0 : storage_->entry_count; }
   bool is_empty() const { return get_size() == 0; }
-  bool contains(Value key) const;
+  bool contains(Value key) const { return find_watch(key) != nullptr; }
+  /// Null if `key` is absent. Valid until the next insertion or removal.
+  Watch* find_watch(Value key) const;
+  void prefetch_watch(Value key) const;
   /// Returns false, with no effect, if `key` is present.
   bool insert_watch(Value key, Watch watch);
   std::optional<Watch> remove_watch(Value key);

@@ -15,9 +15,9 @@ using namespace std::chrono_literals;
 TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   const auto budget = std::make_shared<MemoryBudget>();
   budget->max_bytes = 6400;
-  MemoryShare steady(budget, 2, true);
-  MemoryShare runaway(budget, 3, true);
-  const MemoryShare late(budget, 4, true);
+  MemoryShare steady(budget, 2, {});
+  MemoryShare runaway(budget, 3, {});
+  const MemoryShare late(budget, 4, {});
   steady.charge_memory(2100);
   steady.update_reservation(INT32_MAX);
   EXPECT_EQ(steady.get_limit(), 3200);
@@ -38,7 +38,7 @@ TEST(MemoryShareTest, ManyClientsStayWithinTheBudget) {
   budget->max_bytes = 1 << 30;
   std::deque<MemoryShare> shares;
   for (PayerId payer = 2; payer < 402; ++payer) {
-    MemoryShare& share = shares.emplace_back(budget, payer, true);
+    MemoryShare& share = shares.emplace_back(budget, payer, PayerName());
     EXPECT_GE(share.get_limit(), 256 << 10);
     while (share.get_limit() > share.get_used_bytes()) {
       share.charge_memory(share.get_limit() - share.get_used_bytes());
@@ -50,8 +50,8 @@ TEST(MemoryShareTest, ManyClientsStayWithinTheBudget) {
 TEST(MemoryShareTest, CountsTheUnchargedAllocationsOfOthers) {
   const auto budget = std::make_shared<MemoryBudget>();
   budget->max_bytes = 6400;
-  MemoryShare first(budget, 2, true);
-  const MemoryShare second(budget, 3, true);
+  MemoryShare first(budget, 2, {});
+  const MemoryShare second(budget, 3, {});
   EXPECT_TRUE(first.allocation_counter->try_add_bytes(3000, first.get_limit()));
   EXPECT_FALSE(second.allocation_counter->try_add_bytes(3000, second.get_limit()));
   EXPECT_TRUE(second.allocation_counter->try_add_bytes(1000, second.get_limit()));
