@@ -27,7 +27,7 @@
 
 ;; Submits the program in the file `path` as the job `name`, with `arguments` as the rest of its
 ;; command line. Its result is the value of its last form. The files that it includes, imports or
-;; loads by a literal path go with it; any other file name refers to the node that runs it.
+;; loads by a literal path go with it; any other relative path raises.
 (define (job-submit-file name path . arguments)
   (let ((files (%bundle-source-files path)))
     (job-submit name

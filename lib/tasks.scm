@@ -132,3 +132,33 @@
   (case-lambda
     (() (datasets '()))
     ((prefix) (%read-names (%list-dataset-names prefix)))))
+
+;; Returns -1, 0 or 1 by the order of `dataset-latest`, or #f if the names have no order.
+(define (%compare-names left right)
+  (define (compare less? left right) (cond ((less? left right) -1) ((less? right left) 1) (else 0)))
+  (cond ((and (pair? left) (pair? right))
+         (let ((order (%compare-names (car left) (car right))))
+           (if (eqv? order 0) (%compare-names (cdr left) (cdr right)) order)))
+        ((equal? left right) 0)
+        ((and (null? left) (pair? right)) -1)
+        ((and (pair? left) (null? right)) 1)
+        ((and (real? left) (real? right) (not (nan? left)) (not (nan? right)))
+         (compare < left right))
+        ((and (string? left) (string? right)) (compare string<? left right))
+        ((and (symbol? left) (symbol? right))
+         (compare string<? (symbol->string left) (symbol->string right)))
+        (else #f)))
+
+;; Returns the greatest name in (datasets prefix). Lists are compared element by element, numbers by
+;; value, and strings and symbols by their characters. Raises unless one name exceeds all others.
+(define (dataset-latest prefix)
+  (let ((names (datasets prefix)))
+    (when (null? names) (%raise-dataset-error "dataset-latest: no name has the prefix" prefix))
+    (let ((latest (reduce (lambda (name latest)
+                            (if (eqv? (%compare-names name latest) 1) name latest))
+                          #f names)))
+      (for-each (lambda (name)
+                  (unless (or (eq? name latest) (eqv? (%compare-names latest name) 1))
+                    (%raise-dataset-error "dataset-latest: neither name is greater:" latest name)))
+                names)
+      latest)))

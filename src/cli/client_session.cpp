@@ -69,7 +69,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
     transport = attach_to_router_process(directory, configuration, node_count, 1);
   } else {
     transport = create_standalone_transport(
-        {.secret = is_alone ? "" : load_cluster_secret(options.secret_file)});
+        {.secret = is_alone ? "" : load_cluster_secret(options.secret_file, SecretUser::kClient)});
   }
   if (!is_connecting) node_options.catalog_host = transport->get_node_id();
   node_ = std::make_unique<Node>(std::move(node_options), std::move(transport));

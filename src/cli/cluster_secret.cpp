@@ -1,5 +1,7 @@
 #include "cli/cluster_secret.h"
 
+#include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -22,13 +24,12 @@ void generate_secret_file(const fs::path& path) {
   publish_private_file(path, format_hex(random_bytes) + "\n");
 }
 
+/// Root may grant reading to a group, as systemd and Kubernetes do for a service.
 bool is_secret_private(const fs::path& path) {
-  // systemd grants a service its credentials through an ACL, whose mask shows as the group's bits.
-  const char* const credentials = std::getenv("CREDENTIALS_DIRECTORY");
-  const bool is_credential = credentials != nullptr && path.parent_path() == credentials;
-  const fs::perms shared =
-      fs::perms::others_all | (is_credential ? fs::perms::none : fs::perms::group_all);
-  return (fs::status(path).permissions() & shared) == fs::perms::none;
+  struct stat status = {};
+  if (::stat(path.c_str(), &status) != 0) return false;
+  const mode_t granted_mode = status.st_uid == 0 ? S_IRGRP : 0;
+  return (status.st_mode & (S_IRWXG | S_IRWXO) & ~granted_mode) == 0;
 }
 
 }  // namespace
@@ -42,7 +43,7 @@ fs::path locate_secret_file(const std::string& path) {
   return default_path;
 }
 
-Bytes load_cluster_secret(const std::string& path) {
+Bytes load_cluster_secret(const std::string& path, SecretUser user) {
   const fs::path secret_path = locate_secret_file(path);
   Bytes secret;
   try {
@@ -56,9 +57,12 @@ Bytes load_cluster_secret(const std::string& path) {
                              std::to_string(secret.size()) + " bytes; it needs at least " +
                              std::to_string(kMinSecretSize));
   }
-  if (!is_secret_private(secret_path)) {
-    log_warning("secret_file_not_private", {{"path", secret_path.string()}, {"fix", "chmod 600"}});
+  if (is_secret_private(secret_path)) return secret;
+  if (user == SecretUser::kServer) {
+    throw std::runtime_error(fmt::format(
+        "other users can access the cluster secret; run: chmod 600 {}", secret_path.string()));
   }
+  log_warning("secret_file_not_private", {{"path", secret_path.string()}, {"fix", "chmod 600"}});
   return secret;
 }
 

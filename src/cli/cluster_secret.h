@@ -11,8 +11,10 @@ namespace alate {
 /// generated on first use.
 std::filesystem::path locate_secret_file(const std::string& path);
 
+enum class SecretUser : uint8_t { kServer, kClient };
+
 /// Reads the cluster secret from locate_secret_file(`path`). Throws a std::exception that names the
-/// file if it is unreadable or too short.
-Bytes load_cluster_secret(const std::string& path);
+/// file if it is unreadable or too short, or for a server if other users can access it.
+Bytes load_cluster_secret(const std::string& path, SecretUser user = SecretUser::kServer);
 
 }  // namespace alate

@@ -42,15 +42,17 @@ class Repl {
   Repl(Evaluator& evaluator, bool is_interactive)
       : evaluator_(evaluator), is_interactive_(is_interactive) {}
 
-  /// Returns the status of a call of `exit`, or zero if `is_at_end`.
+  /// Returns the status of a call of `exit`, or if `is_at_end` whether piped input had an error.
   std::optional<int> evaluate_input(std::string_view text, bool is_at_end) {
     if (offset_ > kMaxTranscriptSize) discard_evaluated_lines();
     transcript_ += text;
     while (const std::optional<EvaluationResult> result = evaluate_next_form(is_at_end)) {
       if (result->status == Status::kExited) return result->exit_code;
+      has_failed_ |= result->status == Status::kFailed;
       print_result(*result, {kInputName, transcript_, first_line_});
     }
-    return is_at_end ? std::optional(0) : std::nullopt;
+    if (!is_at_end) return std::nullopt;
+    return has_failed_ && !is_interactive_ ? EXIT_FAILURE : EXIT_SUCCESS;
   }
 
   size_t get_incomplete_size() const { return transcript_.size() - offset_; }
@@ -157,6 +159,7 @@ class Repl {
 
   Evaluator& evaluator_;
   bool is_interactive_;
+  bool has_failed_ = false;
   std::string transcript_;  // The input from `first_line_`, for source excerpts.
   size_t first_line_ = 1;
   // Where the next form starts.

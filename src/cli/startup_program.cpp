@@ -3,15 +3,36 @@
 #include <thread>
 
 #include "base/time.h"
+#include "builtins/language/top_level.h"
 #include "cli/repl.h"
 #include "compiler/syntax/reader.h"
 #include "compiler/syntax/source_files.h"
 #include "node/components/startup_component.h"
+#include "node/proxy/messages.h"
+#include "value/mutator_scope.h"
 
 namespace alate {
 namespace {
 
 constexpr Duration kMaxStartupWait = std::chrono::seconds(5);
+
+/// As StartupComponent::prepare_program, for the program `path` and all that it imports, includes
+/// and loads. The paths do not count, so the program may move to another directory.
+std::optional<uint64_t> prepare_program(StartupComponent& startup, const std::string& path) {
+  const SourceBundle bundle;
+  const SourceRecorder recorder;
+  try {
+    const MutatorScope scope;
+    const ScratchHeap scratch;
+    expand_program_file(scratch.get_heap(), path);
+  } catch (const SchemeError&) {  // NOLINT(bugprone-empty-catch): the evaluation reports it.
+  }
+  Bytes texts;
+  ByteWriter writer(texts);
+  for (const auto& [name, text] : bundle.texts) writer.write_bytes(text);
+  startup.set_program_sources(recorder.hashes);
+  return startup.prepare_program(texts);
+}
 
 }  // namespace
 
@@ -20,7 +41,7 @@ StartupProgram::StartupProgram(Node& server, const std::string& path)
   EvaluationRequest request{.arena = std::make_shared<Arena>(), .is_program = true};
   request.forms = Reader(*request.arena, text_, {intern_file_name(path), 1, 1}).read_all_data();
   const std::optional<uint64_t> scope =
-      server.get_component<StartupComponent>().prepare_program(text_);
+      prepare_program(server.get_component<StartupComponent>(), path);
   if (!scope) request.forms = {};
   evaluator_.start_evaluation(std::move(request), scope.value_or(0));
   const Instant deadline = Clock::now() + kMaxStartupWait;

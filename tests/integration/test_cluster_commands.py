@@ -1,9 +1,11 @@
 """`alate node`, `alate cluster`, --nodes, --connect and the cluster secret."""
 
+import os
 import signal
 import socket
 import stat
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -126,6 +128,28 @@ def test_secret_is_checked(cluster):
         assert_failure(cluster.run_client("eval", "--secret-file", path, "1", check=False), message)
     path.write_text(cluster.alate.secret_path.read_text() + "\n")
     assert cluster.evaluate("(nodes)", "--secret-file", path) == "(n0 n1 n2)"
+
+
+@pytest.mark.parametrize("mode", [0o644, 0o604, 0o602, 0o660, 0o620])
+def test_server_refuses_a_secret_that_other_users_can_access(alate, mode):
+    alate.secret_path.chmod(mode)
+    port, directory = alate.allocate_ports(), alate.create_path("cluster")
+    for command in (["node", "--name", "n0", "--listen", f"127.0.0.1:{port}"],
+                    ["cluster", "start", "--nodes", 1, "--base-port", port, "--dir", directory]):
+        assert_failure(alate.run_command(*command, check=False, timeout=10),
+                       f"chmod 600 {alate.secret_path}")
+
+
+def test_only_root_may_let_a_group_read_the_secret(alate):
+    alate.secret_path.chmod(0o640)
+    if os.getuid() == 0:
+        assert alate.start_node("n0").evaluate("(nodes)") == "(n0)"
+        with suppress(OSError):  # A user namespace may have no second user.
+            os.chown(alate.secret_path, 1, -1)
+    if alate.secret_path.stat().st_uid != 0:
+        address = f"127.0.0.1:{alate.allocate_ports()}"
+        assert_failure(alate.run_command("node", "--name", "n1", "--listen", address,
+                                         check=False, timeout=10), "chmod 600")
 
 
 def test_generated_secret_and_cluster_files_are_private(alate):

@@ -61,7 +61,9 @@ def test_files_are_found_relative_to_the_program(alate, tmp_path):
 
 def test_piped_repl_continues_after_errors(alate):
     result = alate.run_command(
-        input='(define x\n 2) "a"\n(car x) (if) (values x 3)\n) 4\n(if #f #f) #\\a\n(list')
+        input='(define x\n 2) "a"\n(car x) (if) (values x 3)\n) 4\n(if #f #f) #\\a\n(list',
+        check=False)
+    assert result.returncode == 1
     assert result.stdout == '"a"\n2\n3\n#\\a\n'
     assert result.stderr.count("error: ") == 4
 
@@ -80,7 +82,8 @@ def test_redefinition_reaches_existing_procedures_but_no_running_process(cluster
 
 
 def test_failed_definition_keeps_the_previous_meaning(alate):
-    result = alate.run_command(input="(define (length x) (if))\n(length '(1))")
+    result = alate.run_command(input="(define (length x) (if))\n(length '(1))", check=False)
+    assert result.returncode == 1
     assert result.stdout == "1\n"
 
 
@@ -240,6 +243,19 @@ def test_environment_loads_an_edited_library_again(alate, tmp_path):
                                    env=alate.environment) == "(1 2 2 3)\n"
 
 
+@pytest.mark.parametrize("source, status", [
+    ("(guard (raised (#t #f)) (car 0))", 0), ("(car 0)", 1), ("(let)", 1), (")", 1),
+    ("(raise 5)", 1), ("(car 0) 'next (exit 7)", 7),
+    ("(begin (spawn-link (lambda () (car 0))) (recv))", 1)])
+def test_piped_repl_continues_after_an_error_and_exits_with_1(alate, source, status):
+    result = alate.run_command("repl", input=f"{source}\n'next\n", check=False)
+    assert (result.returncode, result.stdout.split()[-1]) == (status, "next")
+
+
+def test_piped_repl_exits_with_1_after_an_unterminated_form(alate):
+    assert alate.run_command("repl", input="(display 1", check=False).returncode == 1
+
+
 def test_piped_list_is_evaluated_without_a_newline(alate):
     process = alate.start_process("repl")
     process.stdin.write("(exit 7)")
@@ -282,7 +298,9 @@ def test_importing_an_edited_library_again_takes_effect(cluster, tmp_path):
 @pytest.mark.parametrize("indentation", ["", "    "])
 def test_extra_parenthesis_skips_only_the_rest_of_its_form(alate, indentation):
     lines = ["(define (f)", "  1))", "  (display 'body))", "'first", "  ", "'second)", "'third"]
-    result = alate.run_client("repl", input="".join(f"{indentation}{line}\n" for line in lines))
+    result = alate.run_client("repl", input="".join(f"{indentation}{line}\n" for line in lines),
+                              check=False)
+    assert result.returncode == 1
     assert result.stdout.split() == ["first", "second", "third"]
     assert result.stderr.count("skipped the input") == result.stderr.count("through line 3") == 1
 

@@ -90,3 +90,29 @@ def test_remote_worker_survives_a_crash_but_not_an_edit(alate):
     node.path.write_text(source.format(100))
     node.restart_node()
     assert node.server.evaluate(CALL_COUNTERS) == "(101)"
+
+
+# Each defines `start` from the file {directory}/start.scm.
+DEPENDENCIES = {
+    "import": "(import (alate) (settings))",
+    "include": '(include "start.scm")',
+    "load": '(load "{directory}/start.scm")',
+    "computed load": """(load (string-append "{directory}" "/start.scm"))
+                        (define start (eval 'start))""",
+}
+
+
+@pytest.mark.parametrize("kind", DEPENDENCIES)
+def test_changed_dependency_replaces_a_moved_service(alate, kind):
+    (alate.directory / "settings.sld").write_text("""
+        (define-library (settings) (import (scheme base)) (export start) (include "start.scm"))""")
+    (alate.directory / "start.scm").write_text("(define start 0)")
+    dependency = DEPENDENCIES[kind].format(directory=alate.directory)
+    node = LoadingNode(alate, dependency + DEFINE_SERVE + """
+        (call (spawn (lambda () (group-join! 'counters) (serve start))) 'next)""")
+    assert node.server.evaluate(CALL_COUNTERS) == "(1)"
+    node.restart_node()
+    assert node.server.evaluate(CALL_COUNTERS) == ("(1)" if kind == "computed load" else "(2)")
+    (alate.directory / "start.scm").write_text("(define start 100)")
+    node.restart_node()
+    assert node.server.evaluate(CALL_COUNTERS) == "(101)"

@@ -12,7 +12,7 @@
   (sum-vectors
    (parallel-map (lambda (group)
                    (revalue-positions
-                    (dataset-ref (last (datasets (list 'shape-spots (car group)))))
+                    (dataset-ref (dataset-latest (list 'shape-spots (car group))))
                     (map (lambda (row) (apply make-position row)) (table->rows (cdr group)))
                     volatility))
                  (table-group-by trades 'underlying))))

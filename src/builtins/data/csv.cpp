@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "builtins/ports/client_files.h"
 #include "data/csv/encoding.h"
 #include "data/csv/reader.h"
 #include "data/csv/writer.h"
@@ -53,7 +54,7 @@ void apply_option(CsvOptions& options, Symbol& name, Value value) {
 
 BytevectorRef allocate_file_buffer(Heap& heap, const std::string& path) {
   std::error_code error;
-  const size_t size = std::filesystem::file_size(path, error);
+  const size_t size = is_client_path(path) ? 0 : std::filesystem::file_size(path, error);
   return heap.allocate_array<BytevectorRef>(error ? 0 : size);
 }
 

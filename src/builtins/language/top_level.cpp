@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "builtins/data/memo_redefinitions.h"
+#include "builtins/ports/client_files.h"
 #include "builtins/sharing/outdated_procedures.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/freeze.h"
@@ -18,6 +19,7 @@
 #include "data/equality.h"
 #include "data/lists.h"
 #include "heap/unlimited_allocation.h"
+#include "node/components/startup_component.h"
 #include "objects/input_port.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
@@ -93,7 +95,9 @@ void charge_namespace(const Namespace& top_level) {
 }
 
 Value compile_datum(CallContext& call, Value datum, Value import_sets) {
-  return ProcessTopLevel(call).compile_source({.datum = datum, .import_sets = import_sets});
+  return call_with_source_files(call, [&] {
+    return ProcessTopLevel(call).compile_source({.datum = datum, .import_sets = import_sets});
+  });
 }
 
 Value compile_imports(CallContext& call, Value import_sets) {
@@ -102,8 +106,10 @@ Value compile_imports(CallContext& call, Value import_sets) {
 
 Value compile_file(CallContext& call, StringRef path, Value import_sets, Value files) {
   const ProcessTopLevel top_level(call);
-  const Value program =
-      top_level.compile_source({.path = path, .import_sets = import_sets, .files = files});
+  const Value program = call_with_source_files(call, [&] {
+    return top_level.compile_source({.path = path, .import_sets = import_sets, .files = files});
+  });
+  if (program == kSignal) return kSignal;
   if (files.is_pair()) top_level.get_namespace().mark_program_complete();  // It is a job.
   return top_level.retain_program(ProgramOrigin::kLoadedFile, program);
 }
@@ -117,12 +123,12 @@ Value list_bundled_files(Heap& heap, const SourceBundle& bundle) {
 }
 
 /// Expands the program `path`, and returns (path . text) for each file that this reads.
-Value bundle_source_files(Heap& heap, const std::string& path) {
-  SourceBundle bundle;
-  const auto arena = make_limited_arena(heap);
-  const BindingTable bindings = BindingTable::create(heap);
-  Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
-  return list_bundled_files(heap, bundle);
+Value bundle_source_files(CallContext& call, const std::string& path) {
+  return call_with_source_files(call, [&] {
+    SourceBundle bundle;
+    expand_program_file(call.get_heap(), path);
+    return list_bundled_files(call.get_heap(), bundle);
+  });
 }
 
 Value get_program_form(CallContext& call, Value program, size_t index) {
@@ -235,6 +241,12 @@ bool must_keep_closures(Heap& heap, std::span<const Value> environments) {
 
 }  // namespace
 
+void expand_program_file(Heap& heap, const std::string& path) {
+  const auto arena = make_limited_arena(heap);
+  const BindingTable bindings = BindingTable::create(heap);
+  Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
+}
+
 std::optional<Value> finish_closure_replacement(CallContext& call) {
   const Value replacements = call.get_process_local(get_pending_replacements_key());
   if (replacements.is_false()) return std::nullopt;
@@ -287,7 +299,10 @@ Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
 
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
   replay_compilations();
+  const SourceRecorder recorder;
   const CompiledForms compiled = run_compiler(source, std::nullopt);
+  if (is_startup_owner(get_current_owner().get_id()))
+    get_node().get_component<StartupComponent>().record_loaded_files(recorder.hashes);
   replace_logged_codes(compiled);
   if (compiled.replay_index) log_compilation(source, compiled);
   return make_program(compiled);

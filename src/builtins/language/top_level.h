@@ -22,6 +22,9 @@ struct ProgramSource {
   Value files = kNull;  ///< A list of (path . text), which take precedence over the file system.
 };
 
+/// Compiles the program `path` in a temporary top level, for a SourceBundle. Needs no process.
+void expand_program_file(Heap& heap, const std::string& path);
+
 /// The top level of the running process, which is created on first use and freed when the process
 /// exits. Valid during one built-in call.
 class ProcessTopLevel {

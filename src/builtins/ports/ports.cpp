@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "builtins/ports/client_files.h"
 #include "builtins/ports/port_arguments.h"
 #include "cluster/jobs/job_file_check.h"
 #include "data/unicode.h"
@@ -93,8 +94,18 @@ bool await_file_descriptor() {
   return await_request(start, {.is_restartable = true}).has_value();
 }
 
+Value open_client_file_copy(CallContext& call, const std::string& path, bool is_binary) {
+  constexpr ByteView kByteOrderMark = "\xEF\xBB\xBF";
+  const Value content = call_on_client(call, "%read-file-content", path, FileAccess::kRead);
+  if (content == kSignal) return kSignal;
+  ByteView bytes = get_bytes(convert_argument<BytevectorRef>(content));
+  if (!is_binary && bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
+  return PrivatePort::create(call.get_heap(), *new InputPort(Bytes(bytes), is_binary));
+}
+
 template <bool kIsBinary>
 Value open_input_file(CallContext& call, const std::string& path) {
+  if (is_client_path(path)) return open_client_file_copy(call, check_path(path), kIsBinary);
   if (!await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
   Port& port = InputPort::open(check_path(path), kIsBinary);
@@ -104,6 +115,10 @@ Value open_input_file(CallContext& call, const std::string& path) {
 
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
+  if (is_client_path(path)) {
+    return call_on_client(call, kIsBinary ? "open-binary-output-file" : "open-output-file", path,
+                          FileAccess::kChange);
+  }
   if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
   std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
   const GlobalId job_task = get_current_owner().get_id().get_job_task();
@@ -124,9 +139,14 @@ Value open_output_file(CallContext& call, const std::string& path) {
   return take_answer() ? call.yield_and_retry() : call.suspend();
 }
 
-bool has_file(const std::string& path) { return access(check_path(path).c_str(), F_OK) == 0; }
+Value has_file(CallContext& call, const std::string& path) {
+  if (is_client_path(path)) return call_on_client(call, "file-exists?", path, FileAccess::kRead);
+  return Value::from_boolean(access(check_path(path).c_str(), F_OK) == 0);
+}
 
-Value list_directory(Heap& heap, const std::string& path) {
+Value list_directory(CallContext& call, const std::string& path) {
+  if (is_client_path(path)) return call_on_client(call, "directory-files", path, FileAccess::kRead);
+  Heap& heap = call.get_heap();
   std::vector<Value> names;
   try {
     for (const auto& entry : std::filesystem::directory_iterator(check_path(path))) {
@@ -143,6 +163,7 @@ Value list_directory(Heap& heap, const std::string& path) {
 }
 
 Value delete_file(CallContext& call, const std::string& path) {
+  if (is_client_path(path)) return call_on_client(call, "delete-file", path, FileAccess::kChange);
   if (!acquire_effect_permission()) return call.suspend();
   if (unlink(check_path(path).c_str()) != 0) throw_file_error("delete", path);
   return kUnspecified;
@@ -186,19 +207,20 @@ constexpr Builtin kPortBuiltins[] = {
     {"(get-output-bytevector port)",
      "Returns what a port from `open-output-bytevector` has collected.",
      invoke_builtin<get_collected_output<PortMode::kBinary>>},
-    {"(open-input-file path)", "Opens a UTF-8 file of this node for reading.",
+    {"(open-input-file path)",
+     "Opens a UTF-8 file for reading. Any path names a file of this node, except that a relative "
+     "one in a job or an unpinned task names a file of the client.",
      invoke_builtin<open_input_file<false>>},
-    {"(open-binary-input-file path)", "Opens a file of this node for reading bytes.",
+    {"(open-binary-input-file path)", "Opens a file for reading bytes.",
      invoke_builtin<open_input_file<true>>},
-    {"(open-output-file path)", "Creates or empties a file of this node, for writing UTF-8.",
+    {"(open-output-file path)", "Creates or empties a file for writing UTF-8.",
      invoke_builtin<open_output_file<false>>},
-    {"(open-binary-output-file path)", "Creates or empties a file of this node, for writing bytes.",
+    {"(open-binary-output-file path)", "Creates or empties a file for writing bytes.",
      invoke_builtin<open_output_file<true>>},
-    {"(file-exists? path)", "Returns whether this node has a file at `path`.",
-     invoke_builtin<has_file>},
-    {"(directory-files path)", "Returns the sorted list of the names in a directory of this node.",
+    {"(file-exists? path)", "Returns whether there is a file at `path`.", invoke_builtin<has_file>},
+    {"(directory-files path)", "Returns the sorted list of the names in a directory.",
      invoke_builtin<list_directory>},
-    {"(delete-file path)", "Deletes a file of this node.", invoke_builtin<delete_file>},
+    {"(delete-file path)", "Deletes a file.", invoke_builtin<delete_file>},
 };
 
 const BuiltinTopic kTopic("Ports and files", kPortBuiltins);

@@ -56,13 +56,15 @@ void add_parent_watch(Process& parent, const Signal* watch, Value child) {
   parent.add_watch(watch->ref, {Watch::Kind::kMonitor, child});
 }
 
-Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* watch) {
+Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* watch,
+                    bool is_pinned) {
   Worker& worker = get_worker(call);
   Runtime& runtime = worker.get_runtime();
   MessagePtr message = copy_to_message(call.get_heap(), start, kSpawnOptions);
   const Value pid = runtime.processes.generate_pid(worker.get_table_cache());
   Process& child = runtime.create_process(std::move(message), owner, watch);
   child.lineage = take_child_lineage();
+  child.flags.uses_client_files = !is_pinned && worker.get_process().flags.uses_client_files;
   advance_child_seed(call);
   add_parent_watch(worker.get_process(), watch, pid);
   return runtime.publish_process(child, pid, RunClass::kPreempted);
@@ -94,7 +96,7 @@ Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Sign
       make_checked_start(call, arguments.thunk, call.get_dynamic(DynamicRegister::kParameters));
   if (start == kSignal) return kSignal;
   if (!arguments.node || arguments.node->is_local())
-    return spawn_locally(call, start, owner, watch);
+    return spawn_locally(call, start, owner, watch, arguments.node.has_value());
   return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
 }
 

@@ -262,6 +262,12 @@ Value list_dataset_names(CallContext& call, Value prefix) {
   return list.finish_list();
 }
 
+Value raise_dataset_error(const std::string& message, Value name, std::optional<Value> other_name) {
+  std::vector<Value> names{name};
+  if (other_name) names.push_back(*other_name);
+  throw SchemeError(ErrorKind::kDataset, message, std::move(names));
+}
+
 constexpr Builtin kDatasetBuiltins[] = {
     {"(dataset-put! name value [node-list])",
      "Stores a read-only copy of `value` durably, and in the memory of the nodes in `node-list`, "
@@ -277,6 +283,7 @@ constexpr Builtin kDatasetBuiltins[] = {
      invoke_builtin<drop_dataset>},
     {"(%list-dataset-names prefix)", "As `datasets`, but returns the written form of each name.",
      invoke_builtin<list_dataset_names>},
+    {"(%raise-dataset-error message name [other-name])", "", invoke_builtin<raise_dataset_error>},
 };
 const BuiltinTopic kTopic("Datasets", kDatasetBuiltins);
 

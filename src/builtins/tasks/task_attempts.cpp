@@ -28,6 +28,10 @@ Value get_task_procedure(CallContext& call) {
   post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
     get_task_component().get_executor().get_admission().report_running(level, id);
   });
+  // The runtime pins the outermost task of a job to a node of its own choice.
+  const OwnerId& owner = get_current_owner().get_id();
+  get_process(call).flags.uses_client_files =
+      !attempt.batch->is_pinned || owner.task == owner.get_job_task();
   return install_task_procedure(call, attempt.batch->procedure);
 }
 

@@ -16,8 +16,16 @@ constexpr size_t kMaxSourceBytes = size_t{256} << 20;
 
 thread_local SourceBundle* current_bundle = nullptr;
 thread_local SourceRecorder* current_recorder = nullptr;
+thread_local const RelativeSourceProvider* current_provider = nullptr;
+
+bool is_provided(const std::string& path) { return current_provider && !path.starts_with('/'); }
 
 std::string read_file(const std::string& path) {
+  if (is_provided(path)) {
+    std::optional<std::string> content = current_provider->find_content(path);
+    if (!content) current_provider->throw_missing_error(path);
+    return std::move(content).value();
+  }
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
   std::string text;
   char buffer[16384];
@@ -65,10 +73,21 @@ SourceBundle::SourceBundle() { current_bundle = this; }
 
 SourceBundle::~SourceBundle() { current_bundle = nullptr; }
 
+RelativeSourceProvider::RelativeSourceProvider(
+    std::function<std::optional<std::string>(const std::string&)> find_content,
+    void (*throw_missing_error)(const std::string&))
+    : find_content(std::move(find_content)), throw_missing_error(throw_missing_error) {
+  current_provider = this;
+}
+
+RelativeSourceProvider::~RelativeSourceProvider() { current_provider = nullptr; }
+
 bool is_source_file(const std::string& path) {
   if (current_bundle && current_bundle->is_complete) return is_bundled(path);
+  if (is_bundled(path)) return true;
+  if (is_provided(path)) return current_provider->find_content(path).has_value();
   std::error_code error;
-  return is_bundled(path) || std::filesystem::is_regular_file(path, error);
+  return std::filesystem::is_regular_file(path, error);
 }
 
 std::string resolve_source_path(std::string_view path, SourcePosition position) {

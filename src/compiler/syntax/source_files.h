@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +21,19 @@ class SourceBundle {
 
   std::map<std::string, std::string> texts;  ///< By path.
   bool is_complete = false;  ///< Then a search for a file ignores this node's file system.
+};
+
+/// While it exists, it replaces this thread's file system for source files with relative paths.
+struct RelativeSourceProvider {
+  RelativeSourceProvider(std::function<std::optional<std::string>(const std::string&)> find_content,
+                         void (*throw_missing_error)(const std::string&));
+  RelativeSourceProvider(const RelativeSourceProvider&) = delete;
+  RelativeSourceProvider& operator=(const RelativeSourceProvider&) = delete;
+  ~RelativeSourceProvider();
+
+  /// Returns nothing if the path names no file.
+  const std::function<std::optional<std::string>(const std::string&)> find_content;
+  void (*const throw_missing_error)(const std::string&);
 };
 
 /// A hash of the text of each source file, by path.

@@ -149,7 +149,8 @@ void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
 
 void StartupComponent::mark_eviction(OwnerId& owner) const {
   if (is_unmoved_from(node_hash_, owner))
-    owner.scope |= has_program_ended_ ? kMovedFlag : kMovedFlag | kIncompleteFlag;
+    owner.scope |=
+        has_program_ended_ && !has_uncompared_source_ ? kMovedFlag : kMovedFlag | kIncompleteFlag;
 }
 
 void StartupComponent::mark_name_conflict(OwnerId& owner) {

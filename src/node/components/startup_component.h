@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/request_service.h"
+#include "compiler/syntax/source_files.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -31,6 +32,8 @@ class StartupComponent {
   /// Returns the scope in which to run the program `text`, or nothing if its earlier run is
   /// adopted. Blocks. Not for a worker thread.
   std::optional<uint64_t> prepare_program(ByteView text);
+  /// Before the program runs: the files that its text consists of.
+  void set_program_sources(SourceHashes sources) { program_sources_ = std::move(sources); }
 
   /// As Service::continue_drain(). Tells the other servers whether processes of the program are
   /// still here.
@@ -38,6 +41,11 @@ class StartupComponent {
 
   // These are thread-safe.
   void record_program_end() { has_program_ended_ = true; }
+  /// The program has read `sources` while running. Its text does not cover those that are not
+  /// among set_program_sources(), so after any of them it is never adopted.
+  void record_loaded_files(const SourceHashes& sources) {
+    if (!std::ranges::includes(program_sources_, sources)) has_uncompared_source_ = true;
+  }
   /// Updates the `owner` of a process that leaves this node in a drain.
   void mark_eviction(OwnerId& owner) const;
   /// Updates the `owner` of an arriving process whose name belongs to another process here.
@@ -64,6 +72,8 @@ class StartupComponent {
   Node& node_;
   const uint64_t node_hash_;
   std::atomic<bool> has_program_ended_ = false;
+  SourceHashes program_sources_;
+  std::atomic<bool> has_uncompared_source_ = false;
   DrainReport own_report_;
   std::set<NodeId> informed_servers_;  // They have `own_report_`, or it is in flight.
   size_t pending_report_count_ = 0;

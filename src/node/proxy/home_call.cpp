@@ -43,13 +43,13 @@ Value convert_exit_value(Heap& heap, ExitKind kind, Value value) {
       heap, {ErrorKind::kLimit, "the request exceeded a share of --max-memory at its home node"});
 }
 
-Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
+Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk, bool is_idempotent) {
   Heap& heap = call.get_heap();
   const auto start = [&](RequestToken token) {
     send_call(heap, proxy, thunk,
               [token](const ProxyReply& reply) { token.complete({.data = reply}); });
   };
-  const auto answer = await_request(start, {.is_restartable = true});
+  const auto answer = await_request(start, {.is_restartable = is_idempotent});
   if (!answer) return call.suspend();
   const auto& reply = std::any_cast<const ProxyReply&>(answer->data);
   if (reply.status == ProxyReply::Status::kTooLarge || reply.payload.dependencies.is_refused)

@@ -10,9 +10,9 @@
 
 namespace alate {
 
-/// Returns the result of `thunk`, or kSignal. A migration repeats the call, so `thunk` must be
-/// idempotent. Every node-down error has the outcome `unknown`.
-Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk);
+/// Returns the result of `thunk`, or kSignal. A migration repeats the call if `is_idempotent`, and
+/// otherwise waits for it. Every node-down error has the outcome `unknown`.
+Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk, bool is_idempotent = true);
 
 struct HomeCall {
   BoundObject* proxy;
