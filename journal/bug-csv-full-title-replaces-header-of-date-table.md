@@ -8,3 +8,4 @@
 - **Failed attempts:** Colons alone made a header such as `When:,Open,Qty:,High` above units raise. Without the conditions on widths, titled files with a sparse last column raised, which were read correctly before.
 - **Still open:** A title with fewer signs, such as `From,2027-01-04,To,2027-01-06` above `Day,Open,High,Close`, has the shape of a header with dates for names. Titles of an odd width were not attempted.
 - **Test:** `tests/cases/tables/csv_full_title_replaces_header_of_date_table.scm`; `csv_unmarked_full_title_above_date_table.scm` is an expected failure.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

@@ -7,3 +7,4 @@
 - **Still open:** 1,353 of those layouts, which combine up to three titles with unusual headers, are misread as before. Nearly all have two columns, and a title without a colon or a header with one. [A wider rule](bug-csv-two-key-rows-above-two-columns.md) misread other files.
 - **Cost:** A header of two rows whose second starts with `Date` needs `skip-rows`.
 - **Test:** `tests/cases/tables/csv_title_above_date_column.scm`; `csv_mixed_titles_above_two_columns.scm` is an expected failure.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

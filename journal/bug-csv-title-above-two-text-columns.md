@@ -8,3 +8,4 @@
 - **Cost:** A clean table raises if an early row has only such words and its header does not.
 - **Test:** `tests/cases/tables/csv_title_above_two_text_columns.scm`; `csv_title_above_unusual_text_columns.scm` is an expected
   failure.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

@@ -6,3 +6,4 @@
 - **Failed attempt:** `supersedes_upper_rows` raised if the lower row was wider, started with a label, and was above a first column of mostly numbers. The case passed. Of 100,000 generated files, 108 changed from wrong to an error, but 55 that were read correctly raised. 54 of those have a header with merged cells, such as `Trade,Detail,` above `Amount,Name,Comment`, which differs from the title only in its words. The change was undone.
 - **Still open:** Pass `skip-rows`.
 - **Test:** `tests/cases/tables/csv_title_joins_header_above_sparse_column.scm` is an expected failure.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Failed attempts:** Raising for any last row with only a phrase. That refused ordinary tables, and was undone.
 - **Test:** `tests/cases/tables/csv_unrecognized_trailer.scm`, an expected failure.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

@@ -1,4 +1,4 @@
-# `read-csv` raises for a written table with a missing cell (open)
+# `read-csv` raises for a written table with a missing cell
 
 - **Found by:** A model tester, in the output of `write-csv`.
 - **Symptom:** `symbol,maturity` above `AAPL,` and rows with dates raised "either this row or row 2 may be the header". A last row `Bank of New York Mellon,` raises "this row may be a footnote".
@@ -8,3 +8,4 @@
   `csv_title_replaces_header_with_unnamed_date_column` guards against that. Two wider rules had turned more errors into wrong names.
 - **The footnote error:** No fix was coded. The row has the bytes of a [padded footnote](bug-csv-padded-footnote.md), and the error names the option that reads it.
 - **Tests:** The expected failures `csv_written_table_with_missing_date_raises` and `csv_written_table_with_missing_cell_raises`.
+- **Superseded by** [one rule for the layout](csv-layout-rule.md), under which these cases pass.

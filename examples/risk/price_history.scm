@@ -17,7 +17,8 @@
   (inexact value))
 
 (define (sort-row-indexes dates less?)
-  (vector-for-each (lambda (date) (unless date (error "a row of prices has no date"))) dates)
+  (cond ((vector-index not dates)
+         => (lambda (index) (error (format "data row ~a of the prices has no date" (+ index 1))))))
   (let* ((earlier? (lambda (left right) (less? (vector-ref dates left) (vector-ref dates right))))
          (indexes (sort (iota (vector-length dates)) earlier?)))
     (pair-for-each (match-lambda
@@ -88,6 +89,9 @@
     (cond ((not (any values day)) days)
           ((null? days) (list day))
           (else (cons (map (lambda (price previous) (or price previous)) day (car days)) days))))
+  (for-each (lambda (column symbol)
+              (unless (vector-any values column) (error "there is no price for" symbol)))
+            columns symbols)
   (let ((days (take-while (lambda (day) (every values day))
                           (fold add-day '() (map read-day (list-rows-by-date prices columns))))))
     (when (< (length days) 3)

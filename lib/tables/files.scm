@@ -45,7 +45,7 @@
 
 ;; Writes `table` as CSV to `destination`, a path or an output port. #f becomes an empty field. Text
 ;; that a spreadsheet would evaluate as a formula gets a leading apostrophe, which `read-csv`
-;; removes.
+;; removes. A table of numbers and strings reads back equal, without options.
 (define (write-csv table destination)
   (%check-table 'write-csv table)
   (let* ((columns (%table-columns table))

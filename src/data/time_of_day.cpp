@@ -1,7 +1,5 @@
 #include "data/time_of_day.h"
 
-#include <fmt/format.h>
-
 #include <array>
 
 #include "base/ascii.h"
@@ -106,10 +104,15 @@ std::optional<TimeOfDay> parse_time_of_day(std::string_view text) {
 
 std::string format_time_of_day(const TimeOfDay& time) {
   const std::chrono::hh_mm_ss clock(time.clock_time);
-  std::string text = fmt::format("{:02}:{:02}:{:02}", clock.hours().count(),
-                                 clock.minutes().count(), clock.seconds().count());
-  text.resize(3 * time.field_count - 1);
-  return fmt::format("{}{}{}{}", text, time.fraction.empty() ? "" : ".", time.fraction, time.zone);
+  const std::array fields{clock.hours().count(), clock.minutes().count(), clock.seconds().count()};
+  std::string text;
+  for (size_t index = 0; index < time.field_count; ++index) {
+    if (index > 0) text += ':';
+    text += static_cast<char>('0' + fields[index] / 10);
+    text += static_cast<char>('0' + fields[index] % 10);
+  }
+  if (!time.fraction.empty()) text += '.';
+  return text.append(time.fraction).append(time.zone);
 }
 
 }  // namespace alate

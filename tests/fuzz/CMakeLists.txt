@@ -12,6 +12,7 @@ function(add_fuzzer name layer)
 endfunction()
 
 add_fuzzer(reader compiler)
+add_fuzzer(csv codec)
 add_fuzzer(value codec)
 add_fuzzer(verifier vm)
 add_fuzzer(frame cluster ../unit/cluster/simulated_network.cpp

@@ -116,6 +116,21 @@ def test_the_example_handles_date_order_gaps_constant_prices_and_case(alate, tmp
     assert f"{-numpy.quantile(pnl, 0.01):.2f}" in output and "nan" not in output
 
 
+@pytest.mark.parametrize("last_price_row, positions, expected", [
+    ("2026-03-12,3,", "acme,stock,1\nACME,stock,2\n", "2 positions in 1 underlyings"),
+    ("2026-03-12,3,", "", "the portfolio has no positions"),
+    ("2026-03-12,3,", "BETA,stock,1\n", "there is no price for BETA"),
+    (",4,", "ACME,stock,1\n", "data row 3 of the prices has no date"),
+])
+def test_the_example_checks_its_inputs(alate, tmp_path, last_price_row, positions, expected):
+    (tmp_path / "prices.csv").write_text(
+        f"date,ACME,BETA\n2026-03-10,1,\n2026-03-11,2,\n{last_price_row}\n")
+    (tmp_path / "portfolio.csv").write_text(f"symbol,kind,quantity\n{positions}")
+    result = alate.run_command("run", "examples/risk/main.scm", "--", tmp_path / "prices.csv",
+                               tmp_path / "portfolio.csv", check=False)
+    assert expected in result.stdout + result.stderr
+
+
 def start_driver(alate, cluster, report_path, *options):
     return subprocess.Popen(
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",

@@ -23,7 +23,8 @@ char convert_separator(Value value, std::string_view allowed, std::string_view d
 
 void apply_option(CsvOptions& options, Symbol& name, Value value) {
   if (name.get_name() == "delimiter") {
-    options.delimiter = convert_separator(value, ",;\t|:^~", "a tab or one of , ; | : ^ ~");
+    options.delimiter =
+        convert_separator(value, kCsvDelimiters, "a tab, a space or one of , ; | : ^ ~");
   } else if (name.get_name() == "decimal") {
     options.decimal_separator = convert_separator(value, ".,", "#\\. or #\\,");
   } else if (name.get_name() == "header") {
@@ -91,8 +92,8 @@ std::vector<VectorRef> convert_columns(Value columns, size_t row_count) {
   return vectors;
 }
 
-std::string format_header(Value names, Value columns) {
-  return format_csv_header(get_list_elements(names), convert_columns(columns, 0));
+std::string format_header(Heap& heap, Value names, Value columns) {
+  return format_csv_header(heap, get_list_elements(names), convert_columns(columns, 0));
 }
 
 std::string format_rows(Heap& heap, Value columns, size_t start, size_t end) {

@@ -1,7 +1,10 @@
 #include "data/csv/cell_syntax.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
+
+#include "data/number_text.h"
 
 namespace alate {
 namespace {
@@ -39,11 +42,6 @@ constexpr std::string_view kStatisticWords[] = {
     "min",        "minimum",      "max",       "maximum",  "std",     "stdev",
     "stddev",     "dev",          "deviation", "variance", "overall", "aggregate",
     "mittelwert", "durchschnitt", "anzahl",    "moyenne",  "promedio"};
-
-bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
-  return std::ranges::any_of(
-      lowercase_words, [&](std::string_view word) { return equals_ignoring_case(text, word); });
-}
 
 /// Removes one of `prefixes` from `text` and returns its index, or -1.
 int strip_prefix(std::string_view& text, Alternatives prefixes) {
@@ -191,6 +189,14 @@ bool is_missing_marker(std::string_view text) {
   return text.find('-') != std::string_view::npos && split_number(text).magnitude.empty();
 }
 
+/// Whether `text` is several digits, E and digits. Programs write a number with one digit before
+/// the exponent, or with a decimal separator.
+bool is_identifier_with_exponent(std::string_view text) {
+  const size_t index = text.find_first_not_of("0123456789");
+  return index > 1 && index < text.size() && text[index] == 'E' &&
+         std::ranges::all_of(text.substr(index + 1), is_ascii_digit);
+}
+
 [[gnu::noinline]] uint32_t classify_decorated_cell(std::string_view text) {
   // Of the words, only missing-value markers and non-finite numbers are not text.
   const char initial = text.empty() ? '\0' : downcase_ascii(text[0]);
@@ -212,6 +218,11 @@ bool is_missing_marker(std::string_view text) {
   const bool has_comma = text.find(',') != std::string_view::npos;
   uint32_t traits = classify_leading_digits(parts.magnitude);
   if (has_comma) traits |= kCellHasComma;
+  if (is_identifier_with_exponent(text)) {
+    traits |= kCellIdentifier;
+  } else if (normalized.find('e') != std::string::npos && std::isinf(parse_double(normalized))) {
+    return kCellText;
+  }
   if (const int index = parts.currency_index; index >= 0) {
     traits |=
         kCellFirstCurrency * (index << kCurrencyBitCount | ((1 << kCurrencyBitCount) - 1 - index));
@@ -223,6 +234,11 @@ bool is_missing_marker(std::string_view text) {
   if (!allows_comma) traits |= kCellNeedsDecimalPoint;
   if (!allows_point) traits |= kCellNeedsDecimalComma;
   return normalized.find_first_of(".e") == std::string::npos ? traits : traits | kCellFractional;
+}
+
+bool is_number_with_comma(std::string_view text) {
+  const uint32_t traits = classify_cell(text);
+  return (traits & kCellNumber) != 0 && (traits & kCellHasComma) != 0;
 }
 
 /// Calls `visit(word, is_annotation)` for each word of `text`. An annotation starts at "(".
@@ -239,6 +255,11 @@ void visit_words(std::string_view text, const auto& visit) {
 }
 
 }  // namespace
+
+bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
+  return std::ranges::any_of(
+      lowercase_words, [&](std::string_view word) { return equals_ignoring_case(text, word); });
+}
 
 uint32_t classify_cell(std::string_view text) {
   PlainDecimal decimal;
@@ -294,11 +315,6 @@ std::optional<bool> parse_boolean_cell(std::string_view text) {
   if (matches_ignoring_case(text, kTrueNames)) return true;
   if (matches_ignoring_case(text, kFalseNames)) return false;
   return std::nullopt;
-}
-
-bool is_number_with_comma(std::string_view text) {
-  const uint32_t traits = classify_cell(text);
-  return (traits & kCellNumber) != 0 && (traits & kCellHasComma) != 0;
 }
 
 bool needs_formula_guard(std::string_view text) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,7 +23,7 @@ enum CellTrait : uint32_t {
   kCellAmbiguousComma = 1 << 5,     ///< 1,234
   kCellFractional = 1 << 6,         ///< Not an integer with either decimal separator.
   kCellHasComma = 1 << 7,
-  kCellZeroPadded = 1 << 8,  ///< 0700, which would lose its zeros as a number.
+  kCellIdentifier = 1 << 8,  ///< 0700 or 34959E109, whose text a number would lose.
   /// From this bit up are the complement of a currency's number and the number, so two currencies
   /// together set more than kCurrencyBitCount bits.
   kCellFirstCurrency = 1 << 9,
@@ -30,6 +31,9 @@ enum CellTrait : uint32_t {
 inline constexpr int kCurrencyBitCount = 7;
 
 uint32_t classify_cell(std::string_view text);
+
+bool matches_ignoring_case(std::string_view text,
+                           std::span<const std::string_view> lowercase_words);
 
 /// True for the text of a row of units, such as `$`, `%`, `USD` or `(millions)`.
 bool is_unit_label(std::string_view text);
@@ -56,8 +60,6 @@ SummaryLabel classify_summary_label(std::string_view text);
 
 /// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.
 std::optional<bool> parse_boolean_cell(std::string_view text);
-
-bool is_number_with_comma(std::string_view text);
 
 /// True if a spreadsheet would evaluate `text`, less any leading apostrophes, as a formula, or if
 /// it is a number with a comma after an apostrophe. Such text is written with one more apostrophe.
@@ -108,7 +110,7 @@ inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
 
 inline uint32_t classify_leading_digits(std::string_view digits) {
   const bool is_padded = digits.size() > 1 && digits[0] == '0' && is_ascii_digit(digits[1]);
-  return is_padded ? kCellNumber | kCellZeroPadded : kCellNumber;
+  return is_padded ? kCellNumber | kCellIdentifier : kCellNumber;
 }
 
 inline uint32_t classify_plain_decimal(std::string_view text, const PlainDecimal& decimal) {

@@ -99,7 +99,7 @@ bool CsvColumn::looks_numeric(char delimiter) const {
   // In a comma-separated file, 192.168.100.200 is an address and not a number with digit groups.
   const bool is_dotted_identifier =
       delimiter == ',' && has_trait(kCellNeedsDecimalComma) && !has_trait(kCellHasComma);
-  return has_trait(kCellNumber) && !has_trait(kCellText | kCellZeroPadded) && !mixes_currencies &&
+  return has_trait(kCellNumber) && !has_trait(kCellText | kCellIdentifier) && !mixes_currencies &&
          !is_dotted_identifier;
 }
 
@@ -107,7 +107,7 @@ bool CsvColumn::has_stray_text() const {
   // Identifiers such as 7203 and IBM share a column, so they need a larger majority of numbers.
   constexpr size_t kMinIntegersPerIdentifier = 4;
   const bool may_be_identifiers = !has_lowercase_text && !has_trait(kCellFractional);
-  return text_count > 0 && !has_trait(kCellZeroPadded) &&
+  return text_count > 0 && !has_trait(kCellIdentifier) &&
          (may_be_identifiers ? number_count >= kMinIntegersPerIdentifier * text_count
                              : number_count > text_count);
 }

@@ -51,6 +51,9 @@ struct CsvColumn {
   bool is_numeric() const {
     return type >= CsvColumnType::kNumber && type <= CsvColumnType::kExact;
   }
+  bool is_decisively_text() const {
+    return text_count >= kDecisiveTextCount && text_count > number_count;
+  }
   CsvCursor get_first_row(CellTrait trait) const {
     return first_rows[std::countr_zero(uint32_t{trait})];
   }
@@ -62,8 +65,8 @@ struct CsvColumn {
   }
   void observe_cell(const CsvField& field, CsvCursor row) {
     observe_presence(field);
-    const bool is_text = text_count >= kDecisiveTextCount && text_count > number_count;
-    if (type == CsvColumnType::kInferred || type == CsvColumnType::kSkip ? is_text : !is_numeric())
+    if (type == CsvColumnType::kInferred || type == CsvColumnType::kSkip ? is_decisively_text()
+                                                                         : !is_numeric())
       return;
     const uint32_t cell_traits = classify_cell(field.text);
     const auto is_lowercase = [](char byte) { return byte >= 'a' && byte <= 'z'; };

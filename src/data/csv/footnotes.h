@@ -3,34 +3,34 @@
 #include <optional>
 #include <span>
 
-#include "data/csv/tokenizer.h"
+#include "data/csv/layout.h"
 
 namespace alate {
 
-/// Finds a footnote that a spreadsheet has padded to the table's width. Such a row has one cell of
-/// text, as a data row with missing values may, so it must also stand apart or read as a note. It
-/// is trivially copyable, so it can be stored in a bytevector between steps.
+/// Finds a footnote that a spreadsheet has padded to the table's width, so that it has the form of
+/// a data row with missing values. It is trivially copyable, so it can be stored in a bytevector
+/// between steps.
+///
+/// Below the last row with several cells, a row of one text cell in the first column is a footnote,
+/// unless that text is the key of another row or is a short word below other text, like a ticker.
 class FootnoteFinder {
  public:
-  /// Takes each data row of the table in turn. It ends at `end_offset`.
-  void observe_row(std::span<const CsvField> fields, CsvCursor row, size_t end_offset);
+  /// Takes each data row of the table in turn. `next_row` is where it ends.
+  void observe_row(std::span<const CsvField> fields, CsvCursor row, CsvCursor next_row);
 
-  /// Whether blank rows separate `row` from the last observed one.
-  bool follows_blank_row(CsvCursor row) const {
-    return previous_end_offset_ != 0 && previous_end_offset_ != row.offset;
-  }
+  /// Whether blank rows or possible titles separate `row` from the last row with several cells.
+  bool follows_gap(CsvCursor row) const { return has_rows() && table_end_.offset != row.offset; }
 
-  /// The first footnote below the last row with several cells.
-  std::optional<CsvCursor> get_footnote() const { return footnote_; }
+  /// Returns the first footnote, once every row of `text` has been observed.
+  std::optional<CsvCursor> find_footnote(std::string_view text, const CsvLayout& layout) const;
 
  private:
-  bool is_note(std::string_view text) const;
+  bool has_rows() const { return table_end_.offset != 0; }
 
-  std::optional<CsvCursor> footnote_;
-  size_t previous_end_offset_ = 0;
-  size_t max_key_size_ = 0;                 // Of the first cells of the rows with several cells.
-  ptrdiff_t key_index_ = PTRDIFF_MAX;       // The leftmost column of those cells.
-  bool was_preceded_by_blank_row_ = false;  // The last such row, as in a double-spaced file.
+  CsvCursor last_row_;             // The last row with several cells.
+  CsvCursor table_end_;            // The end of that row.
+  size_t key_index_ = SIZE_MAX;    // The leftmost column that such a row fills.
+  bool is_double_spaced_ = false;  // A gap is above that row.
 };
 
 }  // namespace alate

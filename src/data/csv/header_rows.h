@@ -4,15 +4,15 @@
 #include <vector>
 
 #include "data/csv/layout.h"
+#include "data/csv/row_sample.h"
 
 // A header of several rows: a row of units, merged cells, or the column levels of a data frame.
 
 namespace alate {
 
-/// Sets the header's row counts and `first_data_row` in `layout`, whose `header` is the first row
-/// of the header. A further row belongs to the header only if it cannot be data. Throws SchemeError
-/// if that is ambiguous.
-void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLayout& layout);
+/// Returns the row count of the header that starts at `top_index`. A further row needs evidence
+/// that it is neither data nor the header below a title. Throws SchemeError if that is ambiguous.
+size_t count_header_rows(const RowSample& sample, size_t top_index);
 
 /// The names in the first row of the header if they tell the columns apart, and otherwise the cells
 /// of all its rows joined by hyphens. An unnamed column has an empty name.

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "data/csv/tokenizer.h"
 
 namespace alate {
+
+inline constexpr std::string_view kCsvDelimiters = ",;\t |:^~";
 
 /// What to do with totals. A suspected total is a row above the footer with only a total's label.
 enum class TotalRowPolicy : uint8_t {
@@ -31,6 +34,7 @@ struct CsvOptions {
 struct CsvLayout {
   char delimiter = ',';
   bool has_header = true;
+  bool is_literal = false;  ///< See literal_header.h.
   size_t column_count = 0;
   CsvCursor header;
   CsvCursor first_data_row;
@@ -43,8 +47,13 @@ struct CsvLayout {
 };
 
 /// Finds the delimiter and the header from the first rows of the UTF-8 `text`, skipping a byte
-/// order mark, a `sep=` line and title rows. Throws SchemeError if there is no header.
-CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options);
+/// order mark, a `sep=` line and title rows. `declared_names` are column names that the caller
+/// expects. Throws SchemeError if the header is ambiguous or absent.
+CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options,
+                            std::span<const std::string_view> declared_names);
+
+/// The value of the option `skip-rows` that skips all of `text`.
+size_t count_csv_lines(std::string_view text);
 
 /// Returns the numbers in a title such as "Missing data are indicated by -99.99 or -999".
 std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout& layout);

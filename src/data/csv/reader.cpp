@@ -143,7 +143,7 @@ class CsvReader {
           // Filling does not classify strings, so the sample alone must prove that they are text.
           const bool is_unproven_text = sample.type == CsvColumnType::kInferred &&
                                         column.type == CsvColumnType::kString &&
-                                        !sample.has_trait(kCellText | kCellZeroPadded);
+                                        !sample.has_trait(kCellText | kCellIdentifier);
           return !is_unproven_text && !column.differs_from_sample(sample);
         });
   }
@@ -188,9 +188,11 @@ class CsvReader {
   /// Whether fields_ is a rule, or a row of units without any, in a table of numbers and text.
   bool has_only_dashes() const {
     const auto is_dashes = [](const CsvField& field) {
-      return field.text.starts_with('-') && field.text.find_first_not_of('-') == std::string::npos;
+      return field.text.find_first_not_of('-') == std::string::npos;
     };
     return std::ranges::all_of(fields_, is_dashes) &&
+           std::ranges::any_of(fields_,
+                               [](const CsvField& field) { return !field.text.empty(); }) &&
            std::ranges::any_of(table_.columns, &CsvColumn::is_numeric);
   }
 
@@ -226,12 +228,19 @@ class CsvReader {
       }
       table_.throw_cell_error(
           row, index,
-          fmt::format("expected {} fields as in row {}, but got {}{}{}", table_.columns.size(),
+          fmt::format("expected {} fields as in row {}, but got {}{}{}{}", table_.columns.size(),
                       table_.layout.header.row_number, fields_.size(),
                       is_extra ? "; a value that contains the delimiter must be quoted" : "",
-                      table_.suggest_footer_option(row)));
+                      suggest_skip_option(row), table_.suggest_footer_option(row)));
     }
     fields_.resize(table_.columns.size());
+  }
+
+  /// The end of the message of an error at `row`, in case the rows above it are titles.
+  std::string suggest_skip_option(CsvCursor row) const {
+    if (progress_.row_count > 0) return "";
+    return fmt::format("; if the table starts at this row, pass the option (skip-rows . {})",
+                       count_csv_lines(table_.text.substr(0, row.offset)));
   }
 
   bool is_text_or_date_column(size_t index) const {
@@ -259,9 +268,8 @@ class CsvReader {
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
     if (fields_.size() != table_.columns.size()) fit_row_to_header(row);
-    if (progress_.footnotes.follows_blank_row(row) || progress_.footnotes.get_footnote())
-      reject_second_header(row);
-    progress_.footnotes.observe_row(fields_, row, progress_.cursor.offset);
+    if (progress_.footnotes.follows_gap(row)) reject_second_header(row);
+    progress_.footnotes.observe_row(fields_, row, progress_.cursor);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       CsvColumn& column = table_.columns[index];
       column.observe_presence(fields_[index]);
@@ -282,9 +290,13 @@ class CsvReader {
     ++progress_.filled_row_count;
   }
 
+  bool keeps_every_row() const {
+    return table_.layout.is_literal || progress_.options.total_rows == TotalRowPolicy::kKeep;
+  }
+
   /// Throws if `row` repeats a name of the header in its column.
   void reject_second_header(CsvCursor row) const {
-    if (!table_.layout.has_header || progress_.options.total_rows == TotalRowPolicy::kKeep) return;
+    if (!table_.layout.has_header || keeps_every_row()) return;
     for (size_t index = 0; index < fields_.size(); ++index) {
       const Value name = table_.names.load_slot(index);
       if (name.is_false() || get_symbol_name(name) != fields_[index].text) continue;
@@ -322,11 +334,10 @@ class CsvReader {
   }
 
   void reject_footnote() const {
-    const std::optional<CsvCursor> row = progress_.footnotes.get_footnote();
-    if (!row || progress_.options.footer_row_count == 0 ||
-        progress_.options.total_rows == TotalRowPolicy::kKeep) {
-      return;
-    }
+    if (progress_.options.footer_row_count == 0 || keeps_every_row()) return;
+    const std::optional<CsvCursor> row =
+        progress_.footnotes.find_footnote(table_.text, table_.layout);
+    if (!row) return;
     table_.throw_cell_error(*row, 0,
                             fmt::format("this row may be a footnote{}; if it is data, pass the "
                                         "option (total-rows . keep)",
@@ -336,7 +347,10 @@ class CsvReader {
   /// Returns the rows of totals to drop. Throws if the options do not say what to do with one.
   std::vector<TotalRow> select_dropped_rows() {
     const CsvOptions& options = progress_.options;
-    if (options.total_rows == TotalRowPolicy::kKeep) return {};
+    if (options.total_rows == TotalRowPolicy::kKeep ||
+        (table_.layout.is_literal && options.total_rows == TotalRowPolicy::kRaise)) {
+      return {};
+    }
     std::vector<std::span<const Value>> number_columns;
     std::vector<std::span<const Value>> text_columns;
     std::vector<size_t> number_indexes;
@@ -424,7 +438,12 @@ class CsvReader {
 
 VectorRef start_csv_read(Heap& heap, BytevectorRef text, Value column_types,
                          const CsvOptions& options) {
-  const CsvLayout layout = detect_csv_layout(get_raw_bytes(text), options);
+  std::vector<std::string_view> declared_names;
+  for (const Value entry : ListElements(column_types)) {
+    if (entry.is_pair() && is_symbol(get_car(entry)))
+      declared_names.push_back(get_symbol_name(get_car(entry)));
+  }
+  const CsvLayout layout = detect_csv_layout(get_raw_bytes(text), options, declared_names);
   const size_t count = layout.column_count;
   const auto storage =
       heap.allocate_array<BytevectorRef>(sizeof(Progress) + 2 * count * sizeof(CsvColumn));

@@ -120,6 +120,11 @@ bool CsvTokenizer::read_row(std::vector<CsvField>& fields) {
     start = end + 1;
   } while (get_byte(end) == delimiter_);
   if (get_byte(end) == '\r' && get_byte(end + 1) == '\n') end = take_special_offset();
+  if (delimiter_ == ' ') {
+    std::erase_if(fields,
+                  [](const CsvField& field) { return field.text.empty() && !field.is_quoted; });
+    if (fields.empty()) fields.emplace_back();
+  }
   cursor_ = {std::min(end + 1, text_.size()), cursor_.row_number + 1};
   return true;
 }
@@ -127,7 +132,7 @@ bool CsvTokenizer::read_row(std::vector<CsvField>& fields) {
 bool is_blank_row(const std::vector<CsvField>& fields) {
   size_t quoted_count = 0;
   for (const CsvField& field : fields) {
-    if (!field.text.empty() && field.text != "\u00a0") return false;
+    if (!field.text.empty() && (field.is_quoted || field.text != kNoBreakSpace)) return false;
     quoted_count += field.is_quoted;
   }
   return quoted_count == 0 || (quoted_count > 1 && quoted_count == fields.size());

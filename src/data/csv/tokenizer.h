@@ -8,6 +8,9 @@
 
 namespace alate {
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+inline constexpr std::string_view kNoBreakSpace = "\u00a0";
+
 struct CsvField {
   std::string_view text;  ///< Without the enclosing quotes, or else without surrounding spaces.
   bool is_quoted = false;
@@ -24,6 +27,7 @@ struct CsvCursor {
 };
 
 /// Splits RFC 4180 text into rows. Accepts LF, CRLF and CR line ends, and spaces around fields.
+/// If the delimiter is a space, a run of them is one delimiter.
 class CsvTokenizer {
  public:
   CsvTokenizer(std::string_view text, char delimiter, CsvCursor cursor)

@@ -37,21 +37,13 @@ enum class QuoteRule : uint8_t { kNeverText, kTextIfNameIsQuoted, kAlwaysText };
 
 bool is_bare(const CsvField& name) { return !name.is_quoted && !name.text.empty(); }
 
-/// Whether the quotes in `column` may be there only to protect the commas of its numbers.
-bool are_quotes_required(const CsvColumn& column, std::span<const CsvField> header,
-                         const CsvField& name) {
-  const bool is_name_marked = name.is_quoted &&
-                              name.text.find_first_of(",;|\t\r\n\"") == std::string_view::npos &&
-                              std::ranges::any_of(header, is_bare);
-  return column.has_trait(kCellHasComma) && !column.has_needless_quotes && !is_name_marked;
-}
-
 QuoteRule detect_quote_rule(const CsvTableView& table, std::span<const CsvField> header) {
+  if (table.layout.is_literal) return QuoteRule::kAlwaysText;
   if (std::ranges::any_of(table.columns, &CsvColumn::has_unquoted_value))
     return QuoteRule::kTextIfNameIsQuoted;
   if (std::ranges::none_of(header, is_bare)) return QuoteRule::kNeverText;
   const bool has_text = std::ranges::any_of(table.columns, [](const CsvColumn& column) {
-    return column.has_trait(kCellText | kCellZeroPadded);
+    return column.has_trait(kCellText | kCellIdentifier);
   });
   return has_text ? QuoteRule::kTextIfNameIsQuoted : QuoteRule::kAlwaysText;
 }
@@ -62,7 +54,9 @@ void infer_types(const CsvTableView& table) {
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CsvColumn& column = table.columns[index];
     if (column.type != CsvColumnType::kInferred) continue;
-    const bool needs_quotes = are_quotes_required(column, header, header[index]);
+    // The quotes may be there only to protect the commas of numbers.
+    const bool needs_quotes =
+        column.has_trait(kCellHasComma) && !column.has_needless_quotes && !table.layout.is_literal;
     const bool is_quoted_text =
         !column.has_unquoted_value && !needs_quotes &&
         (quote_rule == QuoteRule::kAlwaysText ||

@@ -3,32 +3,29 @@
 #include <cmath>
 
 #include "data/arithmetic.h"
-#include "data/csv/cell_syntax.h"
+#include "data/csv/literal_header.h"
+#include "data/csv/row_sample.h"
+#include "data/csv/total_rows.h"
+#include "data/csv/type_inference.h"
+#include "data/errors.h"
 #include "data/number_text.h"
 #include "data/printer.h"
+#include "value/utf8.h"
 
 namespace alate {
 namespace {
 
 std::string get_cell_text(Value cell) { return format_value(cell, {.is_display = true}); }
 
-bool is_evidently_text(std::string_view text) {
-  return (classify_cell(text) & (kCellText | kCellZeroPadded)) != 0;
-}
-
 bool needs_quotes(std::string_view text) {
-  const auto is_special = [](char byte) {
-    return byte == '"' || byte == ',' || byte == ';' || byte == '|' || (byte >= 0 && byte < ' ');
-  };
-  return std::ranges::any_of(text, is_special) || text.starts_with(' ') || text.ends_with(' ') ||
-         text.starts_with('#') || (!text.empty() && !is_evidently_text(text));
+  return may_need_quotes(text) ||
+         (!text.empty() && (classify_cell(text) & (kCellText | kCellIdentifier)) == 0);
 }
 
-void append_text(std::string& output, std::string_view text, bool forces_quotes,
-                 bool guards_number = false) {
+void append_text(std::string& output, std::string_view text, bool forces_quotes = false) {
   const bool is_quoted = forces_quotes || needs_quotes(text);
   if (is_quoted) output += '"';
-  if (needs_formula_guard(text) || (guards_number && is_number_with_comma(text))) output += '\'';
+  if (needs_formula_guard(text)) output += '\'';
   for (const char byte : text) {
     if (byte == '"') output += byte;
     output += byte;
@@ -36,14 +33,13 @@ void append_text(std::string& output, std::string_view text, bool forces_quotes,
   if (is_quoted) output += '"';
 }
 
-void append_cell(std::string& output, Value cell, bool is_first_row, bool guards_number) {
+void append_cell(std::string& output, Value cell) {
   if (cell.is_boolean()) {
     if (!cell.is_false()) output += "true";
   } else if (is_exact_integer(cell)) {
     append_number(output, cell);
   } else if (!is_number(cell)) {
-    const std::string text = get_cell_text(cell);
-    append_text(output, text, is_first_row && is_unit_label(text), guards_number);
+    append_text(output, get_cell_text(cell));
   } else if (const double number = convert_to_double(cell); std::isfinite(number)) {
     append_float(output, number);  // A spreadsheet would take the ratio 1/2 for a date.
   } else {
@@ -51,67 +47,183 @@ void append_cell(std::string& output, Value cell, bool is_first_row, bool guards
   }
 }
 
-/// True for a column of text that only quotes distinguish from numbers.
-bool is_numeric_text(VectorRef column) {
-  bool has_text = false;
-  for (const Value cell : column.get_slots()) {
-    if (cell.is_false()) continue;
-    if (is_number(cell) || is_evidently_text(get_cell_text(cell))) return false;
-    has_text = true;
-  }
-  return has_text;
+bool is_empty_cell(Value cell) {
+  return cell.is_false() || (StringRef::matches(cell) && StringRef(cell).get_length() == 0);
 }
 
-/// Whether every number in `column` has a comma, and so has quotes even if it is not text.
-bool has_required_quotes(VectorRef column) {
-  return std::ranges::all_of(column.get_slots(), [](Value cell) {
-    const uint32_t traits = cell.is_false() ? 0 : classify_cell(get_cell_text(cell));
-    return (traits & kCellNumber) == 0 || (traits & kCellHasComma) != 0;
-  });
+bool has_only_numbers(VectorRef column) {
+  return std::ranges::all_of(column.get_slots(),
+                             [](Value cell) { return cell.is_false() || is_number(cell); });
 }
 
-/// Whether the file would have the bytes of a spreadsheet's export of formatted numbers.
-bool has_only_grouped_digits(std::span<const VectorRef> columns) {
-  return std::ranges::all_of(columns, [](VectorRef column) {
-    return is_numeric_text(column) && has_required_quotes(column);
-  });
-}
-
-}  // namespace
-
-std::string format_csv_header(std::span<const Value> names, std::span<const VectorRef> columns) {
-  // If every field were quoted, the quotes would no longer mark text.
-  bool quotes_names = false;
-  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
-    quotes_names |= !is_numeric_text(columns[index]) &&
-                    (!needs_quotes(get_cell_text(names[index])) ||
-                     !std::ranges::all_of(columns[index].get_slots(), &Value::is_false));
-  }
-  bool has_bare_name = false;
-  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
-    has_bare_name |= !quotes_names && !needs_quotes(get_cell_text(names[index])) &&
-                     !has_required_quotes(columns[index]);
-  }
+/// Returns the header, in which the name at `quoted_index` has quotes even if it needs none.
+std::string format_names(std::span<const std::string> names, size_t quoted_index = SIZE_MAX) {
   std::string output;
-  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
+  for (size_t index = 0; index < names.size(); ++index) {
     if (index > 0) output += ',';
-    append_text(output, get_cell_text(names[index]),
-                quotes_names ? is_numeric_text(columns[index])
-                             : has_bare_name && has_required_quotes(columns[index]));
+    append_text(output, names[index], index == quoted_index);
     check_printed_size(output.size());
   }
   return output + '\n';
 }
 
+std::vector<CsvField> split_header(std::string_view header) {
+  std::vector<CsvField> fields;
+  CsvTokenizer(header, ',', {}).read_row(fields);
+  return fields;
+}
+
+std::string format_literal_header(std::span<const std::string> names) {
+  // The quotes are the most evidently needless around a name without a space. The second candidate
+  // is for a table whose other names are dates.
+  size_t candidate_count = 0;
+  for (const bool has_space : {false, true}) {
+    for (size_t index = 0; index < names.size() && candidate_count < 2; ++index) {
+      if (needs_quotes(names[index]) || (names[index].find(' ') != std::string::npos) != has_space)
+        continue;
+      ++candidate_count;
+      std::string header = format_names(names, index);
+      const std::vector<CsvField> fields = split_header(header);
+      if (is_literal_header(fields) && !has_literal_prefix(fields[0])) return header;
+    }
+  }
+  return format_names(names, 0).insert(1, kLiteralPrefix);
+}
+
+/// Applies the reader's checks to a table with at least one column.
+class ReadBackCheck {
+ public:
+  ReadBackCheck(Heap& heap, std::span<const std::string> names, std::span<const VectorRef> columns)
+      : heap_(heap), names_(names), columns_(columns), row_count_(columns[0].get_length()) {
+    for (const VectorRef column : columns) is_numeric_.push_back(has_only_numbers(column));
+  }
+
+  /// Whether the reader would return the table from a file that starts with `header`.
+  bool accepts_header(const std::string& header) const {
+    const std::string sample =
+        header + format_csv_rows(columns_, 0, std::min(row_count_, RowSample::kMaxRowCount));
+    const CsvLayout layout = detect_csv_layout(sample, {}, {});
+    if (layout.is_literal) return !has_literal_prefix(split_header(header)[0]);
+    return layout.header.offset == 0 && layout.first_data_row.offset == header.size() &&
+           layout.column_count == columns_.size() && !may_have_footnote() && !repeats_name() &&
+           keeps_text_columns(sample, layout) && !has_totals();
+  }
+
+ private:
+  bool may_have_footnote() const {
+    if (row_count_ == 0 || columns_.size() < 2) return false;
+    const auto is_filled = [&](VectorRef column) {
+      return !is_empty_cell(column.load_slot(row_count_ - 1));
+    };
+    if (std::ranges::count_if(columns_, is_filled) < 2) return true;
+    return get_cell_text(std::ranges::find_if(columns_, is_filled)->load_slot(row_count_ - 1))
+        .ends_with(':');
+  }
+
+  /// Whether a cell equals the name of its column, as in the header of a second table.
+  bool repeats_name() const {
+    for (size_t index = 0; index < columns_.size() && columns_.size() > 1; ++index) {
+      const std::string& name = names_[index];
+      const auto equals_name = [&](Value cell) {
+        if (!StringRef::matches(cell)) return !is_number(cell) && get_cell_text(cell) == name;
+        const std::span<const char32_t> characters = StringRef(cell).get_elements();
+        return characters.size() <= name.size() && !characters.empty() &&
+               (characters[0] >= 0x80 || characters[0] == static_cast<char32_t>(name[0])) &&
+               encode_utf8(StringRef(cell)) == name;
+      };
+      if (is_numeric_[index] ? (classify_cell(name) & kCellText) == 0
+                             : std::ranges::any_of(columns_[index].get_slots(), equals_name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  CsvColumn observe_column(size_t index, CsvCursor header) const {
+    const std::span<const Value> cells = columns_[index].get_slots();
+    if (is_numeric_[index]) {
+      return {.type = CsvColumnType::kSkip,
+              .has_unquoted_value = !std::ranges::all_of(cells, is_empty_cell)};
+    }
+    CsvColumn column;
+    std::string text;
+    for (const Value cell : cells) {
+      if (column.is_decisively_text() && column.has_unquoted_value) break;
+      text.clear();
+      append_cell(text, cell);
+      check_printed_size(text.size());
+      const size_t quote_size = text.starts_with('"');
+      column.observe_cell(
+          {std::string_view(text).substr(quote_size, text.size() - 2 * quote_size), quote_size > 0},
+          header);
+    }
+    return column;
+  }
+
+  bool keeps_text_columns(std::string_view sample, const CsvLayout& layout) const {
+    std::vector<CsvColumn> columns;
+    for (size_t index = 0; index < columns_.size(); ++index)
+      columns.push_back(observe_column(index, layout.header));
+    resolve_column_types({sample, layout, columns, heap_.make_vector(columns.size(), kFalse)}, '.');
+    return std::ranges::none_of(columns, &CsvColumn::is_numeric);
+  }
+
+  bool has_totals() const {
+    std::vector<std::span<const Value>> number_columns;
+    std::vector<std::span<const Value>> text_columns;
+    std::vector<Value> missing_cells;
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      const std::span<const Value> cells = columns_[index].get_slots();
+      if (is_numeric_[index]) {
+        number_columns.push_back(cells);
+      } else if (std::ranges::all_of(cells, is_empty_cell)) {
+        missing_cells.resize(row_count_, kFalse);
+        number_columns.emplace_back(missing_cells);
+      } else {
+        text_columns.push_back(cells);
+      }
+    }
+    return !find_total_rows(number_columns, text_columns, names_.back()).empty();
+  }
+
+  Heap& heap_;
+  std::span<const std::string> names_;
+  std::span<const VectorRef> columns_;
+  size_t row_count_;
+  std::vector<bool> is_numeric_;
+};
+
+}  // namespace
+
+std::string format_csv_header(Heap& heap, std::span<const Value> name_values,
+                              std::span<const VectorRef> columns) {
+  if (name_values.size() != columns.size() ||
+      std::ranges::adjacent_find(columns, std::not_equal_to(), &VectorRef::get_length) !=
+          columns.end()) {
+    throw_error("expected a name for each column, and columns of equal length");
+  }
+  std::vector<std::string> names;
+  std::ranges::transform(name_values, std::back_inserter(names), get_cell_text);
+  std::string header = format_names(names);
+  if (columns.empty()) return header;
+  heap.charge_fuel(columns.size() * columns[0].get_length());
+  try {
+    return ReadBackCheck(heap, names, columns).accepts_header(header)
+               ? header
+               : format_literal_header(names);
+  } catch (const SchemeError&) {
+    // The reader would raise this error. A limit error occurs again when the rows are written.
+    return format_literal_header(names);
+  }
+}
+
 std::string format_csv_rows(std::span<const VectorRef> columns, size_t start, size_t end) {
-  // One apostrophe makes a column text, so later blocks need not examine the table again.
-  const bool guards_numbers = start == 0 && has_only_grouped_digits(columns);
   std::string output;
   for (size_t row = start; row < end; ++row) {
     const size_t row_offset = output.size();
     for (size_t index = 0; index < columns.size(); ++index) {
       if (index > 0) output += ',';
-      append_cell(output, columns[index].load_slot(row), row == 0, guards_numbers);
+      append_cell(output, columns[index].load_slot(row));
       check_printed_size(output.size());
     }
     const bool looks_blank = output.size() - row_offset < columns.size();

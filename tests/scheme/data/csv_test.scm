@@ -64,6 +64,7 @@
 (check-error-message (parse-csv "a,a\n1,2\n") "row 1, column 2 (a): duplicate column name")
 (check-error-message (parse-csv "1,2\n3,4\n") "expected column names")
 (check-error-message (parse-csv "a\n1\n" '((b . string))) "no column is named b")
+(check-equal (parse-csv "a,\nx,\ny") '((a) ("x") ("y")))
 (check-error-message (parse-csv "") "the input is empty")
 
 ;; What is written reads back the same.
@@ -246,7 +247,12 @@
             (check-equal (parse-csv (string-append title "key,sector,country\nIBM,IT,US\nBP,Oil,UK\n"))
                          '((key sector country) ("IBM" "IT" "US") ("BP" "Oil" "UK"))))
           '("As of,2027-01-08,\n" "Desk,FX,\n,,\n" "Client,Huxley,\nAccount,12,\n,,\n" "# Source: a, b, c\n"))
-(check-equal (car (parse-csv "As of,2027-01-08\ndate,close\n2027-01-04,1.5\n2027-01-05,2\n")) '(date close))
+(let ((text "As of,2027-01-08\ndate,close\n2027-01-04,1.5\n2027-01-05,2\n"))
+  (check-error-message (parse-csv text) "(skip-rows . 0) or (skip-rows . 1)")
+  (check-equal (car (parse-csv text '() '((skip-rows . 1)))) '(date close))
+  (check-equal (car (parse-csv text '((close . float)))) '(date close)))
+(check-equal (parse-csv "a,b\nx,TBD\ny,1\n" '((b . string))) '((a b) ("x" "TBD") ("y" "1")))
+(check-error-message (parse-csv "\"Two\nlines\",x\nkey,size\nIBM,1\n") "(skip-rows . 2)")
 (check-equal (car (parse-csv "Account:,ABC\nkey,close\nIBM,1.5\nBP,2\n")) '(key close))
 (check-equal (length (parse-csv "Unnamed: 0,sector\nIBM,IT\nBP,Oil\n")) 3)
 (check-equal (length (parse-csv "key,exchange\nIBM,NYSE\nXOM,NYSE\n\nBP,LSE\n7203,TSE\n")) 5)
@@ -265,7 +271,8 @@
             ",90,100,110\n2027-01-04,20,18,17\n2027-01-05,21,19,18\n"
             ",2027-01-04,2027-01-05,2027-01-06\nFX,20,18,17\nRates,21,19,18\n"
             ",a,b,c\nFX,u,v,w\nRates,x,y,z\n"))
-(check-error-message (parse-csv "Desk,FX,,\n,,,\n,2025,2026,2027\nFX,1,2,3\nRates,4,5,6\n") "(skip-rows . 2)")
+(check-equal (parse-csv "Desk,FX,,\n,,,\n,2025,2026,2027\nFX,1,2,3\nRates,4,5,6\n")
+             '((column-1 |2025| |2026| |2027|) ("FX" 1 2 3) ("Rates" 4 5 6)))
 (check-error-message (parse-csv ",PnL,,\n,2025,2026,2027\nFX,1,2,3\nRates,4,5,6\n") "(skip-rows . 1)")
 (check-equal (length (parse-csv "id,name,\n,x,5\n2,y,6\n3,z,7\n")) 4)
 
@@ -281,14 +288,19 @@
                 (check-error-message (parse-csv text) "(footer-rows . 1)")
                 (check-equal (parse-csv text '() '((footer-rows . 1))) (parse-csv positions))))
             '("Source: vendor,,\n" ",,\nUnaudited,,\n" "* estimated,,\n" "All figures in dollars,,\n"
-              "End of report,,\n" "(2 rows),,\n" "END OF FILE,,\n"))
+              "End of report,,\n" "(2 rows),,\n" "END OF FILE,,\n" "Fin du rapport,,\n" "EOF,,\n" "Stand:,,-\n"))
   (check-error-message (parse-csv "key,size\nApple Inc,1\nExxon Mobil,5\n2 rows selected,\n") "footnote")
-  (check-equal (last (parse-csv "key,size\nApple,1\nBank of America,\n")) '("Bank of America" #f))
-  (check-equal (last (parse-csv (string-append positions "Accrued interest,,\n")))
-               '("Accrued interest" #f #f))
+  (for-each (match-lambda
+              ((text last-row)
+               (check-error-message (parse-csv text) "(total-rows . keep)")
+               (check-equal (last (parse-csv text '() '((total-rows . keep)))) last-row)))
+            `(("key,size\nApple,1\nBank of America,\n" ("Bank of America" #f))
+              (,(string-append positions "Accrued interest,,\n") ("Accrued interest" #f #f))))
+  (check-equal (last (parse-csv "key,size\nRio Tinto,1\nRio Tinto,\n")) '("Rio Tinto" #f))
   (check-equal (last (parse-csv (string-append positions "BP,,\n"))) '("BP" #f #f)))
 (let* ((rows "2027-01-04,1.5\n2027-01-05,2.0\n") (expected (parse-csv (string-append "date,fund\n" rows))))
   (check-equal (parse-csv (string-append "date,fund\ndd/mm/yyyy,\n" rows "-,-\n")) expected)
+  (check-equal (parse-csv (string-append "date,fund\n,-\n" rows)) expected)
   (check-equal (parse-csv (string-append "date,fund\n" rows "Sortino,7\n") '() '((total-rows . drop)))
                expected)
   (check-error-message (parse-csv (string-append "date,fund\nUnits,-\n" rows)) "(header-rows . 2)"))
@@ -307,3 +319,24 @@
 ;; A header with a date, above a row without a key
 (check-equal (length (parse-csv "sector,2027-01-04\n,1.5\nEnergy,2.5\nBanks,3.5\n")) 4)
 (check-error-message (parse-csv "sector,2027-01-04,\n,1.5,2\nEnergy,2.5,3\nBanks,3.5,4\n") "skip-rows")
+
+;; A first row that has the types of the rows below it is no header. Years and ascending integers differ.
+(for-each (lambda (text) (check-error-message (parse-csv text) "(header . #f)"))
+          '("IBM,182.5\nXOM,104.25\n" "20270106,ESTR,0.0191\n20270107,ESTR,0.0192\n" "IBM,2000\nXOM,150\n"
+            "\"IBM\",\"5\"\n\"XOM\",\"6\"\n" "IBM,,5.5\nXOM,,4.5\n" "0700,Tencent\n0005,HSBC\n"
+            "IBM,NA\nXOM,4.5\n"))
+(for-each (lambda (header) (check-equal (length (parse-csv (string-append header "1Y,0.1,0.2\n2Y,0.3,0.4\n"))) 3))
+          '("tenor,90,100\n" "tenor,90%,100%\n" "tenor,2027,2026\n" "tenor,low,2027\n" "\"tenor\",\"0.5\",\"0.1\"\n"))
+
+;; Identifiers that have the form of an exponent
+(check-equal (parse-csv "a,b\n594918104,1E3\n34959E109,25e6\n") '((a b) ("594918104" 1000.0) ("34959E109" 25e6)))
+(check-equal (parse-csv "a\n25E6\n" '(number)) '((a) (25e6)))
+(check-error-message (parse-csv "a\n1.5\n2\n1e999\n") "\"1e999\" is not a number")
+
+;; Spaces as the delimiter
+(let ((text "date        name    rate\n2027-01-06  \"a b\"   0.5\n  2027-01-07 c 1.5 \n"))
+  (check-error-message (parse-csv "date rate\n2027-01-06 0.5\n2027-01-07 1.5\n") "(delimiter . #\\space)")
+  (check-equal (parse-csv text '() '((delimiter . #\space)))
+               '((date name rate) ("2027-01-06" "a b" 0.5) ("2027-01-07" "c" 1.5))))
+(for-each (lambda (text) (check-equal (length (parse-csv text)) 3))
+          '("Fund name\nFund 1\nFund 2\n" "Trade date\n8 Jan 2027\n9 Jan 2027\n" "Net amount\nCHF 1.5\nCHF 2.5\n"))
