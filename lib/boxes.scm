@@ -145,7 +145,22 @@
       (reverse (apply %attach-reads-to-first (reverse arguments) sources))
       arguments))
 
-;;; Makes the task of `thunk` check its stores of literals against the reads of its parent's tests.
+;;; Calls `thunk` with the reads of the enclosing tests pinned. A recursion through the same `site`
+;;; is a loop: it replaces the earlier reads, and stays a tail call.
+(define (%call-pinned site thunk . sources)
+  (let* ((outer-pins (%get-pins))
+         (pins (cons (cons site sources) (remove (lambda (pin) (eq? (car pin) site)) outer-pins))))
+    (cond ((assq site outer-pins) (%set-pins pins) (thunk))
+          (else (dynamic-wind (lambda () (%set-pins pins)) thunk (lambda () (%set-pins outer-pins)))))))
+
+;;; Passes the pinned reads on to the task of `thunk`, which its caller awaits at once.
+(define (%attach-pins thunk . sources)
+  (let ((reads (and (procedure? thunk) (not (%idempotent? thunk)) (apply %export-pins sources))))
+    (if reads
+        (lambda () (%inherit-guard-reads! reads) (thunk))
+        thunk)))
+
+;;; Stored code calls this in place of %attach-pins.
 (define (%attach-guard-reads thunk . sources)
   (let ((reads (apply %encode-captured-reads thunk sources)))
     (if reads

@@ -7,6 +7,7 @@
 #include "data/lists.h"
 #include "heap/condition.h"
 #include "node/components/signal_conversion.h"
+#include "node/race_checks/cell_access_log.h"
 #include "objects/standard_ports.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
@@ -84,6 +85,7 @@ Value compile_evaluation(CallContext& call) {
   if (request->is_program && !request->forms.empty() && request->forms[0]->has_head("import")) {
     scope.hide_builtins();
   }
+  CellAccessLog::set_pins(call, kNull);  // An interrupted call has not removed its own.
   top_level.get_namespace().restore_failed_exports(call.get_heap(), top_level.get_bindings());
   const size_t name_count = scope.get_binding_count();
   const Value program = top_level.compile_forms(*request->arena, request->forms);

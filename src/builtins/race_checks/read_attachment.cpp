@@ -26,8 +26,7 @@ Value encode_reads_since(CallContext& call, Value start) {
 }
 
 Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
-  TaskReads reads;
-  parse_read_trailer(get_raw_bytes(encoded_reads), reads);
+  TaskReads reads = decode_reads(encoded_reads);
   for (const Value cell : cells) {
     if (is_shared_cell(cell)) reads.erase(hash_cell(BoundObject::from_value(cell)));
   }
@@ -131,10 +130,6 @@ void inherit_reads(CallContext& call, BytevectorRef reads) {
   CellAccessLog::inherit_reads(call, reads);
 }
 
-void inherit_guard_reads(CallContext& call, BytevectorRef reads) {
-  CellAccessLog::inherit_guard_reads(call, reads);
-}
-
 Value attach_result_reads(CallContext& call, Value value) {
   share_reached_cells(call.get_heap(), value);
   return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call, value));
@@ -169,8 +164,6 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<encode_captured_reads>},
     {"(%inherit-reads! reads)", "Makes `reads` the last reads of the cells that are not used yet.",
      invoke_builtin<inherit_reads>},
-    {"(%inherit-guard-reads! reads)", "Makes this task's stores of literals depend on `reads`.",
-     invoke_builtin<inherit_guard_reads>},
     {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
      invoke_builtin<attach_result_reads>},
 };

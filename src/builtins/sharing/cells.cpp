@@ -138,14 +138,16 @@ Value store_or_raise(CallContext& call, Value cell, Value content, OperationKind
 /// For a `content` that may depend on the last read, by a path that the compiler does not follow.
 Value store_computed_value(CallContext& call, CellRef cell, Value content) {
   if (!is_shared_cell(cell)) return apply_to_cell(call, cell, {kWrite, content});
-  return store_or_raise(call, cell, content, kWriteIfUnchanged,
-                        CellAccessLog(call, get_shared_cell(cell)).find_last_read_version());
+  const CellAccessLog log(call, get_shared_cell(cell));
+  if (const auto version = log.find_last_read_version())
+    return store_or_raise(call, cell, content, kWriteIfUnchanged, version);
+  return store_or_raise(call, cell, content, kWriteIfUnchangedOrEqual, log.find_pinned_version());
 }
 
 Value store_literal(CallContext& call, Value cell, Value content, Value test_reads) {
   CellAccessLog log(call, get_shared_cell(cell));
   std::optional<int64_t> version = log.find_expected_version(test_reads);
-  if (!version) version = log.find_inherited_guard_version();
+  if (!version) version = log.find_pinned_version();
   const Value result = store_or_raise(call, cell, content, kWriteIfUnchangedOrEqual, version);
   if (result != kSignal) log.record_literal_store();
   return result;
@@ -273,7 +275,9 @@ Value finish_remote_update(CallContext& call, Value box, Value value) {
           : Value::from_fixnum(CellAccessLog(call, get_shared_cell(box)).get_known_version());
   const Value report = call.get_heap().make_object(ObjectType::kVector,
                                                    {value, version, save_default_generator(call)});
-  return call.finish(attach_reads(call.get_heap(), report, CellAccessLog::export_reads(call)));
+  TaskReads reads = CellAccessLog::export_reads(call);
+  std::erase_if(reads, [](auto read) { return read.first != kAnyCellHash && read.first % 2 == 0; });
+  return call.finish(attach_reads(call.get_heap(), report, reads));
 }
 
 SharedCell& get_home_cell(BoxRef box) {

@@ -3,9 +3,6 @@
 
 #include "compiler/codegen/code_generator.h"
 #include "compiler/passes/optimizer.h"
-#include "compiler/race_checks/exit_guards.h"
-#include "compiler/race_checks/named_reads.h"
-#include "compiler/race_checks/parameter_uses.h"
 #include "compiler/syntax/datum.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/namespace.h"
@@ -35,29 +32,6 @@ bool may_run_definitions(const Expression& expression) {
   return expression.kind == kBuiltin && std::ranges::count(kNames, expression.builtin->name) > 0;
 }
 
-using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ReadSummary, ExitSummary>>;
-
-/// For the variables that `forms` define, and that earlier code may refer to.
-Summaries list_summaries(const std::vector<Expression*>& forms) {
-  Summaries summaries;
-  for (const Expression* form : forms) {
-    if (form->kind == kGlobalDefinition && form->global->binding_index)
-      summaries.emplace_back(form->global, form->global->call_reads, form->global->operand_reads,
-                             form->global->call_exits);
-  }
-  return summaries;
-}
-
-std::vector<Denotation> list_changed_summaries(const Summaries& old_summaries) {
-  std::vector<Denotation> variables;
-  for (const auto& [variable, reads, operand_reads, exits] : old_summaries) {
-    if (variable->call_reads != reads || variable->operand_reads != operand_reads ||
-        variable->call_exits != exits)
-      variables.emplace_back(variable);
-  }
-  return variables;
-}
-
 }  // namespace
 
 /// Turns the expanded forms of one file or REPL input into closures in the heap.
@@ -84,39 +58,27 @@ class Namespace::Linker {
 
   CompiledForms link_expanded_forms(TopLevelContext& context, const std::vector<Expression*>& forms,
                                     const ExecutionState& state) {
-    const Summaries old_summaries = list_summaries(forms);
     // A replay finds these indexes by their order, which must not depend on existing closures.
     for (Expression* form : forms) {
       visit_expressions(*form, [this](const Expression& part) {
         if (part.global && !is_named(*part.global)) get_binding_index(*part.global);
       });
     }
+    std::set<const GlobalVariable*> bound_variables;
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
     for (const Expression* form : forms) {
       analyze_expression(*form, forms.size() > 1);
-      if (form->kind != kGlobalDefinition) continue;
-      if (!names_.replay_ && has_value(*form->global))
-        names_.pending_summaries_.save_summaries(*form->global);
-      Expression& value = *form->operands[0];
-      const NamedReadAnalysis named_reads(value);
-      form->global->call_reads = named_reads.summarize_call(value);
-      form->global->result_reads = named_reads.summarize_call(value, ReadFilter::kResultOnly);
-      form->global->operand_reads = named_reads.summarize_call(value, ReadFilter::kWithoutReports);
-      form->global->value_reads =
-          named_reads.summarize_direct_reads(value, ReadFilter::kResultOnly);
+      if (form->kind == kGlobalDefinition && has_value(*form->global))
+        bound_variables.insert(form->global);
     }
-    for (Expression* form : forms) {
-      visit_expressions(*form, [](const Expression& part) {
-        if (part.kind == kGlobalAssignment) part.global->call_reads.has_unknown_callee = true;
-      });
+    names_.pending_summaries_.add_definitions(forms, bound_variables);
+    // A replay runs nothing: its definitions have run before the migration.
+    for (const Expression* form : forms) {
+      if (names_.replay_ && form->kind == kGlobalDefinition)
+        names_.pending_summaries_.record_definition(form->global);
     }
-    summarize_exits(forms);
-    names_.setter_values_ = summarize_parameter_uses(forms, names_.setter_values_);
-    std::vector<Denotation> resummarized = list_changed_summaries(old_summaries);
-    std::ranges::copy(names_.pending_summaries_.changed_variables,
-                      std::back_inserter(resummarized));
     const Value replacements =
-        recompile_dependents(context.get_replaced_variables(), resummarized, state.programs);
+        recompile_dependents(context.get_replaced_variables(), state.programs);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
@@ -144,7 +106,8 @@ class Namespace::Linker {
   void commit_changes(TopLevelContext& context) {
     context.commit_bindings();
     names_.stale_expansion_variables_.clear();
-    names_.pending_summaries_.changed_variables.clear();
+    if (!std::exchange(names_.pending_summaries_.may_defer_changes, false))
+      names_.pending_summaries_.changes = {};
   }
 
   bool has_value(GlobalVariable& variable) {
@@ -170,13 +133,12 @@ class Namespace::Linker {
   }
 
   /// Returns CompiledForms::replacements.
-  Value recompile_dependents(const std::vector<Denotation>& replaced,
-                             const std::vector<Denotation>& resummarized, Value programs) {
+  Value recompile_dependents(const std::vector<Denotation>& replaced, Value programs) {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
     Value replacements = kNull;
-    for (FormSource* original :
-         names_.redefinitions_.list_dependents(bindings_, programs, reexpanded, resummarized)) {
+    for (FormSource* original : names_.redefinitions_.list_dependents(
+             bindings_, programs, reexpanded, names_.pending_summaries_)) {
       FormSource* source = &updated_sources_.emplace_back(original, *original).second;
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
@@ -191,8 +153,6 @@ class Namespace::Linker {
         if (has_replaced_name) {
           RedefinitionTracker::add_references(*form, source->references);
           source->record_expansion(*form);
-        } else {
-          source->dependent_updates = source->find_dependent_updates();
         }
         if (names_.replay_) continue;  // Its closures were replaced before the migration.
         analyze_expression(*form, true);
@@ -358,8 +318,9 @@ class Namespace::Linker {
       Variable* result = builder.make_variable("result");
       form = builder.make_let({result}, {form}, builder.make_reference(result));
     }
-    const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form),
-                                                   CodeOrigin::kProgram, names_.setter_values_);
+    const Expression* lambda =
+        optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
+                            names_.pending_summaries_.setter_values);
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {

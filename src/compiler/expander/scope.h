@@ -39,6 +39,7 @@ struct ReadSummary {
   bool has_effect = false;
   bool has_non_report_effect = false;  ///< Likewise, if a *report*, a raise or a send, is none.
   bool observes_reports = false;       ///< Whether it may handle an exception or take a message.
+  bool starts_task = false;            ///< By `async`.
   bool redirects_output = false;       ///< Printed text may then become part of a result.
   bool writes_port = false;            ///< Whether it may print to a port that is not current.
   bool captures_output = false;        ///< Whether it may take the content of such a port.
@@ -67,6 +68,8 @@ struct ParameterUse {
   std::optional<size_t> box_index;  ///< Of the parameter that is the only stored cell, if one is.
   bool is_sent = false;
   bool is_captured = false;  ///< Whether it is sent with the procedure of a new process or task.
+
+  bool operator==(const ParameterUse&) const = default;
 };
 
 enum class CalleeKind : uint8_t {
@@ -85,10 +88,7 @@ struct ParameterSummary {
   size_t required_count = 0;
   /// Those of a `case-lambda`, for which the other fields describe a call of any clause.
   std::vector<ParameterSummary> clauses;
-
-  // The remaining fields are set only for a top-level variable.
-  std::set<size_t> called_parameters;  ///< The indexes of those that it uses only by calling them.
-  /// The parameter objects whose values the tasks that it starts store in cells.
+  /// For a top-level variable, the parameter objects whose values its tasks store in cells.
   std::set<const GlobalVariable*> task_parameter_objects;
 };
 

@@ -2,7 +2,6 @@
 
 #include "compiler/passes/optimizer.h"
 #include "compiler/race_checks/checked_stores.h"
-#include "compiler/race_checks/guarded_thunks.h"
 #include "compiler/race_checks/message_reads.h"
 #include "compiler/top_level/builtin_library.h"
 
@@ -190,12 +189,10 @@ class CellConversion {
 }  // namespace
 
 Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin,
-                            SetterValues setter_values) {
+                            const SetterValues& setter_values) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
-  if (origin == CodeOrigin::kProgram) {
-    mark_guarded_thunks(*expression);
-    attach_message_reads(arena, *expression, cells);
-  }
+  if (origin == CodeOrigin::kProgram)
+    attach_message_reads(arena, *expression, cells, setter_values);
   const bool has_stores = add_store_checks(arena, expression, cells, origin, setter_values);
   remove_guard_markers(*expression);
   if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));

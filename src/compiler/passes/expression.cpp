@@ -71,6 +71,12 @@ Expression* clone_expression(Arena& arena, const Expression& expression,
   return root;
 }
 
+Expression* find_result(Expression* expression) {
+  while (expression->kind == ExpressionKind::kLet || expression->kind == ExpressionKind::kFix)
+    expression = expression->get_body();
+  return expression;
+}
+
 std::string_view get_called_builtin_name(const Expression& expression) {
   if (expression.kind != ExpressionKind::kCall) return {};
   const Expression& procedure = *expression.operands[0];
@@ -134,6 +140,19 @@ Expression* ExpressionBuilder::make_call(Expression* procedure, Operands argumen
 
 Expression* ExpressionBuilder::make_builtin_call(std::string_view name, Operands arguments) const {
   return make_call(make_builtin(get_builtin_definition(name)), std::move(arguments));
+}
+
+Expression* ExpressionBuilder::make_call_on(std::string_view builtin_name,
+                                            const std::vector<Variable*>& arguments) const {
+  Expression* call = make_builtin_call(builtin_name, {});
+  for (Variable* argument : arguments) call->operands.push_back(make_reference(argument));
+  return call;
+}
+
+Variable* ExpressionBuilder::append_binding(Expression& binding, std::string_view name,
+                                            Expression* value) const {
+  binding.operands.push_back(value);
+  return binding.variables.emplace_back(make_variable(name));
 }
 
 Expression* ExpressionBuilder::make_lambda(std::vector<Variable*> parameters, Expression* body,

@@ -37,8 +37,13 @@ enum class CodeOrigin : uint8_t {
   kLibrary,
 };
 
-/// Whether a procedure that is called as a value may store an argument; see parameter_uses.h.
-enum class SetterValues : uint8_t { kNone, kPossible };
+/// What the procedures that a program uses as values may store; see parameter_uses.h.
+struct SetterValues {
+  bool stores_argument = false;
+  std::set<CellName> overwritten_cells;  ///< With kUnnamedBox for every box.
+
+  bool operator==(const SetterValues&) const = default;
+};
 
 enum class ExpressionKind : uint8_t {
   kLiteral,           ///< `datum`.
@@ -83,8 +88,6 @@ struct Expression {
   uint32_t cell_operand_index = 0;
   bool has_rest = false;
   bool is_loop = false;  ///< Whether the lambdas of a kLabels may jump to each other.
-  /// For a call of `async`: whether the enclosing tests guard its stores; see guarded_thunks.h.
-  bool is_guarded = false;
 
   bool is_lambda() const { return kind == ExpressionKind::kLambda; }
   bool is_immediate() const {
@@ -99,6 +102,14 @@ struct Expression {
 
 /// Returns the name of the built-in that `expression` calls, or an empty string.
 std::string_view get_called_builtin_name(const Expression& expression);
+
+/// Returns the innermost body of the bindings that `expression` starts with.
+Expression* find_result(Expression* expression);
+
+template <typename Element>
+void append_elements(std::vector<Element>& elements, const auto& others) {
+  elements.insert(elements.end(), others.begin(), others.end());
+}
 
 /// Returns whether `predicate` holds for `expression` or any expression inside it.
 template <typename Predicate>
@@ -143,10 +154,21 @@ class ExpressionBuilder {
   Expression* make_builtin(BuiltinDefinition& builtin) const;
   Expression* make_reference(Variable* variable) const;
   Expression* make_if(Expression* test, Expression* consequent, Expression* alternative) const;
+  Expression* make_false() const { return make_constant(kFalse); }
+  Expression* make_and(Expression* test, Expression* value) const {
+    return make_if(test, value, make_false());
+  }
+  Expression* make_unless(Expression* test, Expression* value) const {
+    return make_if(test, make_false(), value);
+  }
   /// An empty sequence has an unspecified value.
   Expression* make_sequence(Operands expressions) const;
   Expression* make_call(Expression* procedure, Operands arguments = {}) const;
   Expression* make_builtin_call(std::string_view name, Operands arguments) const;
+  Expression* make_call_on(std::string_view builtin_name,
+                           const std::vector<Variable*>& arguments) const;
+  /// Appends a variable to the kLet `binding`, which has no body yet.
+  Variable* append_binding(Expression& binding, std::string_view name, Expression* value) const;
   Expression* make_lambda(std::vector<Variable*> parameters, Expression* body,
                           bool has_rest = false) const;
   /// Returns `body` if `variables` is empty.

@@ -11,11 +11,8 @@ namespace alate {
 void count_references(Expression& expression);
 
 /// Hides from find_atomic_updates each update whose other operands may depend on its cell, as in
-/// (set! x (+ x (* x rate))), so that it becomes a checked store. The result has a flag for each
-/// candidate, up to the last one that it hides.
-std::vector<bool> exclude_dependent_updates(Arena& arena, Expression& expression);
-/// Whether exclude_dependent_updates has a candidate in `expression`.
-bool may_have_dependent_update(const Expression& expression);
+/// (set! x (+ x (* x rate))), so that it becomes a checked store.
+void exclude_dependent_updates(Arena& arena, Expression& expression);
 
 /// Marks each (set! x (op ... x ...)) as atomic, and replaces the same form on a box with a call
 /// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.
@@ -40,7 +37,7 @@ void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
 /// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
 /// neither a closure nor a continuation can capture it. Also runs add_store_checks.
 Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin,
-                            SetterValues setter_values);
+                            const SetterValues& setter_values);
 
 /// Runs the passes that simplify_expression requires, on the output of the expander.
 inline void prepare_expression(Arena& arena, Expression& expression) {
@@ -51,7 +48,7 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
 
 inline Expression* optimize_expression(Arena& arena, Expression* expression,
                                        CodeOrigin origin = CodeOrigin::kProgram,
-                                       SetterValues setter_values = SetterValues::kNone) {
+                                       const SetterValues& setter_values = {}) {
   if (origin == CodeOrigin::kProgram) exclude_dependent_updates(arena, *expression);
   prepare_expression(arena, *expression);
   nest_stores_after_exits(arena, *expression);

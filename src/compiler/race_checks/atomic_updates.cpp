@@ -79,8 +79,8 @@ Expression* make_aliased_box_update(const ExpressionBuilder& builder, const Expr
   };
   // Another box is read in its turn, before the remaining operands.
   Variable* source_content = builder.make_variable("content");
-  Expression* read = builder.make_if(make_alias_test(), builder.make_constant(kFalse),
-                                     builder.make_builtin_call("unbox", {make_source()}));
+  Expression* read =
+      builder.make_unless(make_alias_test(), builder.make_builtin_call("unbox", {make_source()}));
   // The variable keeps this store from being converted again.
   Variable* content = builder.make_variable("content");
   Expression* store = builder.make_let(
@@ -187,14 +187,13 @@ void mark_used_results(Arena& arena, Expression& form) {
 /// Finds the updates with the shape of an atomic form whose other operands depend on their cell.
 class DependentOperandSearch {
  public:
-  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads,
-                         std::vector<bool>& decisions)
-      : arena_(arena), named_reads_(named_reads), decisions_(decisions) {}
+  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads)
+      : arena_(arena), named_reads_(named_reads) {}
 
   /// The operands of a call that starts processes get a search of their own.
   void rewrite_updates(Expression& root) {
     scan_expression(root);
-    for (Expression* store : stores_) decisions_.push_back(rewrite_update(*store));
+    for (Expression* store : stores_) rewrite_update(*store);
   }
 
  private:
@@ -206,14 +205,14 @@ class DependentOperandSearch {
       values_[form.variables[index]].push_back(form.operands[index]);
     for (Expression* operand : form.operands) {
       if (starts_processes(form)) {
-        DependentOperandSearch(arena_, named_reads_, decisions_).rewrite_updates(*operand);
+        DependentOperandSearch(arena_, named_reads_).rewrite_updates(*operand);
       } else {
         scan_expression(*operand);
       }
     }
   }
 
-  bool rewrite_update(Expression& store) {
+  void rewrite_update(Expression& store) {
     Expression*& value = store.operands.back();
     const std::optional<CellName> cell = find_stored_cell(store);
     auto index = find_cell_argument(*value, [&](const Expression* argument) {
@@ -221,18 +220,18 @@ class DependentOperandSearch {
     });
     const bool may_be_other_box = !index && store.kind == kCall;
     if (may_be_other_box) index = find_cell_argument(*value, is_unbox_call);
-    if (!index || subtracts_earlier_content(*value, *index)) return false;
+    if (!index || subtracts_earlier_content(*value, *index)) return;
     const Expression* read = value->get_arguments()[*index];
     const std::vector<Expression*> operands = get_other_arguments(*value, *index);
     const std::string_view name = get_called_builtin_name(*value);
     const bool is_dependent = name == "min" || name == "max"
                                   ? computes_with_content(operands, *read)
                                   : depends_on_cell(operands, *read);
-    if (!is_dependent) return false;
+    if (!is_dependent) return;
     const ExpressionBuilder builder(arena_, value->position);
     if (may_be_other_box) {
       value = builder.make_expression(kSequence, {value});
-      return true;
+      return;
     }
     // As in an atomic form, the cell is read last.
     std::vector<Variable*> variables;
@@ -241,7 +240,6 @@ class DependentOperandSearch {
         argument = builder.make_reference(variables.emplace_back(builder.make_variable("operand")));
     }
     value = builder.make_let(variables, operands, value);
-    return true;
   }
 
   /// (let ((count x)) ... (set! x (- x count))) keeps exactly what other processes have added.
@@ -257,17 +255,18 @@ class DependentOperandSearch {
   /// Other code may use a minimum or a maximum as the bound of a search, which may be stale.
   bool computes_with_content(std::vector<Expression*> pending, const Expression& read) {
     const std::optional<CellName> cell = find_read_cell(read);
-    for (size_t index = 0; cell && index < std::min(pending.size(), kMaxValueCount); ++index) {
+    for (size_t index = 0; cell && index < pending.size(); ++index) {
+      if (index == kMaxValueCount) return true;
       const Expression& value = *pending[index];
       const bool is_thunk_call = value.kind == kCall && value.get_arguments().empty();
       if (is_thunk_call ? list_read_cells(value).contains(*cell) : find_read_cell(value) == cell)
         return true;
       if (!get_called_builtin_name(value).empty()) {
-        std::ranges::copy(value.get_arguments(), std::back_inserter(pending));
+        append_elements(pending, value.get_arguments());
       } else if (value.kind == kLet || value.kind == kSequence) {
         pending.push_back(value.operands.back());
       } else if (value.kind == kLocalReference && !value.variable->is_assigned) {
-        std::ranges::copy(values_[value.variable], std::back_inserter(pending));
+        append_elements(pending, values_[value.variable]);
       }
     }
     return false;
@@ -280,13 +279,14 @@ class DependentOperandSearch {
       return is_unbox_call(&part) && format_expression(part) == format_expression(read);
     };
     VariableSet visited{nullptr};
-    for (size_t index = 0; index < std::min(pending.size(), kMaxValueCount); ++index) {
+    for (size_t index = 0; index < pending.size(); ++index) {
+      if (index == kMaxValueCount) return true;
       const std::set<CellName>& cells = list_read_cells(*pending[index]);
       if (cell ? cells.contains(*cell) : contains_expression(*pending[index], is_same_read))
         return true;
       for (const CellName& input : cells) {
         if (visited.insert(input.variable).second)
-          std::ranges::copy(values_[input.variable], std::back_inserter(pending));
+          append_elements(pending, values_[input.variable]);
       }
     }
     return false;
@@ -306,12 +306,12 @@ class DependentOperandSearch {
     return entry->second = std::move(summary.cells);
   }
 
-  /// One update follows this many values, which keeps the time linear in the number of updates.
+  /// An update with more values counts as dependent, which keeps the time linear in the number of
+  /// updates.
   static constexpr size_t kMaxValueCount = 1024;
 
   Arena& arena_;
   const NamedReadAnalysis& named_reads_;
-  std::vector<bool>& decisions_;  ///< Whether each candidate has been rewritten.
   std::vector<Expression*> stores_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
   std::unordered_map<const Expression*, std::set<CellName>> read_cells_;
@@ -319,17 +319,9 @@ class DependentOperandSearch {
 
 }  // namespace
 
-bool may_have_dependent_update(const Expression& expression) {
-  return contains_expression(expression, is_non_atomic_store);
-}
-
-std::vector<bool> exclude_dependent_updates(Arena& arena, Expression& expression) {
-  std::vector<bool> decisions;
-  if (!may_have_dependent_update(expression)) return decisions;
-  DependentOperandSearch(arena, NamedReadAnalysis(expression), decisions)
-      .rewrite_updates(expression);
-  while (!decisions.empty() && !decisions.back()) decisions.pop_back();
-  return decisions;
+void exclude_dependent_updates(Arena& arena, Expression& expression) {
+  if (contains_expression(expression, is_non_atomic_store))
+    DependentOperandSearch(arena, NamedReadAnalysis(expression)).rewrite_updates(expression);
 }
 
 void find_atomic_updates(Arena& arena, Expression& expression) {

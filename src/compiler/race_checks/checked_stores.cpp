@@ -116,7 +116,7 @@ class StoreChecker {
       } else {
         is_complete &= !node->has_read;
         for (const Expression* value : node->values) add_named_reads(*value, entry_clock_, reads);
-        std::ranges::copy(node->inputs, std::back_inserter(pending));
+        append_elements(pending, node->inputs);
       }
     }
     is_complete &= !reads.is_mutable();
@@ -200,8 +200,7 @@ class StoreChecker {
   /// Replaces the intervals and shadows of `reads` by one variable of `binding`.
   void compact_reads(Expression& binding, ReadSet& reads) const {
     const ExpressionBuilder builder = get_builder(binding);
-    Variable* shadow =
-        append_binding(binding, builder.make_variable("reads"), reads.make_shadow_value(builder));
+    Variable* shadow = builder.append_binding(binding, "reads", reads.make_shadow_value(builder));
     // Each test precedes those of its enclosing tests, and the earliest start covers the others.
     std::map<CellName, Variable*> starts;
     std::vector<CellName> cells;
@@ -222,8 +221,7 @@ class StoreChecker {
     Expression*& test = branch.operands[0];
     ReadSet tests = collect_variable_reads(*test);
     if (tests.is_mutable()) {
-      tests.shadows = {append_binding(*binding, builder.make_variable("reads"),
-                                      tests.make_shadow_value(builder))};
+      tests.shadows = {builder.append_binding(*binding, "reads", tests.make_shadow_value(builder))};
       tests.intervals.clear();
     }
     ReadSet preceding_tests = outer_tests;
@@ -453,7 +451,7 @@ class StoreChecker {
     const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), kGuardParameterIndex,
                               ArgumentReadKind::kForStore};
     return make_conditional_put(
-        builder, key.make_put(builder, {}), tests, forwarded,
+        builder, key.make_put(builder), tests, forwarded,
         make_sharing_test(builder, {.stored_cells = summary.overwritten_cells}, {}));
   }
 
@@ -469,8 +467,7 @@ class StoreChecker {
     Variable* callee = callee_index > 0 ? variables[0] : nullptr;
     Expression*& procedure = call.operands[0];
     if (!callee && (summary.rest_index || !procedure->operands.empty())) {
-      callee = append_binding(*binding, builder.make_variable("callee"),
-                              rewrite_expression(procedure, tests));
+      callee = builder.append_binding(*binding, "callee", rewrite_expression(procedure, tests));
       procedure = builder.make_reference(callee);
     }
     for (size_t index = 0; index < variables.size(); ++index) {
@@ -492,7 +489,7 @@ class StoreChecker {
                                 ArgumentReadKind::kForStore};
       const bool is_spread = callee_index > 0 && index + 1 == variables.size();
       Expression* put =
-          callee ? key.make_callee_put(builder, callee, is_spread) : key.make_put(builder, {});
+          callee ? key.make_callee_put(builder, callee, is_spread) : key.make_put(builder);
       statements.push_back(
           make_conditional_put(builder, put, reads, forwarded,
                                make_sharing_test(builder, summary.uses[index], variables)));
@@ -528,11 +525,9 @@ class StoreChecker {
     if (!reads.is_empty()) arguments.push_back(reads.make_store_argument(builder, kUnnamedBox));
     for (Variable* variable : forwarded) {
       arguments.push_back(builder.make_reference(variable));
-      is_empty = builder.make_if(builder.make_reference(variable), builder.make_constant(kFalse),
-                                 is_empty);
+      is_empty = builder.make_unless(builder.make_reference(variable), is_empty);
     }
-    return builder.make_if(is_empty, builder.make_constant(kFalse),
-                           builder.make_if(sharing_test, put, builder.make_constant(kFalse)));
+    return builder.make_unless(is_empty, builder.make_and(sharing_test, put));
   }
 
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
@@ -566,8 +561,7 @@ class StoreChecker {
     };
     const auto bind_operand = [&](Expression*& operand) {
       Expression* value = rewrite_expression(operand, tests);
-      operand = builder.make_reference(
-          append_binding(add_binding(), builder.make_variable("operand"), value));
+      operand = builder.make_reference(builder.append_binding(add_binding(), "operand", value));
     };
     const bool has_guard_reads = uses_guard_reads(store);
     const auto make_test_reads = [&](const ReadSet& value_reads,
@@ -605,9 +599,9 @@ class StoreChecker {
       if (!root) return;
       Expression* snapshot = make_sharing_branch(
           store, make_target(store), builder.make_builtin_call("%take-snapshot", {root}),
-          builder.make_constant(kFalse));
-      snapshots.push_back(builder.make_reference(
-          append_binding(add_binding(), builder.make_variable("snapshot"), snapshot)));
+          builder.make_false());
+      snapshots.push_back(
+          builder.make_reference(builder.append_binding(add_binding(), "snapshot", snapshot)));
     };
     for (const auto& [variable, step_value, is_operand] : recomputation.steps) {
       if (is_operand) {
@@ -635,7 +629,7 @@ class StoreChecker {
     std::vector<Expression*> arguments = {
         value_reads.make_store_argument(builder, name),
         make_test_reads(value_reads, argument_reads),
-        recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
+        recomputation.lambda ? recomputation.lambda : builder.make_false(),
         operand_reads.make_store_argument(builder, name)};
     arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
     return finish_bindings(
@@ -658,7 +652,7 @@ class StoreChecker {
                                  std::vector<Expression*> statements = {}) const {
     const ExpressionBuilder builder = get_builder(store);
     Expression* binding = builder.make_expression(kLet);
-    Variable* cell = append_binding(*binding, builder.make_variable("cell"), make_target(store));
+    Variable* cell = builder.append_binding(*binding, "cell", make_target(store));
     const auto make_cell = [&] { return builder.make_reference(cell); };
     const auto make_value = [&] { return arena_.create(*store.operands.back()); };
     arguments.insert(arguments.begin(), {make_cell(), make_value()});
@@ -721,10 +715,10 @@ class StoreChecker {
 }  // namespace
 
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
-                      SetterValues setter_values) {
+                      const SetterValues& setter_values) {
   rebind_mutated_variables(arena, *root, cells, origin);
   const auto parameter_uses = origin == CodeOrigin::kProgram
-                                  ? ParameterUseAnalysis(*root, setter_values)
+                                  ? ParameterUseAnalysis(*root, setter_values.stores_argument)
                                   : ParameterUseAnalysis();
   const ReadDependence graph(*root, cells, parameter_uses);
   if (!graph.has_stores()) return false;

@@ -21,6 +21,6 @@ void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet&
 /// variables that need cells. Returns false if `root` has no store; otherwise it may have new
 /// assigned variables.
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin,
-                      SetterValues setter_values);
+                      const SetterValues& setter_values);
 
 }  // namespace alate

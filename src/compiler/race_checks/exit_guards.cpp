@@ -134,7 +134,7 @@ class ExitGuardAnalysis::Search {
 ExitGuardAnalysis::ExitGuardAnalysis(Expression& root) : named_reads_(root) {
   visit_expressions(root, [&](const Expression& part) {
     if (const Variable* variable = find_updated_variable(part))
-      std::ranges::copy(part.operands, std::back_inserter(values_[variable]));
+      append_elements(values_[variable], part.operands);
     for (size_t index = 0; !part.is_lambda() && index < part.variables.size(); ++index) {
       const Variable* variable = part.variables[index];
       Expression* value = values_[variable].emplace_back(part.operands[index]);
@@ -147,8 +147,7 @@ ExitGuardAnalysis::ExitGuardAnalysis(Expression& root) : named_reads_(root) {
 }
 
 Expression* ExitGuardAnalysis::find_procedure(Expression& callee) const {
-  Expression* value = &callee;
-  while (value->kind == kLet || value->kind == kFix) value = value->get_body();
+  Expression* value = find_result(&callee);
   if (is_procedure_kind(value->kind)) return value;
   const auto found = procedures_.find(value->variable);
   return found == procedures_.end() ? nullptr : found->second;
@@ -168,8 +167,7 @@ void ExitGuardAnalysis::add_parameter_values(const Expression& call) {
   for (Expression* argument : arguments) {
     const Expression* receiver = find_procedure(*argument);
     if (!receiver) continue;
-    const Expression* name = argument;
-    while (name->kind == kLet || name->kind == kFix) name = &name->get_body();
+    const Expression* name = find_result(argument);
     const bool has_other_uses = name->variable && name->variable->reference_count > 1;
     for (const Variable* parameter : receiver->variables) {
       if (has_other_uses) uncertain_continuations_.insert(parameter);

@@ -1,6 +1,7 @@
 #include "compiler/race_checks/message_reads.h"
 
 #include "bytecode/instruction.h"
+#include "compiler/race_checks/exit_guards.h"
 #include "compiler/race_checks/read_set.h"
 #include "compiler/top_level/builtin_library.h"
 
@@ -9,17 +10,10 @@ namespace {
 
 using enum ExpressionKind;
 
-/// The sends of one procedure follow this many variables in total, and each later send follows its
-/// nearest kMinVariableCount. That keeps the code linear in the length of a chain of sent
-/// variables.
-constexpr size_t kVariableBudget = 8192;
-constexpr size_t kMinVariableCount = 4;
-/// The sends of one procedure follow this many of Sources::unshared_reads in total.
-constexpr size_t kUnsharedReadBudget = 256;
-/// In a procedure with more sent operands, each carries all reads since the entry of the procedure.
-/// Following a variable takes three registers, and the verifier limits registers times
-/// instructions.
-constexpr size_t kMaxSentOperandCount = 1024;
+/// The sends of one procedure follow this many variables in total, which keeps the code linear in
+/// its length. Each later send carries all reads since the entry of the procedure.
+constexpr size_t kVariableBudget = 2048;
+constexpr size_t kUnsharedReadCost = 8;
 
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
@@ -52,16 +46,11 @@ bool is_always_builtin(const Expression& expression, bool (*predicate)(std::stri
   return expression.kind == kBuiltin && predicate(remove_clause_index(expression.builtin->name));
 }
 
-bool is_apply_call(const Expression& expression) {
-  return remove_clause_index(get_called_builtin_name(expression)) == "apply" &&
-         expression.operands.size() > 2;
-}
-
 /// Returns the index of the operand that the call `expression` runs in other processes, or 0. It
 /// may be the list of an `apply` that has that procedure.
 size_t find_procedure_index(const Expression& expression) {
   if (expression.kind != kCall || expression.get_arguments().empty()) return 0;
-  const size_t callee_index = is_apply_call(expression) ? 1 : 0;
+  const size_t callee_index = find_callee_index(expression);
   const Expression& callee = *expression.operands[callee_index];
   const size_t last_index = expression.operands.size() - 1;
   if (is_always_builtin(callee, is_spawn_name)) return last_index;
@@ -97,44 +86,42 @@ bool binds_parameters(const Expression& expression) {
          index.datum->value == Value::from_fixnum(static_cast<int>(DynamicRegister::kParameters));
 }
 
-size_t count_parameter_bindings(const Expression& bindings) {
-  size_t count = 0;
-  contains_expression(bindings, [&](const Expression& part) {
-    count += get_called_builtin_name(part) == "%make-parameter-binding";
-    return false;
-  });
-  return count;
+/// Returns (let ((cell load)) (make_body cell)).
+Expression* bind_cell(const ExpressionBuilder& builder, Expression* load, const auto& make_body) {
+  Variable* cell = builder.make_variable("cell");
+  return builder.make_let({cell}, {load}, make_body(cell));
+}
+
+/// Returns a test that is true if the read clock still has the value `clock`.
+Expression* make_clock_test(const ExpressionBuilder& builder, Variable* clock) {
+  return builder.make_builtin_call("eq?",
+                                   {builder.make_reference(clock), make_read_clock_load(builder)});
 }
 
 /// Returns code for the value of `load` if that is a shared cell, and otherwise for #f.
 Expression* make_shared_cell_filter(const ExpressionBuilder& builder, Expression* load) {
-  Variable* cell = builder.make_variable("cell");
-  Expression* result =
-      builder.make_if(builder.make_builtin_call("%shared-cell?", {builder.make_reference(cell)}),
-                      builder.make_reference(cell), builder.make_constant(kFalse));
-  return builder.make_if(builder.make_builtin_call("null?", {make_read_clock_load(builder)}),
-                         builder.make_constant(kFalse), builder.make_let({cell}, {load}, result));
+  return builder.make_unless(builder.make_builtin_call("null?", {make_read_clock_load(builder)}),
+                             bind_cell(builder, load, [&](Variable* cell) {
+                               return builder.make_and(
+                                   builder.make_call_on("%shared-cell?", {cell}),
+                                   builder.make_reference(cell));
+                             }));
 }
 
 /// Returns code for the source of a read of the cell `load` that preceded the clock value `end`.
 Expression* make_earlier_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
-  Variable* cell = builder.make_variable("cell");
-  Expression* is_last_read = builder.make_builtin_call(
-      "eq?", {builder.make_reference(end), make_read_clock_load(builder)});
-  Expression* search = builder.make_builtin_call(
-      "%find-earlier-read", {builder.make_reference(cell), builder.make_reference(end)});
-  return builder.make_let({cell}, {load},
-                          builder.make_if(is_last_read, builder.make_reference(cell), search));
+  return bind_cell(builder, load, [&](Variable* cell) {
+    return builder.make_if(make_clock_test(builder, end), builder.make_reference(cell),
+                           builder.make_call_on("%find-earlier-read", {cell, end}));
+  });
 }
 
 /// As make_earlier_read, but for #f unless that read preceded the first send of the cell.
 Expression* make_unshared_read(const ExpressionBuilder& builder, Expression* load, Variable* end) {
-  Variable* cell = builder.make_variable("cell");
-  Expression* search = builder.make_builtin_call(
-      "%find-unshared-read", {builder.make_reference(cell), builder.make_reference(end)});
-  return builder.make_let(
-      {cell}, {load},
-      builder.make_if(builder.make_reference(cell), search, builder.make_constant(kFalse)));
+  return bind_cell(builder, load, [&](Variable* cell) {
+    return builder.make_and(builder.make_reference(cell),
+                            builder.make_call_on("%find-unshared-read", {cell, end}));
+  });
 }
 
 /// Sorts in the order of names, so that the code is deterministic.
@@ -158,18 +145,36 @@ std::vector<const Variable*> list_accumulated_variables(Expression& lambda, cons
     for (size_t position = 0; position < inputs.size(); ++position) {
       const Variable* input = inputs[position];
       if (visited.insert(input).second && values.contains(input))
-        std::ranges::copy(list_free_variables(*values[input]), std::back_inserter(inputs));
+        append_elements(inputs, list_free_variables(*values[input]));
     }
-    if (visited.contains(lambda.variables[index]))
-      std::ranges::copy(inputs, std::back_inserter(result));
+    if (visited.contains(lambda.variables[index])) append_elements(result, inputs);
   });
   return result;
 }
 
 class MessageRewriter {
  public:
-  MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells)
-      : arena_(arena), root_(root), named_reads_(root), parameter_uses_(root), cells_(cells) {}
+  MessageRewriter(Arena& arena, Expression& root, const VariableSet& cells,
+                  const SetterValues& setter_values)
+      : arena_(arena),
+        root_(root),
+        named_reads_(root),
+        parameter_uses_(root),
+        cells_(cells),
+        pinned_cells_(setter_values.overwritten_cells) {
+    SetterValues own_values;
+    if (!cells.empty()) parameter_uses_.add_setter_values(root, false, own_values);
+    for (const CellName& cell : own_values.overwritten_cells) {
+      if (cell.variable) pinned_cells_.insert(cell);
+    }
+    visit_expressions(root, [&](const Expression& part) {
+      for (size_t index = part.kind == kCall ? 1 : 0; index < part.operands.size(); ++index)
+        value_variables_.insert(part.operands[index]->variable);
+    });
+  }
+
+  /// Whether a procedure value may overwrite a cell, so that any code may need a pin.
+  bool has_overwriting_values() const { return !pinned_cells_.empty(); }
 
   /// Whether `expression` sends a value, or passes one to a procedure that does.
   bool contains_send(const Expression& expression) const {
@@ -185,12 +190,8 @@ class MessageRewriter {
     for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
     const Expression* outer_procedure = std::exchange(procedure_, &procedure);
     const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
-    const size_t outer_read_budget = std::exchange(unshared_read_budget_, kUnsharedReadBudget);
     const ExpressionBuilder builder(arena_, procedure.position);
-    const bool is_large =
-        procedure.is_lambda() && count_sent_operands(procedure) > kMaxSentOperandCount;
-    Variable* outer_clock =
-        std::exchange(entry_clock_, is_large ? builder.make_variable("clock") : nullptr);
+    Variable* outer_clock = std::exchange(entry_clock_, nullptr);
     Variable* outer_parameterization = std::exchange(
         parameterization_reads_,
         procedure.name.empty() || is_in_task_ || list_task_parameter_objects(procedure).empty()
@@ -204,7 +205,6 @@ class MessageRewriter {
       procedure.get_body() =
           builder.make_let({entry_clock_}, {make_read_clock_load(builder)}, procedure.get_body());
     entry_clock_ = outer_clock;
-    unshared_read_budget_ = outer_read_budget;
     variable_budget_ = outer_budget;
     procedure_ = outer_procedure;
   }
@@ -213,7 +213,8 @@ class MessageRewriter {
   struct Initializer {
     Expression* value = nullptr;  ///< Null for a parameter or a free variable.
     Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
-    Variable* end = nullptr;      ///< The read clock after the value. Set together with `reads`.
+    Variable* start = nullptr;    ///< The read clock before the value. Set together with `reads`.
+    Variable* end = nullptr;      ///< The same after the value.
     Variable* shadow = nullptr;   ///< Holds the sources of a parameter of a label.
     size_t depth = 0;             ///< The size of the Scope once it has the variable.
   };
@@ -244,23 +245,6 @@ class MessageRewriter {
     size_t depth = 0;  ///< The size of the Scope around it.
     bool is_entered = false;
   };
-
-  static bool has_inner_lambdas(const Expression& expression) {
-    return expression.kind == kLabels || calls_arguments_synchronously(expression);
-  }
-
-  /// Counts within the current procedure.
-  size_t count_sent_operands(Expression& expression) const {
-    check_stack_depth(expression.position);
-    size_t count = get_sent_operands(expression).size();
-    for (const auto& [index, use] : parameter_uses_.summarize_call(expression).uses)
-      count += use.is_sent;
-    for (Expression* operand : expression.operands) {
-      if (!operand->is_lambda() || has_inner_lambdas(expression))
-        count += count_sent_operands(*operand);
-    }
-    return count;
-  }
 
   void declare_labels(const Expression& binding, const Scope& scope) {
     for (size_t index = 0; index < binding.variables.size(); ++index) {
@@ -304,37 +288,53 @@ class MessageRewriter {
       if (!shadows_.contains(label.lambda->variables[index])) continue;
       std::vector<Expression*> sources = list_jump_sources(jump, index, arguments[index], scope);
       std::ranges::reverse(sources);  // A merge keeps the first ones, which are then the oldest.
-      shadow_values.push_back(sources.size() == 1
-                                  ? sources[0]
-                                  : make_attachment(builder,
-                                                    builder.make_builtin_call("%merge-sources", {}),
-                                                    sources, builder.make_constant(kFalse)));
+      Expression* merge = builder.make_builtin_call("%merge-sources", {});
+      shadow_values.push_back(sources.size() == 1 ? sources[0]
+                                                  : make_attachment(builder, merge, sources));
     }
     Expression& inner_jump = std::ranges::any_of(arguments, &Initializer::reads)
                                  ? bind_arguments(jump, arguments)
                                  : jump;
-    std::ranges::copy(shadow_values, std::back_inserter(inner_jump.operands));
+    append_elements(inner_jump.operands, shadow_values);
+  }
+
+  /// Returns `variables` and those that their values use, as far as they are in `scope`.
+  static std::vector<const Variable*> list_inputs(std::vector<const Variable*> variables,
+                                                  const Scope& scope) {
+    std::vector<const Variable*> inputs;
+    VariableSet visited;
+    for (size_t index = 0; index < variables.size(); ++index) {
+      const Variable* variable = variables[index];
+      if (!scope.contains(variable) || !visited.insert(variable).second) continue;
+      if (Expression* value = scope.at(inputs.emplace_back(variable)).value)
+        append_elements(variables, list_free_variables(*value));
+    }
+    return inputs;
+  }
+
+  /// Returns those of `cells` that `value` may read by name. Two names may refer to one box.
+  std::vector<CellName> list_read_cells(const Expression& value,
+                                        const std::set<CellName>& cells) const {
+    std::vector<CellName> result;
+    const bool has_box = std::ranges::any_of(cells, &CellName::is_box);
+    for (const CellName& cell :
+         named_reads_.summarize_evaluation(value, ReadFilter::kResultOnly).cells) {
+      if (cell.is_box ? has_box : cells.contains(cell) && may_be_cell(cell)) result.push_back(cell);
+    }
+    return result;
   }
 
   bool may_depend_on_read(const Variable* root, const Scope& scope) const {
-    VariableSet visited;
-    for (std::vector pending{root}; !pending.empty();) {
-      const Variable* variable = pending.back();
-      pending.pop_back();
-      if (!scope.contains(variable) || !visited.insert(variable).second) continue;
-      Expression* value = scope.at(variable).value;
-      if (inheriting_variables_.contains(variable) || (!value && scope.at(variable).depth > 0))
-        return true;
-      if (!value) continue;
+    return std::ranges::any_of(list_inputs({root}, scope), [&](const Variable* variable) {
+      const Expression* value = scope.at(variable).value;
+      if (inheriting_variables_.contains(variable)) return true;
+      if (!value) return scope.at(variable).depth > 0;
       const ReadSummary summary =
           named_reads_.summarize_evaluation(*value, ReadFilter::kResultOnly);
-      if (summary.has_unknown_callee ||
-          std::ranges::any_of(summary.cells,
-                              [&](const CellName& cell) { return may_be_cell(cell); }))
-        return true;
-      std::ranges::copy(list_free_variables(*value), std::back_inserter(pending));
-    }
-    return false;
+      return summary.has_unknown_callee ||
+             std::ranges::any_of(summary.cells,
+                                 [&](const CellName& cell) { return may_be_cell(cell); });
+    });
   }
 
   void add_inheriting_variables(Expression& lambda, const Scope& scope) {
@@ -356,6 +356,122 @@ class MessageRewriter {
     });
   }
 
+  /// Whether the call `expression` may reach a procedure value or start a task. A direct recursion
+  /// is a loop, whose tests do not enclose the next iteration.
+  bool is_opaque_call(const Expression& expression) const {
+    if (expression.kind != kCall) return false;
+    Expression& callee = *expression.operands[0];
+    if (callee.kind != kBuiltin) {
+      if (callee.global && callee.global->name == procedure_->name) return false;
+      const ReadSummary summary = named_reads_.summarize_evaluation(
+          *ExpressionBuilder(arena_, callee.position).make_call(&callee));
+      return summary.has_unknown_callee || summary.starts_task;
+    }
+    for (size_t index = 1;
+         calls_arguments_synchronously(expression) && index < expression.operands.size(); ++index) {
+      const ExpressionKind kind = expression.operands[index]->kind;
+      if (kind != kLambda && kind != kBuiltin && is_procedure_operand(expression, index))
+        return true;
+    }
+    return false;
+  }
+
+  /// Whether the test of `branch` depends on one of `pinned_cells_`, and an arm has an opaque call.
+  bool guards_opaque_call(const Expression& branch, const Scope& scope) const {
+    Expression& test = *branch.operands[0];
+    if (pinned_cells_.empty() || !branch.inlined_procedure_name.empty() ||
+        get_called_builtin_name(test) == kGuardMarkerName)
+      return false;
+    const auto reads_cell = [&](const Expression* value) {
+      return value && !list_read_cells(*value, pinned_cells_).empty();
+    };
+    const auto has_opaque_call = [&](const Expression* arm) {
+      return contains_expression(*arm, [&](const Expression& part) {
+        return is_opaque_call(part) || find_awaited_call(part);
+      });
+    };
+    return (reads_cell(&test) ||
+            std::ranges::any_of(list_inputs(list_free_variables(test), scope), reads_cell,
+                                [&](const Variable* input) { return scope.at(input).value; })) &&
+           std::ranges::any_of(std::span(branch.operands).subspan(1), has_opaque_call);
+  }
+
+  /// Returns the sources of builtins/race_checks/pins.cpp for the reads of `cells` that `variables`
+  /// depend on. Those for a closure include each of `cells` that is not shared yet.
+  std::vector<Expression*> list_pin_sources(const ExpressionBuilder& builder,
+                                            const std::vector<const Variable*>& variables,
+                                            const std::set<CellName>& cells, Scope& scope,
+                                            bool is_for_closure = false) const {
+    std::vector<Expression*> sources;
+    for (const Variable* variable : list_inputs(variables, scope)) {
+      Initializer& input = scope.at(variable);
+      const auto read_cells =
+          input.value ? list_read_cells(*input.value, cells) : std::vector<CellName>();
+      if (read_cells.empty()) continue;
+      Expression* reads = make_reads_reference(builder, input);
+      sources.push_back(
+          builder.make_and(reads, builder.make_call_on("cons", {input.start, input.reads})));
+      for (const CellName& cell : read_cells) {
+        Expression* load = make_cell_load(builder, cell, scope);
+        if (!load || (is_for_closure && !cells.contains(cell))) continue;
+        if (!is_for_closure)
+          load = builder.make_unless(make_clock_test(builder, input.end),
+                                     make_shared_cell_filter(builder, load));
+        sources.push_back(make_unshared_read(builder, load, input.end));
+      }
+    }
+    sort_loads(sources);
+    return sources;
+  }
+
+  /// Pins the reads of the enclosing tests for the extent of the opaque `call`.
+  void pin_test_reads(Expression& call, Scope& scope) {
+    const ExpressionBuilder builder(arena_, call.position);
+    const auto sources = list_pin_sources(builder, pinned_tests_, pinned_cells_, scope);
+    if (sources.empty()) return;
+    Expression* binding = builder.make_expression(kLet);
+    for (Expression*& operand :
+         std::span(call.operands).first(call.kind == kCall ? call.operands.size() : 0)) {
+      // A lambda stays an operand of its built-in, and so a part of this procedure.
+      const bool is_name =
+          operand->operands.empty() && !(operand->variable && operand->variable->is_assigned);
+      if (call.operands[0] == operand ? is_name : operand->is_lambda() && call.operands[0]->builtin)
+        continue;
+      operand = builder.make_reference(builder.append_binding(*binding, "argument", operand));
+    }
+    // Equal tests of one procedure count as one site.
+    const auto test = std::ranges::find_if(
+        pinned_tests_, [&](const Variable* variable) { return scope.contains(variable); });
+    const std::string site =
+        std::string(procedure_->name) + format_expression(*scope.at(*test).value);
+    Expression* pinned_call =
+        builder.make_builtin_call("%call-pinned", {builder.make_symbol(arena_.copy_text(site)),
+                                                   builder.make_lambda({}, arena_.create(call))});
+    if (std::ranges::any_of(call.operands, &Expression::is_lambda)) {
+      append_elements(pinned_call->operands, sources);
+    } else {
+      pinned_call = make_attachment(builder, pinned_call, sources, clone_expression(arena_, call));
+    }
+    call = *builder.make_let(binding->variables, binding->operands, pinned_call);
+  }
+
+  /// If `procedure` overwrites a cell and captures a read of it, makes it adopt that read in any
+  /// process that calls it. The kLet `binding` gets the variable for that.
+  void capture_reads(Expression& procedure, Scope& scope, Expression& binding) const {
+    const ExpressionBuilder builder(arena_, procedure.position);
+    const auto cells = parameter_uses_.summarize_procedure(procedure).overwritten_cells;
+    if (cells.empty()) return;
+    const auto sources = list_pin_sources(builder, list_free_variables(procedure), cells, scope,
+                                          /*is_for_closure=*/true);
+    if (sources.empty()) return;
+    Variable* reads = builder.append_binding(
+        binding, "reads",
+        make_attachment(builder, builder.make_builtin_call("%capture-reads", {}), sources));
+    Expression* adoption = builder.make_and(builder.make_reference(reads),
+                                            builder.make_call_on("%adopt-reads", {reads}));
+    procedure.get_body() = builder.make_sequence({adoption, procedure.get_body()});
+  }
+
   /// Whether a task that the callee of `call` starts stores a parameter that `bindings` names.
   bool stores_parameter_in_task(const Expression& call, const Expression& bindings) const {
     const auto objects = parameter_uses_.summarize_call(call).task_parameter_objects;
@@ -365,12 +481,15 @@ class MessageRewriter {
   }
 
   /// If new processes in `expression` depend on its parameter bindings or on its test, binds that
-  /// to one of `implicit_captures_`.
-  void bind_implicit_capture(Expression& expression) {
+  /// to one of `implicit_captures_`, or for opaque calls, of `pinned_tests_`.
+  void bind_implicit_capture(Expression& expression, const Scope& scope) {
     Expression** value = nullptr;
-    if (expression.kind == kIf &&
-        std::ranges::count(implicit_captures_, expression.operands[0]->variable) == 0 &&
-        guards_store_in_task(expression)) {
+    const bool is_new_test =
+        expression.kind == kIf && !bound_tests_.contains(expression.operands[0]->variable);
+    const bool is_pinned = is_new_test && guards_opaque_call(expression, scope);
+    const bool is_captured =
+        expression.kind != kIf || (is_new_test && guards_store_in_task(expression));
+    if (is_new_test && (is_pinned || is_captured)) {
       value = expression.operands.data();
     } else if (expression.kind == kSequence && binds_parameters(*expression.operands[0]) &&
                contains_expression(expression, [&](const Expression& part) {
@@ -382,16 +501,24 @@ class MessageRewriter {
     if (!value) return;
     const ExpressionBuilder builder(arena_, expression.position);
     Variable* variable = builder.make_variable("capture");
-    implicit_captures_.push_back(variable);
-    (expression.kind == kIf ? captured_tests_ : captured_bindings_).push_back(variable);
+    if (is_captured) implicit_captures_.push_back(variable);
+    if (is_pinned) pinned_tests_.insert(pinned_tests_.begin(), variable);
+    if (expression.kind == kIf) {
+      bound_tests_.insert(variable);
+    } else {
+      captured_bindings_.push_back(variable);
+    }
     Expression* initializer = std::exchange(*value, builder.make_reference(variable));
     expression = *builder.make_let({variable}, {initializer}, arena_.create(expression));
   }
 
   void rewrite_expression(Expression& expression, Scope& scope) {
     check_stack_depth(expression.position);
-    bind_implicit_capture(expression);
+    const ExpressionBuilder builder(arena_, expression.position);
+    bind_implicit_capture(expression, scope);
     if (expression.kind == kLabels) declare_labels(expression, scope);
+    if (const Expression* call = find_awaited_call(expression)) awaited_calls_.insert(call);
+    Expression closure_reads{.kind = kLet};
     for (Expression*& operand : expression.operands) {
       const bool is_body = &operand == &expression.operands.back();
       for (size_t index = 0; is_body && index < expression.variables.size(); ++index) {
@@ -408,14 +535,8 @@ class MessageRewriter {
         label.is_entered = false;
       } else if (!operand->is_lambda() || has_inner_lambdas(expression)) {
         rewrite_expression(*operand, scope);
-      } else if (contains_send(*operand)) {
-        const bool was_in_task = is_in_task_;
-        is_in_task_ |= starts_processes(expression);
-        if (starts_processes(expression))  // The parameters are elements of the lists of a map.
-          inheriting_variables_.insert(operand->variables.begin(), operand->variables.end());
-        if (is_in_task_) add_inheriting_variables(*operand, scope);
-        rewrite_procedure(*operand);
-        is_in_task_ = was_in_task;
+      } else {
+        rewrite_closure(expression, operand, scope, closure_reads);
       }
     }
     for (size_t index = expression.variables.size(); index-- > 0;) {
@@ -424,6 +545,36 @@ class MessageRewriter {
       expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
                              : bind_reads(expression, index, initializer);
     }
+    rewrite_operation(expression, scope);
+    if (closure_reads.variables.empty()) return;
+    expression = *builder.make_let(closure_reads.variables, closure_reads.operands,
+                                   arena_.create(expression));
+  }
+
+  /// `lambda` is an operand of `parent`, which the kLet `binding` will enclose.
+  void rewrite_closure(Expression& parent, Expression*& lambda, Scope& scope, Expression& binding) {
+    const bool has_send = contains_send(*lambda);
+    if (!has_send && !has_overwriting_values()) return;
+    const size_t index = &lambda - parent.operands.data();
+    const bool is_body = index + 1 == parent.operands.size() && !parent.variables.empty();
+    const bool is_bound = !is_body && (parent.kind == kLet || parent.kind == kFix);
+    Expression body_binding{.kind = kLet};
+    if (is_bound ? value_variables_.contains(parent.variables[index])
+                 : parent.kind != kCaseLambda && !starts_processes(parent))
+      capture_reads(*lambda, scope, is_body ? body_binding : binding);
+    const bool was_in_task = is_in_task_;
+    is_in_task_ |= starts_processes(parent);
+    if (has_send && starts_processes(parent))  // The parameters are elements of the lists of a map.
+      inheriting_variables_.insert(lambda->variables.begin(), lambda->variables.end());
+    if (has_send && is_in_task_) add_inheriting_variables(*lambda, scope);
+    rewrite_procedure(*lambda);
+    is_in_task_ = was_in_task;
+    lambda = ExpressionBuilder(arena_, lambda->position)
+                 .make_let(body_binding.variables, body_binding.operands, lambda);
+  }
+
+  /// The operands of `expression` have been rewritten.
+  void rewrite_operation(Expression& expression, Scope& scope) {
     if (expression.kind == kJump) return rewrite_jump(expression, scope);
     for (size_t index = 0; expression.kind == kLabels && index < expression.variables.size();
          ++index)
@@ -432,9 +583,12 @@ class MessageRewriter {
       rewrite_message(expression.operands[index], scope,
                       get_called_builtin_name(expression) == "reply");
     }
+    const bool is_pinned = !pinned_tests_.empty() && is_opaque_call(expression);
+    Expression* call = &expression;
     if (find_procedure_index(expression) != 0) rewrite_task_call(expression, scope);
     if (const auto summary = parameter_uses_.summarize_call(expression); sends_argument(summary))
-      rewrite_sender_call(expression, summary, scope);
+      call = &rewrite_sender_call(expression, summary, scope);
+    if (is_pinned) pin_test_reads(*call, scope);
   }
 
   /// Binds `reads` to the sources that the caller has passed for parameter `index` of `lambda`.
@@ -449,11 +603,8 @@ class MessageRewriter {
     const ExpressionBuilder builder(arena_, call.position);
     Expression* inner_call = arena_.create(call);
     call = *builder.make_expression(kLet);
-    for (Expression*& operand :
-         std::span(inner_call->operands).subspan(inner_call->kind == kCall)) {
-      Variable* variable = call.variables.emplace_back(builder.make_variable("argument"));
-      call.operands.push_back(std::exchange(operand, builder.make_reference(variable)));
-    }
+    for (Expression*& operand : std::span(inner_call->operands).subspan(inner_call->kind == kCall))
+      operand = builder.make_reference(builder.append_binding(call, "argument", operand));
     call.operands.push_back(inner_call);
     for (size_t index = arguments.size(); index-- > 0;) {
       if (arguments[index].reads) bind_reads(call, index, arguments[index]);
@@ -471,16 +622,9 @@ class MessageRewriter {
     return std::ranges::count(procedure_->variables, variable) > 0;
   }
 
-  /// Returns the sources that a new process would inherit from `variables`.
-  std::vector<Expression*> list_variable_sources(const ExpressionBuilder& builder,
-                                                 const std::vector<const Variable*>& variables,
-                                                 Scope& scope) {
-    Initializer constant{builder.make_constant(kFalse)};
-    return list_sources(constant, scope, {.is_captured = true}, variables);
-  }
-
-  /// Passes the sources of each argument that the callee of `call` sends.
-  void rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) {
+  /// Passes the sources of each argument that the callee of `call` sends. Returns the code that
+  /// follows the evaluation of the arguments.
+  Expression& rewrite_sender_call(Expression& call, const ParameterSummary& summary, Scope& scope) {
     const bool is_recursive = summary.procedure_name == procedure_->name;
     const ExpressionBuilder builder(arena_, call.position);
     std::vector<Initializer> arguments = list_arguments(call);
@@ -491,12 +635,10 @@ class MessageRewriter {
       const Expression& argument = *arguments[index].value;
       if (is_recursive && (argument.kind != kLocalReference || !is_parameter(argument.variable)))
         continue;
-      std::ranges::copy(
-          list_sources(
-              arguments[index], scope,
-              {.names_unshared_variables = use.is_captured, .is_captured = use.is_captured}),
-          std::back_inserter(
-              parameter_sources[std::min(index, summary.rest_index.value_or(index))]));
+      append_elements(parameter_sources[std::min(index, summary.rest_index.value_or(index))],
+                      list_sources(arguments[index], scope,
+                                   {.names_unshared_variables = use.is_captured,
+                                    .is_captured = use.is_captured}));
     }
     // An inner binding may shadow the outer ones.
     for (size_t index = captured_bindings_.size(); index-- > 0;) {
@@ -504,9 +646,14 @@ class MessageRewriter {
       const Expression* value = scope.contains(binding) ? scope.at(binding).value : nullptr;
       if (!value || !stores_parameter_in_task(call, *value)) continue;
       // The reads of several bindings of one `parameterize` are not kept apart.
-      if (count_parameter_bindings(*value) == 1)
+      size_t count = 0;
+      const auto is_second_binding = [&](const Expression& part) {
+        return get_called_builtin_name(part) == "%make-parameter-binding" && ++count > 1;
+      };
+      if (Initializer constant{builder.make_false()};
+          !contains_expression(*value, is_second_binding))
         parameter_sources[kParameterizationIndex] =
-            list_variable_sources(builder, {binding}, scope);
+            list_sources(constant, scope, {.is_captured = true}, {binding});
       break;
     }
     std::vector<Expression*> statements;
@@ -514,13 +661,12 @@ class MessageRewriter {
       if (sources.empty()) continue;
       const ArgumentReadKey key{arena_.copy_text(summary.procedure_name), index,
                                 ArgumentReadKind::kForMessage};
-      statements.push_back(make_attachment(builder, key.make_put(builder, {}), sources,
-                                           builder.make_constant(kFalse)));
+      statements.push_back(make_attachment(builder, key.make_put(builder), sources));
     }
-    if (statements.empty()) return;
+    if (statements.empty()) return call;
     Expression& inner_call = bind_arguments(call, arguments);
     statements.push_back(arena_.create(inner_call));
-    inner_call = *builder.make_sequence(std::move(statements));
+    return inner_call = *builder.make_sequence(std::move(statements));
   }
 
   /// Gives the procedure of `call` the sources of its captures and of the elements of its lists.
@@ -530,53 +676,44 @@ class MessageRewriter {
     std::vector<Initializer> arguments = list_arguments(call);
     std::vector<Expression*> sources;
     std::vector<const Variable*> inputs = implicit_captures_;
-    const bool overwrites_box = std::ranges::any_of(
-        parameter_uses_.summarize_procedure(*call.operands[index]).overwritten_cells,
-        &CellName::is_box);
+    const ParameterSummary summary = parameter_uses_.summarize_procedure(*call.operands[index]);
+    const bool overwrites_box = std::ranges::any_of(summary.overwritten_cells, &CellName::is_box);
+    const bool inherits_pins = awaited_calls_.contains(&call) && !pinned_cells_.empty() &&
+                               (!summary.overwritten_cells.empty() ||
+                                is_opaque_call(*builder.make_call(call.operands[index])));
     for (Initializer& argument : std::span(arguments).subspan(index - 1))
-      std::ranges::copy(
-          list_sources(argument, scope, {.is_captured = true, .overwrites_box = overwrites_box},
-                       std::exchange(inputs, {})),
-          std::back_inserter(sources));
+      append_elements(sources, list_sources(argument, scope,
+                                            {.is_captured = true, .overwrites_box = overwrites_box},
+                                            std::exchange(inputs, {})));
     if (parameterization_reads_) sources.push_back(builder.make_reference(parameterization_reads_));
-    if (sources.empty()) return;
-    const auto guard_sources = call.is_guarded
-                                   ? list_variable_sources(builder, captured_tests_, scope)
-                                   : std::vector<Expression*>();
+    if (sources.empty() && !inherits_pins) return;
     std::string_view name = "%attach-captured-reads";
-    if (is_apply_call(call) && index + 1 == call.operands.size()) {
+    if (find_callee_index(call) > 0 && index + 1 == call.operands.size()) {
       name = is_always_builtin(*call.operands[1], is_map_name) ? "%attach-reads-to-first"
                                                                : "%attach-reads-to-last";
     }
     Expression*& procedure = bind_arguments(call, arguments).operands[index];
     procedure = make_attachment(
         builder, builder.make_builtin_call(name, {arena_.create(*procedure)}), sources, procedure);
-    if (guard_sources.empty()) return;
-    Variable* thunk = builder.make_variable("thunk");
-    Expression* attachment =
-        builder.make_builtin_call("%attach-guard-reads", {builder.make_reference(thunk)});
-    procedure = builder.make_let(
-        {thunk}, {procedure},
-        make_attachment(builder, attachment, guard_sources, builder.make_reference(thunk)));
+    if (!inherits_pins) return;
+    std::vector<Expression*> pin_arguments =
+        list_pin_sources(builder, pinned_tests_, pinned_cells_, scope);
+    pin_arguments.insert(pin_arguments.begin(), procedure);
+    procedure = builder.make_builtin_call("%attach-pins", std::move(pin_arguments));
   }
 
   /// Binds the variables of `initializer`, which is operand `index` of the kLet `binding`.
   void bind_reads(Expression& binding, size_t index, const Initializer& initializer) const {
     const ExpressionBuilder builder(arena_, binding.position);
-    Variable* start = builder.make_variable("clock");
-    Variable* end = initializer.end;
+    const auto& [value, reads, start, end, shadow, depth] = initializer;
     auto offset = static_cast<ptrdiff_t>(index) + 1;
     for (Variable* clock : {end, start}) {
       binding.variables.insert(binding.variables.begin() + offset, clock);
       binding.operands.insert(binding.operands.begin() + offset--, make_read_clock_load(builder));
     }
-    const auto call_on_interval = [&](std::string_view name) {
-      return builder.make_builtin_call(
-          name, {builder.make_reference(start), builder.make_reference(end)});
-    };
-    Expression* value = builder.make_if(call_on_interval("eq?"), builder.make_constant(kFalse),
-                                        call_on_interval("%encode-reads"));
-    binding.get_body() = builder.make_let({initializer.reads}, {value}, binding.get_body());
+    Expression* encoding = builder.make_unless(builder.make_call_on("eq?", {start, end}),
+                                               builder.make_call_on("%encode-reads", {start, end}));
+    binding.get_body() = builder.make_let({reads}, {encoding}, binding.get_body());
   }
 
   bool may_be_cell(const CellName& cell) const {
@@ -601,13 +738,14 @@ class MessageRewriter {
     return builder.make_builtin_call("%filter-cell", {load});
   }
 
-  static void add_reads(const ExpressionBuilder& builder, Initializer& initializer,
-                        Sources& sources) {
+  static Expression* make_reads_reference(const ExpressionBuilder& builder,
+                                          Initializer& initializer) {
     if (!initializer.reads) {
       initializer.reads = builder.make_variable("reads");
+      initializer.start = builder.make_variable("clock");
       initializer.end = builder.make_variable("clock");
     }
-    sources.arguments.push_back(builder.make_reference(initializer.reads));
+    return builder.make_reference(initializer.reads);
   }
 
   /// Removes from `reads`, which are those of `value`, the cells that are not in `result_reads`.
@@ -624,15 +762,19 @@ class MessageRewriter {
     }
     if (call->operands.size() == 2) return;
     sort_loads(std::span(call->operands).subspan(2));
-    reads = builder.make_if(reads, call, builder.make_constant(kFalse));
+    reads = builder.make_and(reads, call);
   }
 
-  /// Adds to `summary` the reads of the procedures that `value` passes to a callee that calls them.
+  /// Adds to `summary` the reads of the procedures that `value` passes to others, which may call
+  /// them.
   void add_thunk_reads(Expression& value, ReadSummary& summary) const {
     if (!summary.has_unknown_callee) return;
     std::optional<std::vector<const Variable*>> free_variables;
     visit_expressions(value, [&](const Expression& call) {
-      for (Expression* procedure : list_called_arguments(call)) {
+      if (call.kind != kCall || !call.operands[0]->global) return;
+      for (Expression* procedure : call.get_arguments()) {
+        if (parameter_uses_.summarize_procedure(*procedure).callee_kind != CalleeKind::kKnown)
+          continue;
         ReadSummary reads = named_reads_.summarize_evaluation(
             *ExpressionBuilder(arena_, call.position).make_call(procedure),
             ReadFilter::kResultOnly);
@@ -652,15 +794,12 @@ class MessageRewriter {
   void add_element_reads(const Initializer& initializer, const Scope& scope, Sources& sources) {
     const ExpressionBuilder builder(arena_, initializer.value->position);
     for (const Variable* variable : list_free_variables(*initializer.value)) {
-      if (!scope.contains(variable) || variable->is_assigned || labels_.contains(variable) ||
-          unshared_read_budget_ == 0)
+      if (!scope.contains(variable) || variable->is_assigned || labels_.contains(variable))
         continue;
-      --unshared_read_budget_;
       auto* sequence = const_cast<Variable*>(variable);
       ++sequence->reference_count;
-      sources.arguments.push_back(builder.make_builtin_call(
-          "%find-element-reads",
-          {builder.make_reference(sequence), builder.make_reference(initializer.end)}));
+      sources.arguments.push_back(
+          builder.make_call_on("%find-element-reads", {sequence, initializer.end}));
     }
   }
 
@@ -681,7 +820,7 @@ class MessageRewriter {
     };
     if (!entry_clock_ &&
         (has_unnamed_reads || std::ranges::any_of(summary.cells, may_become_cell))) {
-      add_reads(builder, initializer, sources);
+      sources.arguments.push_back(make_reads_reference(builder, initializer));
       omit_unused_reads(*initializer.value, summary, scope, sources.arguments.back());
     }
     sources.names_unshared_variables |= contains_expression(
@@ -703,7 +842,6 @@ class MessageRewriter {
 
   /// Adds Sources::unshared_reads to the arguments. Reads after the first send are logged.
   void add_unshared_reads(const ExpressionBuilder& builder, Sources& sources) {
-    if (sources.unshared_reads.size() > unshared_read_budget_) return;
     std::vector<Expression*> loads;
     for (const auto& [cell, end] : sources.unshared_reads) {
       Expression* load = make_cell_load(builder, cell);
@@ -712,9 +850,9 @@ class MessageRewriter {
         load = make_shared_cell_filter(builder, load);
       loads.push_back(make_unshared_read(builder, load, end));
     }
-    unshared_read_budget_ -= loads.size();
+    variable_budget_ -= std::min(variable_budget_, kUnsharedReadCost * loads.size());
     sort_loads(loads);
-    std::ranges::copy(loads, std::back_inserter(sources.arguments));
+    append_elements(sources.arguments, loads);
   }
 
   /// Names the cells that the definitions of Sources::globals read.
@@ -734,15 +872,17 @@ class MessageRewriter {
   std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources,
                                         const std::vector<const Variable*>& inputs = {}) {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
+    std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
+    append_elements(pending, inputs);
+    if (!entry_clock_ && procedure_->is_lambda() && variable_budget_ == 0)
+      entry_clock_ = builder.make_variable("clock");
+    if (entry_clock_) pending.assign(procedure_->variables.begin(), procedure_->variables.end());
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
-    std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
-    std::ranges::copy(inputs, std::back_inserter(pending));
     // For each of Sources::cells, the Initializer::end of the variable that names it, or nullptr.
     std::vector<Variable*> ends(sources.cells.size());
     bool uses_outer_value = false;
-    const size_t max_count = std::max(variable_budget_, kMinVariableCount);
-    for (size_t index = 0; index < pending.size() && visited.size() < max_count; ++index) {
+    for (size_t index = 0; index < pending.size(); ++index) {
       const auto entry = scope.find(pending[index]);
       if (entry == scope.end() || !visited.insert(entry->first).second) continue;
       auto& [variable, initializer] = *entry;
@@ -754,15 +894,14 @@ class MessageRewriter {
       } else if (initializer.value) {
         add_initializer(initializer, scope, sources);
         ends.resize(sources.cells.size(), initializer.end);
-        std::ranges::copy(list_free_variables(*initializer.value), std::back_inserter(pending));
+        append_elements(pending, list_free_variables(*initializer.value));
       } else if (parameter_uses_.accepts_reads(variable) && is_parameter(variable)) {
-        add_reads(builder, initializer, sources);
+        sources.arguments.push_back(make_reads_reference(builder, initializer));
       }
     }
-    variable_budget_ -= std::min(variable_budget_, visited.size());
+    variable_budget_ -= std::min(variable_budget_, visited.size() + 1);
     if (entry_clock_)
-      sources.arguments.push_back(
-          builder.make_builtin_call("%encode-reads-since", {builder.make_reference(entry_clock_)}));
+      sources.arguments.push_back(builder.make_call_on("%encode-reads-since", {entry_clock_}));
     if (!sources.loop_depth) add_definitions(sources);
     uses_outer_value |= sources.cells.size() > ends.size();
     if (uses_outer_value && is_in_task_ && sources.is_captured)
@@ -779,7 +918,7 @@ class MessageRewriter {
       if (!load) continue;
       const bool may_be_unshared = cell.is_box || sources.names_unshared_variables;
       // The filter only saves time, at the cost of larger code.
-      if (!may_be_unshared && variable_budget_ > 0) load = make_shared_cell_filter(builder, load);
+      if (!may_be_unshared && !entry_clock_) load = make_shared_cell_filter(builder, load);
       sources.arguments.push_back(ends[index] ? make_earlier_read(builder, load, ends[index])
                                               : load);
     }
@@ -797,26 +936,27 @@ class MessageRewriter {
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
     Expression* call =
-        builder.make_builtin_call(is_reply ? "%attach-reply-reads" : "%attach-last-reads",
-                                  {builder.make_reference(variable)});
+        builder.make_call_on(is_reply ? "%attach-reply-reads" : "%attach-last-reads", {variable});
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));
     if (message.reads) bind_reads(*operand, 0, message);
   }
 
-  /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`
-  /// replaces the call if all are.
+  /// Appends `sources` to the arguments of `call`. Each is #f if it has no read, and `alternative`,
+  /// by default #f, replaces the call if all are.
   Expression* make_attachment(const ExpressionBuilder& builder, Expression* call,
                               const std::vector<Expression*>& sources,
-                              Expression* alternative) const {
+                              Expression* alternative = nullptr) const {
+    if (!alternative) alternative = builder.make_false();
     if (sources.empty()) return alternative;
-    if (entry_clock_) {  // The test only saves time, at the cost of larger code.
-      std::ranges::copy(sources, std::back_inserter(call->operands));
+    // The test only saves time, at the cost of larger code.
+    if (entry_clock_) {
+      append_elements(call->operands, sources);
       return call;
     }
     std::vector<Variable*> variables;
-    Expression* has_source = builder.make_constant(kFalse);
+    Expression* has_source = builder.make_false();
     for (size_t index = 0; index < sources.size(); ++index) {
       Variable* variable = variables.emplace_back(builder.make_variable("source"));
       call->operands.push_back(builder.make_reference(variable));
@@ -830,12 +970,14 @@ class MessageRewriter {
   const Expression& root_;
   const Expression* procedure_ = nullptr;  ///< The one that is being rewritten.
   size_t variable_budget_ = 0;             ///< What remains of its kVariableBudget.
-  size_t unshared_read_budget_ = 0;        ///< What remains of its kUnsharedReadBudget.
-  Variable* entry_clock_ = nullptr;        ///< Null unless it exceeds kMaxSentOperandCount.
+  Variable* entry_clock_ = nullptr;        ///< Null until that has run out.
   bool is_in_task_ = false;  ///< Whether it is part of the procedure of a new process or task.
   std::vector<const Variable*> implicit_captures_;  ///< Each counts for the tasks in its scope.
-  std::vector<const Variable*> captured_tests_;     ///< Those of them that are tests.
   std::vector<const Variable*> captured_bindings_;  ///< Those of them that bind parameter objects.
+  std::vector<const Variable*>
+      pinned_tests_;  ///< Innermost first. Each counts for the opaque calls in its scope.
+  VariableSet bound_tests_;
+  std::unordered_set<const Expression*> awaited_calls_;
   /// Holds the sources of the caller's parameter bindings, if the tasks of the procedure need them.
   Variable* parameterization_reads_ = nullptr;
   VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
@@ -844,6 +986,8 @@ class MessageRewriter {
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;
+  std::set<CellName> pinned_cells_;  ///< Those that a procedure value may overwrite.
+  VariableSet value_variables_;      ///< Those that are used other than by calling them.
 };
 
 }  // namespace
@@ -857,9 +1001,19 @@ bool starts_processes(const Expression& expression) {
   return find_procedure_index(expression) != 0;
 }
 
-void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells) {
-  MessageRewriter rewriter(arena, root, cells);
-  if (rewriter.contains_send(root)) rewriter.rewrite_procedure(root);
+const Expression* find_awaited_call(const Expression& expression) {
+  if (get_called_builtin_name(expression) != "await" || expression.get_arguments().size() != 1)
+    return nullptr;
+  const Expression* call = expression.get_arguments()[0];
+  const bool is_async = remove_clause_index(get_called_builtin_name(*call)) == "async";
+  return is_async && !call->get_arguments().empty() ? call : nullptr;
+}
+
+void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells,
+                          const SetterValues& setter_values) {
+  MessageRewriter rewriter(arena, root, cells, setter_values);
+  if (rewriter.contains_send(root) || rewriter.has_overwriting_values())
+    rewriter.rewrite_procedure(root);
 }
 
 }  // namespace alate

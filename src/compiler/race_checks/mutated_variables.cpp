@@ -66,15 +66,14 @@ class MutationAnalysis {
       if (get_called_builtin_name(*expression.operands[index]) == "box")
         private_boxes_[expression.variables[index]] = procedure;
     }
-    const bool has_inner_lambdas =
-        expression.kind == kLabels || calls_arguments_synchronously(expression);
     for (const Expression* operand : expression.operands) {
       const auto box = private_boxes_.find(operand->variable);
       if (box != private_boxes_.end() && box->second == procedure &&
           is_box_operation(get_called_builtin_name(expression)) &&
           operand == expression.operands[1])
         continue;
-      scan_expression(*operand, operand->is_lambda() && !has_inner_lambdas ? operand : procedure);
+      scan_expression(*operand,
+                      operand->is_lambda() && !has_inner_lambdas(expression) ? operand : procedure);
     }
   }
 

@@ -122,6 +122,7 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     pending.pop_back();
     if (!visited.insert(&summary).second) continue;
     result.has_unknown_callee |= summary.has_unknown_callee;
+    result.starts_task |= summary.starts_task;
     result.observes_reports |= summary.observes_reports;
     result.captures_output |= summary.captures_output;
     omitted_calls.omits_reports |= summary.omits_reports;
@@ -213,6 +214,7 @@ class NamedReadAnalysis::Search {
       const bool writes_port = is_port_output_name(expression.builtin->name);
       const bool has_effect = !writes_port && !is_pure_builtin(*expression.builtin);
       summary_.writes_port |= writes_port;
+      summary_.starts_task |= remove_clause_index(expression.builtin->name) == "async";
       summary_.captures_output |= may_capture_output(expression.builtin->name);
       summary_.has_effect |= has_effect;
       summary_.has_non_report_effect |= has_effect && !is_report_name(expression.builtin->name);

@@ -9,12 +9,6 @@ namespace {
 
 using enum ExpressionKind;
 
-/// Returns the innermost body of the bindings that `expression` starts with.
-Expression* find_result(Expression* expression) {
-  while (expression->kind == kLet || expression->kind == kFix) expression = expression->get_body();
-  return expression;
-}
-
 /// Returns the kLambda or kCaseLambda that is the value of `expression`, or nullptr.
 Expression* find_result_procedure(Expression* expression) {
   Expression* result = find_result(expression);
@@ -48,53 +42,14 @@ void remove_local_names(ParameterSummary& summary) {
   for (ParameterSummary& clause : summary.clauses) remove_local_names(clause);
 }
 
-/// Whether `expression` uses `variable` other than by calling it before `expression` returns.
-bool may_escape(const Variable* variable, const Expression& expression) {
-  check_stack_depth(expression.position);
-  if (expression.variable == variable) return true;
-  if (is_procedure_kind(expression.kind)) {
-    return contains_expression(expression,
-                               [&](const Expression& part) { return part.variable == variable; });
-  }
-  for (size_t index = 0; index < expression.operands.size(); ++index) {
-    const Expression& operand = *expression.operands[index];
-    if (!may_escape(variable, operand)) continue;
-    const bool is_called =
-        expression.kind == kCall && (index == 0 || (calls_arguments_synchronously(expression) &&
-                                                    is_procedure_operand(expression, index)));
-    if (!is_called) return true;
-    if (operand.kind != kLocalReference &&
-        (!operand.is_lambda() || may_escape(variable, *operand.operands.back())))
-      return true;
-  }
-  return false;
-}
-
-std::set<size_t> list_called_parameters(Expression& lambda) {
-  VariableSet callees;
-  visit_expressions(lambda, [&](const Expression& part) {
-    callees.insert(find_called_variable(part));
-    if (!calls_arguments_synchronously(part)) return;
-    for (const Expression* argument : part.get_arguments()) callees.insert(argument->variable);
-  });
-  std::set<size_t> indexes;
-  for (size_t index = 0; index + lambda.has_rest < lambda.variables.size(); ++index) {
-    const Variable* parameter = lambda.variables[index];
-    if (callees.contains(parameter) && !may_escape(parameter, *lambda.get_body()))
-      indexes.insert(index);
-  }
-  return indexes;
-}
-
 /// `form` defines a top-level variable as `procedure`.
 ParameterSummary summarize_definition(Expression& form, Expression& procedure,
-                                      SetterValues setter_values) {
+                                      bool has_setter_values) {
   ParameterSummary summary =
-      ParameterUseAnalysis(form, setter_values).summarize_procedure(procedure);
+      ParameterUseAnalysis(form, has_setter_values).summarize_procedure(procedure);
   remove_local_names(summary);
-  if (!procedure.is_lambda()) return summary;
-  summary.called_parameters = list_called_parameters(procedure);
-  summary.task_parameter_objects = list_task_parameter_objects(procedure);
+  if (procedure.is_lambda())
+    summary.task_parameter_objects = list_task_parameter_objects(procedure);
   return summary;
 }
 
@@ -107,7 +62,7 @@ bool quotes_store(const Expression& expression) {
     pending.pop_back();
     if (datum->is_identifier() && (datum->text == "set!" || datum->text == "set-box!")) return true;
     if (!datum->items.empty() && visited.insert(datum).second)
-      std::ranges::copy(datum->items, std::back_inserter(pending));
+      append_elements(pending, datum->items);
   }
   return false;
 }
@@ -132,11 +87,8 @@ std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
 
 }  // namespace
 
-Expression* ArgumentReadKey::make_put(const ExpressionBuilder& builder,
-                                      std::vector<Expression*> reads) const {
-  std::vector<Expression*> arguments = make_key_arguments(builder, *this);
-  std::ranges::move(reads, std::back_inserter(arguments));
-  return builder.make_builtin_call("%put-argument-reads", std::move(arguments));
+Expression* ArgumentReadKey::make_put(const ExpressionBuilder& builder) const {
+  return builder.make_builtin_call("%put-argument-reads", make_key_arguments(builder, *this));
 }
 
 Expression* ArgumentReadKey::make_callee_put(const ExpressionBuilder& builder, Variable* callee,
@@ -154,16 +106,14 @@ Expression* ArgumentReadKey::make_take(const ExpressionBuilder& builder) const {
   };
   Expression* first_key =
       builder.make_builtin_call("car", {builder.make_builtin_call("car", {load_locals()})});
-  Expression* has_reads = builder.make_if(
+  Expression* has_reads = builder.make_and(
       builder.make_builtin_call("pair?", {load_locals()}),
-      builder.make_builtin_call("eq?", {first_key, builder.make_symbol(kArgumentReadsName)}),
-      builder.make_constant(kFalse));
-  return builder.make_if(
+      builder.make_builtin_call("eq?", {first_key, builder.make_symbol(kArgumentReadsName)}));
+  return builder.make_and(
       has_reads,
       builder.make_builtin_call(
           parameter_index >= kGuardParameterIndex ? "%take-guard-reads" : "%take-argument-reads",
-          make_key_arguments(builder, *this)),
-      builder.make_constant(kFalse));
+          make_key_arguments(builder, *this)));
 }
 
 bool is_overwriting_store(const Expression& expression) {
@@ -197,19 +147,8 @@ std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda) 
   return objects;
 }
 
-std::vector<Expression*> list_called_arguments(const Expression& call) {
-  std::vector<Expression*> arguments;
-  if (call.kind != kCall) return arguments;
-  const Expression& callee = *call.operands[0];
-  if (callee.kind != kGlobalReference || callee.global->is_assigned) return arguments;
-  for (const size_t index : callee.global->parameter_uses.called_parameters) {
-    if (index < call.get_arguments().size()) arguments.push_back(call.get_arguments()[index]);
-  }
-  return arguments;
-}
-
-ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, SetterValues setter_values)
-    : setter_values_(setter_values) {
+ParameterUseAnalysis::ParameterUseAnalysis(Expression& root, bool has_setter_values)
+    : has_setter_values_(has_setter_values) {
   visit_expressions(root, [&](Expression& part) { add_bindings(part); });
   visit_expressions(root, [&](Expression& part) { add_flows(part); });
   visit_expressions(root, [&](Expression& part) { add_uses(part); });
@@ -220,8 +159,7 @@ void ParameterUseAnalysis::add_bindings(Expression& expression) {
   if (expression.kind == kGlobalDefinition || get_called_builtin_name(expression) == "%define!") {
     for (Expression* operand : expression.operands) add_procedure(find_result_procedure(operand));
   }
-  if (setter_values_ == SetterValues::kPossible && expression.kind != kLabels &&
-      expression.kind != kCaseLambda) {
+  if (has_setter_values_ && expression.kind != kLabels && expression.kind != kCaseLambda) {
     for (const Expression* operand : expression.operands) {
       if (is_procedure_kind(operand->kind)) add_procedure(operand);
     }
@@ -248,7 +186,7 @@ void ParameterUseAnalysis::add_procedure(const Expression* lambda) {
 
 void ParameterUseAnalysis::add_flows(Expression& expression) {
   if (const Variable* variable = find_updated_variable(expression))
-    std::ranges::copy(expression.operands, std::back_inserter(values_[variable]));
+    append_elements(values_[variable], expression.operands);
   const auto callee = procedures_.find(find_called_variable(expression));
   if (callee == procedures_.end()) return;
   const std::vector<Variable*>& parameters = callee->second->variables;
@@ -279,7 +217,7 @@ void ParameterUseAnalysis::propagate_use(Expression& value, const ParameterUse& 
       is_new |= use.is_captured && !std::exchange(known_use.is_captured, true);
       for (const CellName& cell : use.stored_cells)
         is_new |= known_use.stored_cells.insert(cell).second;
-      if (is_new) std::ranges::copy(values_[variable], std::back_inserter(pending));
+      if (is_new) append_elements(pending, values_[variable]);
     }
   }
 }
@@ -377,7 +315,7 @@ ParameterSummary ParameterUseAnalysis::summarize_call(const Expression& call) co
   ParameterSummary summary = summarize_procedure(*call.operands[callee_index]);
   if (callee_index == 0) summary = select_clause(std::move(summary), call.get_arguments().size());
   if (summary.callee_kind == CalleeKind::kUndefined ||
-      (summary.callee_kind == CalleeKind::kValue && setter_values_ == SetterValues::kPossible)) {
+      (summary.callee_kind == CalleeKind::kValue && has_setter_values_)) {
     summary.rest_index = 0;
     summary.uses[0].stored_cells = {kAnyCell};
   }
@@ -422,14 +360,22 @@ void ParameterUseAnalysis::add_argument_cells(const Expression& call,
   }
 }
 
-bool ParameterUseAnalysis::has_setter_value(Expression& expression, bool is_escaping) const {
+void ParameterUseAnalysis::add_setter_values(Expression& expression, bool is_escaping,
+                                             SetterValues& values) const {
   check_stack_depth(expression.position);
   const bool is_binding = expression.kind == kLet || expression.kind == kFix;
+  const auto add_overwritten_cells = [&](const ParameterSummary& summary) {
+    for (const CellName& cell : summary.overwritten_cells)
+      values.overwritten_cells.insert(cell.is_box ? kUnnamedBox : cell);
+  };
   if (is_escaping && !is_binding) {
-    for (const auto& [index, use] : summarize_procedure(expression).uses) {
-      if (use.stored_cells.size() > use.stored_cells.count(kAnyCell)) return true;
-    }
+    const ParameterSummary summary = summarize_procedure(expression);
+    add_overwritten_cells(summary);
+    for (const auto& [index, use] : summary.uses)
+      values.stores_argument |= use.stored_cells.size() > use.stored_cells.count(kAnyCell);
   }
+  if (const Expression* call = find_awaited_call(expression))
+    add_overwritten_cells(summarize_procedure(*call->operands.back()));
   const bool calls_lambdas =
       calls_arguments_synchronously(expression) || starts_processes(expression);
   for (size_t index = 0; index < expression.operands.size(); ++index) {
@@ -448,9 +394,8 @@ bool ParameterUseAnalysis::has_setter_value(Expression& expression, bool is_esca
     } else if (expression.kind == kCall) {
       escapes = index > find_callee_index(expression) && !(calls_lambdas && operand.is_lambda());
     }
-    if (has_setter_value(operand, escapes)) return true;
+    add_setter_values(operand, escapes, values);
   }
-  return false;
 }
 
 std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
@@ -462,7 +407,7 @@ std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
     for (const Variable* variable : list_free_variables(value)) {
       const auto values = values_.find(variable);
       if (visited.insert(variable).second && values != values_.end())
-        std::ranges::copy(values->second, std::back_inserter(pending));
+        append_elements(pending, values->second);
     }
   }
   std::erase_if(visited, [&](const Variable* variable) { return !accepts_reads(variable); });
@@ -476,8 +421,8 @@ size_t find_callee_index(const Expression& call) {
              : 0;
 }
 
-SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
-                                      SetterValues setter_values) {
+void summarize_parameter_uses(const std::vector<Expression*>& forms, SetterValues& setter_values) {
+  const bool has_setter_values = setter_values.stores_argument;
   const std::vector<Expression*> definitions = sort_definitions(forms);
   for (Expression* form : definitions) {
     form->global->parameter_uses = {find_result_procedure(form->operands[0]) ? CalleeKind::kKnown
@@ -487,21 +432,22 @@ SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
     Expression* procedure = find_result_procedure(form->operands[0]);
     if (!procedure) continue;
     ParameterSummary& summary = form->global->parameter_uses;
-    summary = summarize_definition(*form, *procedure, setter_values);
+    summary = summarize_definition(*form, *procedure, has_setter_values);
     // One clause of a `case-lambda` may pass its arguments to another.
     for (size_t round = 1; round < summary.clauses.size(); ++round)
-      summary = summarize_definition(*form, *procedure, setter_values);
+      summary = summarize_definition(*form, *procedure, has_setter_values);
   }
-  const auto has_setter_value = [&](Expression* form) {
-    // At the REPL, a later input may pass the defined procedure to one that is compiled before it.
-    const bool is_escaping = forms.size() == 1;
-    return ParameterUseAnalysis(*form, SetterValues::kPossible)
-        .has_setter_value(*form, is_escaping);
-  };
-  if (setter_values == SetterValues::kNone &&
-      (std::ranges::any_of(forms, has_setter_value) || may_evaluate_store(forms)))
-    return summarize_parameter_uses(forms, SetterValues::kPossible);
-  return setter_values;
+  for (Expression* form : forms)
+    ParameterUseAnalysis(*form, true).add_setter_values(*form, false, setter_values);
+  std::erase_if(setter_values.overwritten_cells,
+                [](const CellName& cell) { return cell.variable; });
+  if (has_setter_values) return;
+  // A later input of the REPL may pass this definition to code that cannot be compiled again.
+  SetterValues later_values;
+  if (forms.size() == 1)
+    ParameterUseAnalysis(*forms[0], true).add_setter_values(*forms[0], true, later_values);
+  setter_values.stores_argument |= later_values.stores_argument || may_evaluate_store(forms);
+  if (setter_values.stores_argument) summarize_parameter_uses(forms, setter_values);
 }
 
 }  // namespace alate

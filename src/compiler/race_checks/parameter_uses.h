@@ -31,8 +31,9 @@ enum class ArgumentReadKind : uint8_t {
 
 /// Identifies the reads of one argument to the caller and the callee.
 struct ArgumentReadKey {
-  /// Returns code that passes `reads`. It must directly precede the call.
-  Expression* make_put(const ExpressionBuilder& builder, std::vector<Expression*> reads) const;
+  /// Returns a call that passes the reads that are appended to it. It must directly precede the
+  /// callee's.
+  Expression* make_put(const ExpressionBuilder& builder) const;
   /// The same for kForStore, if the parameters are those of the procedure `callee`. If `is_spread`,
   /// the argument is the list of an `apply`.
   Expression* make_callee_put(const ExpressionBuilder& builder, Variable* callee,
@@ -51,7 +52,7 @@ class ParameterUseAnalysis {
   /// Finds no use.
   ParameterUseAnalysis() = default;
   /// Every other argument must be part of `root`.
-  explicit ParameterUseAnalysis(Expression& root, SetterValues setter_values = SetterValues::kNone);
+  explicit ParameterUseAnalysis(Expression& root, bool has_setter_values = false);
 
   /// Whether callers may pass reads for `parameter`.
   bool accepts_reads(const Variable* parameter) const { return parameters_.contains(parameter); }
@@ -66,9 +67,9 @@ class ParameterUseAnalysis {
   ParameterSummary summarize_procedure(Expression& procedure) const;
   /// For a lambda. The result has no local variables, except free ones of `lambda`.
   ParameterSummary summarize_lambda(Expression& lambda) const;
-  /// Whether `expression` uses a setter other than by calling or binding it. `is_escaping` says
-  /// that its own value is used in such a way.
-  bool has_setter_value(Expression& expression, bool is_escaping) const;
+  /// Adds the procedures that `expression` uses other than by calling or binding them.
+  /// `is_escaping` says that its own value is used in such a way.
+  void add_setter_values(Expression& expression, bool is_escaping, SetterValues& values) const;
   /// Returns the variables that `expression` depends on, and that accept reads.
   std::unordered_set<const Variable*> find_parameters(Expression& expression) const;
 
@@ -83,7 +84,7 @@ class ParameterUseAnalysis {
   void add_uses(Expression& expression);
   void propagate_use(Expression& value, const ParameterUse& use);
 
-  SetterValues setter_values_ = SetterValues::kNone;
+  bool has_setter_values_ = false;
   std::unordered_map<const Variable*, Expression*> procedures_;
   std::unordered_map<const Variable*, Expression*> aliases_;  ///< Also of a `case-lambda`.
   std::unordered_set<const Variable*> parameters_;
@@ -100,15 +101,11 @@ bool is_overwriting_store(const Expression& expression);
 /// Returns ParameterSummary::task_parameter_objects for `lambda`.
 std::set<const GlobalVariable*> list_task_parameter_objects(Expression& lambda);
 
-/// Returns the arguments of `call` that its top-level callee uses only by calling them.
-std::vector<Expression*> list_called_arguments(const Expression& call);
-
 /// Returns the index of the operand of `call` that is the called procedure: 1 for `apply`, else 0.
 size_t find_callee_index(const Expression& call);
 
 /// Sets GlobalVariable::parameter_uses for each definition in `forms`. Needs their `call_reads`.
-/// `setter_values` describes the earlier forms, and the result also `forms`.
-SetterValues summarize_parameter_uses(const std::vector<Expression*>& forms,
-                                      SetterValues setter_values);
+/// Adds their procedure values to `setter_values`.
+void summarize_parameter_uses(const std::vector<Expression*>& forms, SetterValues& setter_values);
 
 }  // namespace alate

@@ -1,58 +1,49 @@
 #pragma once
 
-#include <map>
-#include <set>
-#include <utility>
-
-#include "compiler/expander/scope.h"
+#include "compiler/passes/expression.h"
 
 namespace alate {
 
-/// A variable gets the summaries of a definition when that is compiled, although an error may keep
-/// it from running. This keeps the summaries of the variable's value until it has run.
+/// Sets the summaries of the top-level variables of one Namespace. A definition is compiled before
+/// it runs, and an error may keep it from running, so the summaries of a variable cover its value
+/// and each of its definitions that has yet to run.
 class PendingSummaries {
  public:
-  /// Call it before the summaries of `variable`, which has a value, are overwritten.
-  void save_summaries(GlobalVariable& variable) {
-    unexecuted_summaries_.erase(&variable);
-    value_summaries_.try_emplace(&variable, variable);
-  }
-
+  /// Summarizes the definitions in `forms`. `bound_variables` are those that have a value.
+  void add_definitions(const std::vector<Expression*>& forms,
+                       const std::set<const GlobalVariable*>& bound_variables);
+  /// Summarizes the exits and parameters of definitions again, after a change of their callees.
+  void update_callers(std::vector<Expression*> forms);
   /// Call it when a definition of `variable` runs. A continuation may resume an abandoned file.
-  void record_definition(const GlobalVariable* variable) {
-    if (const auto entry = value_summaries_.find(variable); entry != value_summaries_.end())
-      value_summaries_.erase(entry);
-    if (const auto entry = unexecuted_summaries_.find(variable);
-        entry != unexecuted_summaries_.end()) {
-      set_summaries(*entry->first, entry->second);
-      unexecuted_summaries_.erase(entry);
-    }
-  }
-
+  void record_definition(const GlobalVariable* variable);
+  /// `variable` receives the value of `source` in place of its own definition.
+  void record_alias(const GlobalVariable& variable, const GlobalVariable& source);
   /// Undoes the summaries of the definitions that have not run. No file may be running.
-  void restore_summaries() {
-    for (const auto& [variable, summaries] : std::exchange(value_summaries_, {})) {
-      unexecuted_summaries_[variable] = *variable;
-      set_summaries(*variable, summaries);
-    }
-  }
+  void restore_summaries();
 
-  /// Those whose summaries this has set since the latest compilation.
-  std::set<Denotation> changed_variables;
+  /// What the users of the summaries have not been compiled for.
+  struct Changes {
+    std::set<Denotation> variables;
+    std::set<Denotation> setters;    ///< Those of them whose callers must pass other reads.
+    bool has_setter_values = false;  ///< Whether `setter_values` has grown.
+  } changes;
+  SetterValues setter_values;
+  /// Whether no code can run before the next compilation, which can then apply `changes`.
+  bool may_defer_changes = false;
 
  private:
-  using SummaryMap = std::map<GlobalVariable*, DefinitionSummaries, std::less<>>;
+  struct Entry {
+    DefinitionSummaries definitions;
+    std::optional<DefinitionSummaries> value;
+    size_t pending_count = 0;
+  };
 
-  void set_summaries(GlobalVariable& variable, const DefinitionSummaries& summaries) {
-    // A compiled assignment may still store any procedure.
-    const bool has_assignment = variable.is_assigned && variable.call_reads.has_unknown_callee;
-    static_cast<DefinitionSummaries&>(variable) = summaries;
-    variable.call_reads.has_unknown_callee |= has_assignment;
-    changed_variables.insert(&variable);
-  }
+  void summarize_callers(const std::vector<Expression*>& forms);
+  void record_change(GlobalVariable& variable, const DefinitionSummaries& previous);
+  void set_summaries(GlobalVariable& variable, const DefinitionSummaries& summaries);
 
-  SummaryMap value_summaries_;
-  SummaryMap unexecuted_summaries_;
+  std::map<GlobalVariable*, Entry, std::less<>> entries_;
+  std::map<GlobalVariable*, DefinitionSummaries, std::less<>> abandoned_summaries_;
 };
 
 }  // namespace alate

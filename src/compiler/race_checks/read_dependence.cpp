@@ -40,6 +40,11 @@ std::optional<CellName> find_box_name(const Expression& call) {
   return is_reference(box) ? std::optional(CellName{box.variable, box.global, true}) : std::nullopt;
 }
 
+ReadDependence::Node* skip_library_tests(ReadDependence::Node* test) {
+  while (test && test->is_library_test) test = test->inputs.empty() ? nullptr : test->inputs[0];
+  return test;
+}
+
 }  // namespace
 
 const Variable* find_called_variable(const Expression& call) {
@@ -74,6 +79,7 @@ std::vector<const Variable*> list_free_variables(Expression& expression) {
 
 bool calls_arguments_synchronously(const Expression& call) {
   if (get_called_builtin_name(call).empty()) return false;
+  if (get_called_builtin_name(call) == "%call-pinned") return true;
   const LibraryForm* form = call.operands[0]->builtin->form;
   return form && std::ranges::any_of(kSynchronousFiles, [&](std::string_view prefix) {
            return form->position.file->starts_with(prefix);
@@ -187,11 +193,12 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
   if (const Variable* variable = operand_variable ? operand_variable : expression.variable)
     bindings_[variable].uses.push_back({&expression, lambda, test});
   if (is_store(expression)) {
+    if (expression.operands.back()->kind == kLiteral) test = skip_library_tests(test);
     stores_.push_back(add_node({expression.operands.back()}));
     stores_.back()->stored_variable = expression.variable;
     add_stored_cell(find_stored_cell(expression).value_or(kUnnamedBox));
   } else if (calls_setter(expression)) {
-    setter_calls_.push_back({&expression, lambda, test});
+    setter_calls_.push_back({&expression, lambda, skip_library_tests(test)});
   } else if (expression.is_lambda()) {
     lambda = &expression;
     test = add_node({});
@@ -203,7 +210,9 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
   for (Expression* operand : callee ? get_call_arguments(expression) : expression.operands) {
     if (arguments) add_argument(*arguments, *operand);
     scan_expression(*operand, lambda, test);
-    if (expression.kind == kIf && operand == expression.operands[0]) test = add_node({operand});
+    if (expression.kind != kIf || operand != expression.operands[0]) continue;
+    test = add_node({operand});
+    test->is_library_test = !expression.inlined_procedure_name.empty();
   }
 }
 
@@ -261,7 +270,7 @@ void ReadDependence::exclude_escaping_lambdas() {
 
 void ReadDependence::add_flows(const Variable* variable, const Use& use) {
   if (find_updated_variable(*use.expression)) {
-    std::ranges::copy(use.expression->operands, std::back_inserter(nodes_[variable].values));
+    append_elements(nodes_[variable].values, use.expression->operands);
     if (use.test) nodes_[variable].inputs.push_back(use.test);
   } else if (const Expression* lambda = find_local_callee(*use.expression)) {
     const auto arguments = get_call_arguments(*use.expression);
@@ -296,8 +305,7 @@ void ReadDependence::mark_tracked_nodes() {
   while (!tracked.empty()) {
     Node& node = *tracked.back();
     tracked.pop_back();
-    if (!std::exchange(node.is_tracked, true))
-      std::ranges::copy(node.users, std::back_inserter(tracked));
+    if (!std::exchange(node.is_tracked, true)) append_elements(tracked, node.users);
   }
 }
 

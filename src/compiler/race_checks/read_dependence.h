@@ -28,6 +28,10 @@ std::span<Expression* const> get_call_arguments(const Expression& call);
 
 /// Whether `call` is of a built-in that calls its arguments before it returns, in the same process.
 bool calls_arguments_synchronously(const Expression& call);
+/// Whether the lambdas among the operands of `expression` are part of the enclosing procedure.
+inline bool has_inner_lambdas(const Expression& expression) {
+  return expression.kind == ExpressionKind::kLabels || calls_arguments_synchronously(expression);
+}
 /// Whether `expression` is an assignment or a `set-box!`, other than an atomic form.
 bool is_non_atomic_store(const Expression& expression);
 /// Returns the variable of a local assignment, the Variable::holder that `expression` initializes,
@@ -47,7 +51,8 @@ class ReadDependence {
     std::vector<Node*> users;
     const Expression* lambda = nullptr;         ///< The innermost one around it.
     const Variable* stored_variable = nullptr;  ///< Its earlier values do not matter to a store.
-    bool has_read = false;  ///< Evaluating one of `values` may read a shared cell.
+    bool has_read = false;         ///< Evaluating one of `values` may read a shared cell.
+    bool is_library_test = false;  ///< It guards no store of a literal, and no callee.
     bool reaches_store = false;
     bool is_tracked = false;  ///< It is on a path from a read to a store.
   };

@@ -49,8 +49,8 @@ void ReadSet::add_reads(const ReadSet& other) {
 Expression* ReadSet::make_emptiness_test(const ExpressionBuilder& builder) const {
   Expression* has_no_read = builder.make_constant(kTrue);
   const auto require = [&](std::string_view predicate, ExpressionBuilder::Operands arguments) {
-    has_no_read = builder.make_if(builder.make_builtin_call(predicate, std::move(arguments)),
-                                  has_no_read, builder.make_constant(kFalse));
+    has_no_read =
+        builder.make_and(builder.make_builtin_call(predicate, std::move(arguments)), has_no_read);
   };
   for (const Interval& interval : intervals) require("eq?", make_bounds(builder, interval));
   for (Variable* shadow : shadows) require("null?", {builder.make_reference(shadow)});

@@ -228,6 +228,7 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
     const Value content = get_content(source);
     if (!variable.binding_index || content == kUnbound) return;
     define_variable(heap, bindings, *variable.binding_index, content, false);
+    pending_summaries_.record_alias(variable, source);
     sources_by_variable[&variable].push_back(&source);
   };
   std::set<std::string> failed_keys;
@@ -270,8 +271,9 @@ void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {
   }
   import_replaced_variables_.clear();
   for (const auto& [previous, imported] : std::exchange(libraries_.replaced_variables, {})) {
-    if (imported->binding_index && get_content(*imported) == kUnbound)
-      define_variable(heap, bindings, *imported->binding_index, get_content(*previous), false);
+    if (!imported->binding_index || get_content(*imported) != kUnbound) continue;
+    define_variable(heap, bindings, *imported->binding_index, get_content(*previous), false);
+    pending_summaries_.record_alias(*imported, *previous);
   }
 }
 

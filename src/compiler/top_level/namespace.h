@@ -117,7 +117,6 @@ class Namespace {
   bool is_program_complete_ = false;
   /// Its code can compile more code, or repeat a definition by calling a continuation.
   bool has_dynamic_definitions_ = false;
-  SetterValues setter_values_ = SetterValues::kNone;  ///< By the forms compiled so far.
   /// The binding index of each compiled definition that has not run.
   std::multiset<size_t> pending_definitions_;
   /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota

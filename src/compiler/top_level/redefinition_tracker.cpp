@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 
 #include "codec/wire/code_blob.h"
-#include "compiler/passes/optimizer.h"
-#include "compiler/race_checks/exit_guards.h"
+#include "compiler/race_checks/read_dependence.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/closure_replacement.h"
 #include "compiler/top_level/top_level_context.h"
@@ -26,27 +25,18 @@ void add_sent_hashes(const Code& code, std::set<ContentHash>& hashes) {
 }  // namespace
 
 void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
-  stores_literal = contains_expression(form, [](const Expression& part) {
-    return is_non_atomic_store(part) && part.operands.back()->kind == ExpressionKind::kLiteral;
-  });
-  expansion = defined_variable || may_have_dependent_update(form) ? clone_expression(*arena, form)
-                                                                  : nullptr;
-  dependent_updates = expansion ? find_dependent_updates() : std::vector<bool>();
+  has_lambda = contains_expression(form, std::mem_fn(&Expression::is_lambda));
+  has_store = contains_expression(form, is_non_atomic_store);
+  expansion =
+      defined_variable || has_lambda || has_store ? clone_expression(*arena, form) : nullptr;
 }
 
-bool RedefinitionTracker::FormSource::needs_new_check() const {
-  const std::vector<bool> decisions = find_dependent_updates();
-  for (size_t index = 0; index < decisions.size(); ++index) {
-    if (decisions[index] && (index >= dependent_updates.size() || !dependent_updates[index]))
-      return true;
-  }
-  return false;
-}
-
-std::vector<bool> RedefinitionTracker::FormSource::find_dependent_updates() const {
-  if (!may_have_dependent_update(*expansion)) return {};
-  Arena scratch_arena;
-  return exclude_dependent_updates(scratch_arena, *clone_expression(scratch_arena, *expansion));
+bool RedefinitionTracker::FormSource::uses_cell() const {
+  return has_store || std::ranges::any_of(references, [](const Denotation& reference) {
+           const auto* builtin = get_denoted<BuiltinDefinition>(reference);
+           return builtin ? builtin->name == "unbox"
+                          : get_denoted<GlobalVariable>(reference)->is_assigned;
+         });
 }
 
 void RedefinitionTracker::add_references(Expression& expression, std::set<Denotation>& references) {
@@ -79,11 +69,12 @@ void RedefinitionTracker::add_source(FormSource source) {
   if (!variable) return add_recent_source(std::move(source));
   if (auto previous = definitions_.extract(variable))
     add_recent_source(std::move(previous.mapped()));
-  if (!source.references.empty()) definitions_.emplace(variable, std::move(source));
+  if (!source.references.empty() || source.has_lambda)
+    definitions_.emplace(variable, std::move(source));
 }
 
 void RedefinitionTracker::add_recent_source(FormSource source) {
-  if (source.references.empty() || !source.expand_form) return;
+  if ((source.references.empty() && !source.has_lambda) || !source.expand_form) return;
   // The forms of a file share an arena, which only the last of them counts.
   if (!recent_sources_.empty() && recent_sources_.back().arena == source.arena)
     recent_bytes_ -= std::exchange(recent_sources_.back().arena_bytes, 0);
@@ -110,44 +101,63 @@ bool RedefinitionTracker::has_discarded_code(const Code& code) const {
   return blob != nullptr && discarded_code_hashes_.contains(blob->get_hash());
 }
 
+std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_sources() {
+  std::vector<FormSource*> sources;
+  for (auto& [variable, source] : definitions_) sources.push_back(&source);
+  for (FormSource& source : older_sources_) sources.push_back(&source);
+  for (FormSource& source : recent_sources_) sources.push_back(&source);
+  return sources;
+}
+
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
     const std::vector<Denotation>& replaced) {
-  std::vector<FormSource*> dependents;
-  if (replaced.empty()) return dependents;
-  const auto add_if_dependent = [&](FormSource& source) {
-    if (source.uses_any(replaced)) dependents.push_back(&source);
-  };
-  for (auto& [variable, source] : definitions_) add_if_dependent(source);
-  std::ranges::for_each(older_sources_, add_if_dependent);
-  std::ranges::for_each(recent_sources_, add_if_dependent);
-  return dependents;
+  if (replaced.empty()) return {};
+  std::vector<FormSource*> users = list_sources();
+  std::erase_if(users, [&](const FormSource* source) { return !source->uses_any(replaced); });
+  return users;
+}
+
+std::set<RedefinitionTracker::FormSource*> RedefinitionTracker::add_users(
+    std::vector<FormSource*> sources) {
+  std::set<FormSource*> users;
+  for (std::vector<Denotation> pending; !sources.empty();
+       sources = list_users(std::exchange(pending, {}))) {
+    // A superseded definition counts too, because its successor may not have run.
+    for (FormSource* source : sources) {
+      if (users.insert(source).second && source->defined_variable)
+        pending.emplace_back(source->defined_variable);
+    }
+  }
+  return users;
 }
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_affected_stores(
-    const std::vector<Denotation>& resummarized) {
-  std::vector<FormSource*> stores;
-  std::vector<const FormSource*> definitions;
-  std::set<const FormSource*> visited;
-  for (std::vector<Denotation> pending = resummarized; !pending.empty();) {
-    for (FormSource* source : list_users(std::exchange(pending, {}))) {
-      if (!source->expansion || !visited.insert(source).second) continue;
-      if (source->stores_literal || source->needs_new_check()) stores.push_back(source);
-      const auto entry = definitions_.find(source->defined_variable);
-      if (entry == definitions_.end() || &entry->second != source) continue;
-      const Denotation variable = source->defined_variable;
-      if (std::ranges::count(resummarized, variable) > 0) continue;
-      definitions.push_back(source);
-      pending.push_back(variable);
-    }
-  }
-  if (stores.empty()) return stores;
+    PendingSummaries& summaries, Value programs) {
+  const PendingSummaries::Changes& changes = summaries.changes;
+  const bool affects_all = changes.has_setter_values;
+  if (summaries.may_defer_changes || (!affects_all && changes.variables.empty())) return {};
+  std::vector<FormSource*> sources = list_sources();
+  const auto users = add_users(
+      affects_all ? sources : list_users({changes.variables.begin(), changes.variables.end()}));
+  if (users.empty()) return {};
   std::vector<Expression*> forms;
   Arena arena;
-  forms.reserve(definitions.size());
-  for (const FormSource* source : definitions)
-    forms.push_back(clone_expression(arena, *source->expansion));
-  summarize_exits(forms);
-  return stores;
+  for (auto& [variable, source] : definitions_) {
+    if (source.expansion && users.contains(&source))
+      forms.push_back(clone_expression(arena, *source.expansion));
+  }
+  summaries.update_callers(std::move(forms));
+  if (changes.has_setter_values && !affects_all) return list_affected_stores(summaries, programs);
+  const std::vector setters(changes.setters.begin(), changes.setters.end());
+  std::vector<FormSource*> checked_sources = sources;
+  std::erase_if(checked_sources, [&](const FormSource* source) {
+    return !affects_all && !source->uses_cell() && !source->uses_any(setters);
+  });
+  std::erase_if(sources, [&, checked_users = add_users(checked_sources)](FormSource* source) {
+    return !source->expansion || (!source->has_lambda && programs.is_null()) ||
+           !users.contains(source) || !checked_users.contains(source);
+  });
+  return sources;
 }
 
 void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
@@ -173,16 +183,15 @@ void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependents(
     BindingTable bindings, Value programs, const std::vector<Denotation>& replaced,
-    const std::vector<Denotation>& resummarized) {
+    PendingSummaries& summaries) {
   std::vector<FormSource*> dependents = list_users(replaced);
-  for (FormSource* source : list_affected_stores(resummarized)) {
+  for (FormSource* source : list_affected_stores(summaries, programs)) {
     if (std::ranges::count(dependents, source) == 0) dependents.push_back(source);
   }
   if (dependents.empty()) return dependents;
   std::erase_if(dependents, [codes = list_closure_codes(bindings, programs)](FormSource* source) {
     if (contains_any_code(Code::from_value(source->code.get_value()), codes)) return false;
-    // Its code cannot run again, so the same difference must not cause another search of the heap.
-    if (source->expansion) source->dependent_updates = source->find_dependent_updates();
+    source->expansion = nullptr;  // Its code cannot run again, so it needs no further search.
     return true;
   });
   return dependents;

@@ -8,6 +8,7 @@
 
 #include "base/content_hash.h"
 #include "compiler/expander/definition_context.h"
+#include "compiler/race_checks/pending_summaries.h"
 #include "compiler/top_level/binding_table.h"
 
 namespace alate {
@@ -33,21 +34,18 @@ class RedefinitionTracker {
     /// Null for a form from `eval`, which may point into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
     /// A copy of its latest expansion, which later macro definitions must not change. Null unless
-    /// it has `expand_form`, and is a definition or stores to a cell.
+    /// it has `expand_form`, and is a definition, has a lambda or stores to a cell.
     const Expression* expansion = nullptr;
     Pinned code;  ///< Of its thunk.
     size_t arena_bytes = 0;
-    bool stores_literal = false;  ///< Only the summaries of its callees can check such a store.
-    std::vector<bool> dependent_updates;  ///< The result of exclude_dependent_updates for `code`.
+    bool has_lambda = false;
+    bool has_store = false;
 
     bool uses_any(const std::vector<Denotation>& variables) const {
-      return std::ranges::find_first_of(variables, references) != variables.end();
+      return std::ranges::any_of(
+          variables, [&](Denotation variable) { return references.contains(variable); });
     }
-    /// Returns the value of `dependent_updates` for the present summaries. Needs `expansion`.
-    std::vector<bool> find_dependent_updates() const;
-    /// Whether they make one of its atomic updates a checked store. The reverse change is ignored,
-    /// because the definition that it depends on may never run.
-    bool needs_new_check() const;
+    bool uses_cell() const;
     /// Call it before `form`, the result of `expand_form`, is compiled.
     void record_expansion(const Expression& form);
   };
@@ -64,17 +62,19 @@ class RedefinitionTracker {
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
-  /// Returns the forms that have closures, and use any of `replaced` or have a store whose check
-  /// depends on any of `resummarized`, until the next add_source. Those are variables that have
-  /// been defined with other summaries of their reads or exits.
+  /// Returns the forms that have closures, and use any of `replaced` or have checks that depend on
+  /// the changes of `summaries`, until the next add_source.
   std::vector<FormSource*> list_dependents(BindingTable bindings, Value programs,
                                            const std::vector<Denotation>& replaced,
-                                           const std::vector<Denotation>& resummarized);
+                                           PendingSummaries& summaries);
 
  private:
+  std::vector<FormSource*> list_sources();
   std::vector<FormSource*> list_users(const std::vector<Denotation>& replaced);
-  /// Also updates the exit summaries of the definitions in between, if the result is not empty.
-  std::vector<FormSource*> list_affected_stores(const std::vector<Denotation>& resummarized);
+  /// Adds the forms that use the variables that `sources` define, through any number of others.
+  std::set<FormSource*> add_users(std::vector<FormSource*> sources);
+  /// Also updates the summaries of the definitions in between.
+  std::vector<FormSource*> list_affected_stores(PendingSummaries& summaries, Value programs);
   void add_recent_source(FormSource source);
 
   std::map<const GlobalVariable*, FormSource> definitions_;

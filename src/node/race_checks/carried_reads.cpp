@@ -19,6 +19,13 @@ Value encode_reads(Heap& heap, const TaskReads& reads) {
   return heap.make_bytevector(trailer);
 }
 
+TaskReads decode_reads(Value encoded_reads) {
+  TaskReads reads;
+  if (BytevectorRef::matches(encoded_reads))
+    parse_read_trailer(get_raw_bytes(encoded_reads), reads);
+  return reads;
+}
+
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
   if (reads.empty()) return value;
   return make_carrier(heap, encode_reads(heap, reads), value);
@@ -26,9 +33,7 @@ Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
 
 Value detach_reads(CallContext& call, Value carrier) {
   if (!is_carrier(carrier)) return carrier;
-  TaskReads reads;
-  merge_carried_reads(carrier, reads);
-  CellAccessLog::import_reads(call, reads);
+  CellAccessLog::import_reads(call, decode_reads(get_carried_reads(carrier)));
   return get_carried_value(carrier);
 }
 

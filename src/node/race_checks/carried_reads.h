@@ -12,6 +12,7 @@ namespace alate {
 
 /// Returns a bytevector for parse_read_trailer, or #f if `reads` is empty.
 Value encode_reads(Heap& heap, const TaskReads& reads);
+TaskReads decode_reads(Value encoded_reads);
 
 /// Returns `value` itself if `reads` is empty.
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads);

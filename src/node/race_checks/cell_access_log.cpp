@@ -5,6 +5,7 @@
 #include "codec/variable_names.h"
 #include "data/hashing.h"
 #include "data/lists.h"
+#include "node/race_checks/carried_reads.h"
 #include "objects/shared_cell.h"
 #include "process/symbols.h"
 #include "vm/invoke_builtin.h"
@@ -32,16 +33,9 @@ Value get_inherited_reads_key() {
   return key;
 }
 
-Value get_guard_reads_key() {
-  static const Value key = intern_permanent_symbol("%inherited-guard-reads");
+Value get_pins_key() {
+  static const Value key = intern_permanent_symbol("%pins");
   return key;
-}
-
-TaskReads decode_local_reads(const CallContext& call, Value key) {
-  TaskReads reads;
-  const Value trailer = call.get_process_local(key);
-  if (!trailer.is_false()) parse_read_trailer(get_raw_bytes(trailer), reads);
-  return reads;
 }
 
 /// `hashes` is a ring buffer with the cell of each recent last read, by its `time`.
@@ -58,7 +52,9 @@ Interval convert_interval(Value interval) {
 
 }  // namespace
 
-uint64_t hash_cell(const BoundObject& cell) { return fold_multiply(hash_value(cell.get_id())) | 1; }
+uint64_t hash_cell(const BoundObject& cell) {
+  return fold_multiply(hash_value(cell.get_id())) | kReadKeyBit;
+}
 
 bool was_read_before_sharing(const BoundObject& cell) {
   return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();
@@ -85,6 +81,8 @@ class CellAccessLog::Table {
     TaskReads reads;
     if (load_slot(state, kEvictionTime).get_fixnum() > 0) reads[kAnyCellHash] = 0;
     for (const Entry& entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
+      if (entry.own_write_count > 0 || entry.release_time >= 0)
+        reads[entry.cell_hash ^ kReadKeyBit] = 0;
       if (entry.exported_read_time == 0) continue;
       const int64_t count = entry.exported_foreign_write_count;
       reads[entry.cell_hash] = count < 0 ? count : count + entry.own_write_count;
@@ -167,7 +165,7 @@ class CellAccessLog::Table {
   TaskReads list_initial_reads() const {
     TaskReads reads;
     for (const Entry& entry : get_entries()) {
-      if (entry.cell_hash != 0) reads[entry.cell_hash] = 0;
+      if (!entry.is_unused()) reads[entry.cell_hash] = 0;
     }
     return reads;
   }
@@ -240,6 +238,7 @@ class CellAccessLog::Table {
     const Value new_hashes = allocate_array<uint64_t>(capacity);
     std::vector<Entry> entries;
     std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
+    if (entries.size() > kRetainedCount) std::erase_if(entries, std::mem_fn(&Entry::is_unused));
     if (entries.size() > kRetainedCount) {
       std::ranges::nth_element(entries, entries.begin() + kRetainedCount, std::greater(),
                                [](const Entry& entry) {
@@ -298,11 +297,13 @@ void CellAccessLog::find_initial_read(const BoundObject& cell) {
   }
   if (entry_->first_read_time != 0) return;
   const TaskReads reads = list_inherited_reads(call_);
-  if (const auto read = reads.find(entry_->cell_hash); read != reads.end()) {
-    entry_->first_read_time = -1;
-    entry_->last_read_foreign_write_count = read->second;
-    entry_->is_last_read_imported = true;
-  }
+  if (reads.contains(entry_->cell_hash)) set_inherited_read(reads.at(entry_->cell_hash));
+}
+
+void CellAccessLog::set_inherited_read(int64_t version) {
+  entry_->first_read_time = -1;
+  entry_->last_read_foreign_write_count = version;
+  entry_->is_last_read_imported = true;
 }
 
 CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call) {
@@ -327,6 +328,12 @@ void CellAccessLog::record_result(int64_t version) {
 void CellAccessLog::record_write(int64_t version) {
   entry_->observe_version(version - 1);
   ++entry_->own_write_count;
+}
+
+void CellAccessLog::record_literal_store() {
+  clear_last_read();
+  entry_->has_stored_literal = true;
+  entry_->release_time = get_read_clock(call_);
 }
 
 void CellAccessLog::set_last_read() {
@@ -417,19 +424,50 @@ void CellAccessLog::inherit_reads(CallContext& call, Value trailer) {
 }
 
 TaskReads CellAccessLog::list_inherited_reads(const CallContext& call) {
-  return decode_local_reads(call, get_inherited_reads_key());
+  return decode_reads(call.get_process_local(get_inherited_reads_key()));
 }
 
-void CellAccessLog::inherit_guard_reads(CallContext& call, Value trailer) {
-  call.set_process_local(get_guard_reads_key(), trailer);
+void CellAccessLog::adopt_reads(CallContext& call, const TaskReads& reads) {
+  if (call.get_process_local(get_inherited_reads_key()) == kTrue) return;
+  const TaskReads inherited_reads = list_inherited_reads(call);
+  for (const auto& [cell_hash, version] : reads) {
+    if (inherited_reads.contains(cell_hash) || Table::has_evicted_entries(call)) continue;
+    if (CellAccessLog log(call, cell_hash); log.entry_->is_unused())
+      log.set_inherited_read(version);
+  }
 }
 
-std::optional<int64_t> CellAccessLog::find_inherited_guard_version() const {
-  if (entry_->has_stored_literal) return std::nullopt;
-  const TaskReads reads = decode_local_reads(call_, get_guard_reads_key());
+Value CellAccessLog::get_pins(const CallContext& call) {
+  const Value pins = call.get_process_local(get_pins_key());
+  return pins.is_false() ? kNull : pins;
+}
+
+void CellAccessLog::set_pins(CallContext& call, Value pins) {
+  if (pins != get_pins(call)) call.set_process_local(get_pins_key(), pins);
+}
+
+TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins) {
+  TaskReads reads;
+  for (const Value pin : ListElements(pins)) {
+    TaskReads pin_reads;
+    for (const Value source : ListElements(convert_argument<PairRef>(pin).get_cdr())) {
+      const int64_t start = source.is_pair() ? convert_time(get_car(source)) : -1;
+      for (const auto& [hash, count] : decode_reads(source.is_pair() ? get_cdr(source) : source)) {
+        if (Table::get_entry(call, hash).release_time > start) continue;
+        int64_t& oldest_count = pin_reads.try_emplace(hash, count).first->second;
+        oldest_count = std::min(oldest_count, count);
+      }
+    }
+    reads.merge(pin_reads);
+  }
+  add_own_writes(call, reads);
+  return reads;
+}
+
+std::optional<int64_t> CellAccessLog::find_pinned_version() const {
+  const TaskReads reads = list_pinned_reads(call_, get_pins(call_));
   const auto read = reads.find(entry_->cell_hash);
-  if (read == reads.end()) return std::nullopt;
-  return read->second < 0 ? -1 : read->second + entry_->own_write_count;
+  return read == reads.end() ? std::nullopt : std::optional(read->second);
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {
@@ -459,7 +497,11 @@ void CellAccessLog::prepare_import(CallContext& call) {
 
 void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
   for (const auto& [cell_hash, version] : reads) {
-    if (cell_hash != kAnyCellHash) CellAccessLog(call, cell_hash).import_read(version);
+    if ((cell_hash & kReadKeyBit) != 0) {
+      CellAccessLog(call, cell_hash).import_read(version);
+    } else if (cell_hash != kAnyCellHash) {
+      CellAccessLog(call, cell_hash | kReadKeyBit).entry_->release_time = get_read_clock(call);
+    }
   }
   if (!reads.contains(kAnyCellHash)) return;
   import_reads(call, Table(call).list_initial_reads());

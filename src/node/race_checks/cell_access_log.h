@@ -25,6 +25,9 @@
 //    no read of an atomic update, unless the program uses its result, and none before a store of a
 //    literal. Until a process has used a cell, its last read is any that the values which its
 //    procedure captures depend on.
+// 8. A store with no other read depends on the *pinned* ones: those of the tests around the running
+//    calls. A store of a literal, or a task's outcome that reports a write, releases the earlier
+//    ones.
 //
 // The clock and the log are process state, and migrate with it.
 //
@@ -53,10 +56,7 @@ class CellAccessLog {
   /// Makes the latest read or result the last read.
   void set_last_read();
   void clear_last_read() { entry_->first_read_time = 0; }
-  void record_literal_store() {
-    clear_last_read();
-    entry_->has_stored_literal = true;
-  }
+  void record_literal_store();
   /// As find_expected_version, for the last read.
   std::optional<int64_t> find_last_read_version() const { return entry_->find_last_read_version(); }
   /// The version after the process's own writes, if nobody else wrote since its latest read or
@@ -80,12 +80,19 @@ class CellAccessLog {
   /// Converts a result of list_last_reads to the present versions.
   static void add_own_writes(const CallContext& call, TaskReads& reads);
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
+  /// It is #t for a task that may be rerun, which must be able to repeat its stores.
   static void inherit_reads(CallContext& call, Value trailer);
   static TaskReads list_inherited_reads(const CallContext& call);
-  /// `trailer` is a bytevector with the reads of the tests around the start of this task.
-  static void inherit_guard_reads(CallContext& call, Value trailer);
-  /// As find_expected_version, for those reads, until the task has stored a literal.
-  std::optional<int64_t> find_inherited_guard_version() const;
+  /// As inherit_reads, for a closure that may be called at any time. It replaces no read.
+  static void adopt_reads(CallContext& call, const TaskReads& reads);
+  /// A list of (site source ...), innermost first. A source is #f, a result of list_last_reads in a
+  /// bytevector, or a pair of the clock value that precedes those reads and the bytevector.
+  static Value get_pins(const CallContext& call);
+  static void set_pins(CallContext& call, Value pins);
+  /// Returns the reads of `pins` that have not been released.
+  static TaskReads list_pinned_reads(const CallContext& call, Value pins);
+  /// As find_expected_version, for the pinned reads.
+  std::optional<int64_t> find_pinned_version() const;
   /// Returns the reads of the running process, which is a task. Those of the cells that `result`
   /// reaches include reads from before the cells were shared.
   static TaskReads export_reads(const CallContext& call, Value result = kFalse);
@@ -126,10 +133,13 @@ class CellAccessLog {
     int64_t first_read_time = 0;
     int64_t last_read_time = 0;
     int64_t last_read_foreign_write_count = 0;  ///< Negative if it was stale on arrival.
+    int64_t release_time = -1;                  ///< See invariant 8.
     bool is_last_read_imported = false;
     bool has_own_access = false;  ///< Otherwise it has only imported reads.
     bool has_stored_literal = false;
 
+    /// Whether it records only a write by a task.
+    bool is_unused() const { return !has_own_access && first_read_time == 0; }
     std::optional<int64_t> find_last_read_version() const;
     void export_last_read(TaskReads& reads) const;
     void observe_version(int64_t version);
@@ -142,6 +152,7 @@ class CellAccessLog {
   CellAccessLog(CallContext& call, uint64_t cell_hash);
   /// Sets the last read of a cell that the process uses for the first time.
   void find_initial_read(const BoundObject& cell);
+  void set_inherited_read(int64_t version);
   void append_read(int64_t foreign_write_count);
   /// Makes the latest read count for the receiver of the task's outcome.
   void export_latest_read();

@@ -16,6 +16,9 @@ using TaskReads = std::map<uint64_t, int64_t>;
 /// The key that stands for every cell, if a log has evicted entries.
 inline constexpr uint64_t kAnyCellHash = 0;
 
+/// The hash of a cell is odd. Without this bit, the key says that the task wrote the cell.
+inline constexpr uint64_t kReadKeyBit = 1;
+
 void append_read_trailer(Bytes& result, const TaskReads& reads);
 /// Merges the trailer of `result` into `reads`, and returns the bytes before it.
 ByteView parse_read_trailer(ByteView result, TaskReads& reads);

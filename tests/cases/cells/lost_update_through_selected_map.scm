@@ -1,5 +1,5 @@
-;; CELL7, CHANGELOG.md: reads are followed into "`async` and the maps as values". Here a variable
-;; holds the map that an `if` selects. In the control, no other process writes the cell.
+;; A task's store of a captured read is checked, also if a variable or an `if` selects the map.
+;; In the control, no other process writes the cell.
 ;; case: severity=1 nodes=3
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define is-parallel? (not (get-environment-variable "USE_SEQUENTIAL_MAP")))

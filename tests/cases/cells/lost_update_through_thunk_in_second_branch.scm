@@ -1,6 +1,5 @@
-;; CELL7, docs/shared-cells.md: a store depends on a test around its thunk "if the branch has not
-;; stored to the cell yet". A store in another branch of the same test must not remove the check,
-;; nor must a `let` variable in the test. In the control, no other process writes the cell.
+;; A store in a thunk or an awaited task depends on the test around it, also in a later clause, in a
+;; `case`, or if the test uses a `let` variable. In the control, no other process writes the cell.
 ;; case: severity=1 nodes=3
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define state (box 'pending))

@@ -1,0 +1,131 @@
+"""Composes read-then-store programs from the checked paths of docs/shared-cells.md.
+
+The cell holds 1 at the read. The model: alone, the store succeeds. If another process adds 100
+between the read and the store, the store raises and the cell holds 101.
+"""
+
+import os
+import random
+import re
+
+import pytest
+
+SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
+PROGRAMS_PER_SESSION = 6
+
+# In each template, @ is the index of the program. Each entry is (expression, definitions).
+CELLS = [  # (binding, read, store of VALUE)
+    ("total@ 1", "total@", "(set! total@ VALUE)"),
+    ("total@ (box 1)", "(unbox total@)", "(set-box! total@ VALUE)")]
+READS = [
+    ("READ", []),
+    ("(get@)", ["(define (get@) READ)"]),
+    ("(outer-get@)", ["(define (get@) READ)", "(define (outer-get@) (* 1 (get@)))"])]
+# Each evaluates BODY with `old` bound to a value that depends on the previous `old`.
+DERIVATIONS = ["(let ((old (* old 1))) BODY)",
+               "(let* ((row (list 0 old)) (old (cadr row))) BODY)",
+               "(let-values (((old zero) (values old 0))) BODY)",
+               "(guard (raised ((symbol? raised) #f)) BODY)",
+               "(for-each (lambda (index) BODY) '(0))"]
+CALL_THUNK = "(define (call-thunk@ thunk) (thunk))"
+CALL_WITH = "(define (call-with@ procedure value) (procedure value))"
+SETTER = "(define (put@! value) STORE[value])"
+# Each stores (+ old 1).
+VALUE_STORES = [
+    ("STORE[(+ old 1)]", []),
+    ("(put@! (+ old 1))", [SETTER]),
+    ("(apply put@! (list (+ old 1)))", [SETTER]),
+    ("(forward@! old)", [SETTER, "(define (forward@! value) (put@! (+ value 1)))"]),
+    ("(call-with@ put@! (+ old 1))", [SETTER, CALL_WITH]),
+    ("(await (async (lambda () STORE[(+ old 1)])))", []),
+    ("(parallel-map (lambda (value) STORE[(+ value 1)]) (list old))", []),
+    ("(await (start@ (lambda () STORE[(+ old 1)])))", ["(define start@ async)"]),
+    ("(await (call-with@ async (lambda () (put@! (+ old 1)))))", [SETTER, CALL_WITH]),
+    ("(let ((store! (lambda (step) STORE[(+ old step)]))) (map@ store! '(1)))",
+     ["(define map@ (if (pair? (nodes)) parallel-map map))"])]
+TESTS = ["(when (= old 1) BODY)", "(case old ((1) BODY))",
+         "(cond ((= old 5) STORE[5]) ((odd? old) BODY))"]
+MARK = "(define (mark@!) STORE[2])"
+# Each stores the literal 2. Those that pin the test succeed after the branch's own tasks.
+NAMED_LITERAL_STORES = [("STORE[2]", []), ("(mark@!)", [MARK])]
+PINNED_LITERAL_STORES = [
+    ("(call-thunk@ mark@!)", [MARK, CALL_THUNK]),
+    ("(call-thunk@ (lambda () STORE[2]))", [CALL_THUNK]),
+    ("((car handlers@))", [MARK, "(define handlers@ (list mark@!))"]),
+    ("(dynamic-wind (lambda () #f) (car handlers@) list)",
+     [MARK, "(define handlers@ (list mark@!))"]),
+    ("(await (async mark@!))", [MARK]),
+    ("(await (async (lambda () (call-thunk@ mark@!))))", [MARK, CALL_THUNK]),
+    ("(run-task@ mark@!)", [MARK, "(define (run-task@ thunk) (await (async thunk)))"])]
+OWN_TASKS = ["(parallel-map (lambda (step) STORE[(+ READ step)]) '(1 2))",
+             "(await (async (lambda () (await (async (lambda () STORE[(+ READ 3)]))))))"]
+ADDITION = """(begin (spawn-monitor (lambda () STORE[(+ READ 100)]))
+                     (recv (('down _ _ _) #t)))"""
+
+
+def generate_body(rng, is_contended):
+    """Returns code that stores 2 in the cell, of which `old` is a read, and its definitions."""
+    statements = [ADDITION] if is_contended else []
+    if rng.random() < 0.5:
+        statements.append("(number->string READ)")
+    is_guarded = rng.random() < 0.5
+    store = rng.choice(NAMED_LITERAL_STORES + PINNED_LITERAL_STORES if is_guarded else VALUE_STORES)
+    if store in PINNED_LITERAL_STORES and not is_contended and rng.random() < 0.7:
+        statements.insert(0, rng.choice(OWN_TASKS))
+    body = f"(begin {' '.join(statements)} {store[0]})"
+    wrappers = rng.choices(DERIVATIONS, k=rng.randrange(3))
+    if is_guarded:
+        wrappers.insert(rng.randrange(len(wrappers) + 1), rng.choice(TESTS))
+    for wrapper in wrappers:
+        body = wrapper.replace("BODY", body)
+    return body, store[1]
+
+
+def generate_program(rng, index, is_repl):
+    """Returns top-level forms that print one line, and that line."""
+    is_contended = rng.random() < 0.6
+    binding, read, store = rng.choice(CELLS)
+    read_source, read_definitions = rng.choice(READS)
+    body, store_definitions = generate_body(rng, is_contended)
+    definitions = [*read_definitions, *store_definitions]
+    update = f"(let ((old {read_source})) {body})"
+    report = f"""(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
+                                        (update@) 'stored) READ)"""
+    sharing = ["(await (async (lambda () (procedure? update@))))"] * rng.randrange(2)
+    if rng.random() < 0.3:
+        # A local procedure with one call would be part of its caller.
+        helpers = [CALL_THUNK] * definitions.count(CALL_THUNK)
+        definitions = [form for form in definitions if form not in helpers]
+        forms = [*helpers, f"(let (({binding}))", *definitions, f"(define (update@) {update})",
+                 *sharing, report, ")"]
+    else:
+        procedures = [form for form in definitions if form.startswith("(define (")]
+        procedures.append(f"(define (update@) {update})")
+        rng.shuffle(procedures)
+        # At the REPL, a procedure may first be defined as a stub.
+        stubs = [re.match(r"\(define \(.*?\)", form)[0] + " 1)"
+                 for form in procedures if is_repl and rng.random() < 0.3]
+        variables = [form for form in definitions if form not in procedures]
+        forms = [f"(define {binding})", *stubs, *procedures, *variables, *sharing, report]
+    source = re.sub(r"STORE\[(.*?)\]", lambda match: store.replace("VALUE", match[1]),
+                    "\n".join(forms))
+    source = source.replace("READ", read).replace("@", str(index))
+    return source, "conflict 101" if is_contended else "stored 2"
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_store_raises_exactly_after_a_concurrent_write(alate, seed):
+    rng = random.Random(seed)
+    is_repl = seed % 2 == 0
+    programs = [generate_program(rng, index, is_repl) for index in range(PROGRAMS_PER_SESSION)]
+    source = """(define (lost-update? raised)
+                  (string-contains (error-object-message raised) "would be lost"))
+             """ + "\n".join(source for source, _ in programs)
+    path = alate.create_path("updates.scm")
+    path.write_text(source)
+    result = (alate.run_command("repl", "--nodes=2", input=source) if is_repl
+              else alate.run_command("run", "--nodes=2", path))
+    outcomes = re.findall(r"^(?:conflict|stored) \d+$", result.stdout, re.MULTILINE)
+    assert len(outcomes) == len(programs), result.stderr
+    for (program, expected), outcome in zip(programs, outcomes):
+        assert outcome == expected, program
