@@ -11,6 +11,7 @@
 #include "net/socket.h"
 #include "net/standalone_transport.h"
 #include "node/components/admin_component.h"
+#include "node/components/group_component.h"
 #include "node/components/signal_component.h"
 #include "node/node.h"
 #include "process/workers/core_tokens.h"
@@ -79,6 +80,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
   if (is_connecting) {
     termination_watcher_ = std::make_unique<TerminationWatcher>([this] {
       node_->get_component<AdminComponent>().kill_own_processes();
+      node_->get_component<GroupComponent>().delete_records();
       node_->get_component<SignalComponent>().finish_sends();
       node_->wait_for_acknowledgements();
       node_->announce_exit();
@@ -89,6 +91,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
 ClientSession::~ClientSession() {
   termination_watcher_.reset();
   node_->get_component<AdminComponent>().kill_own_processes();
+  node_->get_component<GroupComponent>().delete_records();
   node_->stop();
 }
 

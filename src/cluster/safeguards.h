@@ -107,9 +107,9 @@ enum class Safeguard : uint8_t {
   kNoticeDelegation,   ///< The destination tells a holder that was unreachable.
 
   // Process groups.
-  kGroupChangeWait,    ///< A join or leave returns only after every cache has applied it.
-  kGroupForwarding,    ///< A lookup follows a member that has migrated.
-  kGroupLeaveVersion,  ///< A leave overrides the records of the member's former nodes.
+  kGroupFinalRead,     ///< A lookup includes the hosts that appear while it asks the others.
+  kGroupDepartureLog,  ///< A host also lists the members that have departed during a lookup.
+  kGroupForwarding,    ///< A lookup starts a member in transit at its destination.
 
   // Storage, tasks and jobs.
   kDistinctMachines,    ///< Replicas and holders are on different machines.

@@ -29,7 +29,6 @@ enum class ServiceId : uint8_t {
   kPins,
   kMigration,
   kCellMigration,
-  kGroupCache,
   kGroups,
   kPayloadRequests,
   kDatasets,

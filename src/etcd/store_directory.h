@@ -15,7 +15,6 @@ namespace alate {
 ///   data/etcd/            etcd's data directory, if the store is a member
 ///   data/etcd.former/     that of its previous membership, until the new member has caught up
 ///   data/files/           stored values
-///   data/group_clients    the clients with group members, if there are any
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
 ///   last_run.json         LastRunRecord, by which a rollback of data/ is recognized
 ///   sockets/              etcd's working directory
@@ -27,7 +26,6 @@ class StoreDirectory {
   std::filesystem::path get_data_path() const { return root_ / "data"; }
   std::filesystem::path get_etcd_path() const { return get_data_path() / "etcd"; }
   std::filesystem::path get_files_path() const { return get_data_path() / "files"; }
-  std::filesystem::path get_group_clients_path() const { return get_data_path() / "group_clients"; }
   std::filesystem::path get_etcd_log_path() const { return root_ / "etcd.log"; }
   std::filesystem::path get_sockets_path() const { return root_ / "sockets"; }
   /// It has the wire version in its name, because the gateway's messages have none.

@@ -25,6 +25,7 @@ namespace alate {
 
 void add_node_components(Node& node) {
   node.add_component<StatisticsComponent>();
+  node.add_component<CatalogComponent>();
 
   // Values: code, segments and node-bound objects.
   node.add_component<NodeCollector>();
@@ -44,7 +45,6 @@ void add_node_components(Node& node) {
   node.add_component<DrainComponent>();
 
   // Tasks and data.
-  node.add_component<CatalogComponent>();
   node.add_component<StorageComponent>();
   node.add_component<TaskComponent>();
   node.add_component<JobComponent>();

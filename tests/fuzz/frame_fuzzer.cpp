@@ -26,7 +26,8 @@ class ProcessServices final : private SignalHost,
         migration_(host.node.endpoint, host.node.membership, signal_service_, *this, *this),
         references_(host.node.endpoint, *this),
         proxies_(host.node.endpoint, host.transfer, *this, [](ProxyRequest&&) {}),
-        groups_(host.node.endpoint, host.node.membership, host.node.requests, signal_service_),
+        groups_({host.node.endpoint, host.node.membership, host.node.requests, host.catalog},
+                signal_service_.get_resolver()),
         cell_migration_(host.node.endpoint, host.node.membership, host.transfer, references_,
                         proxies_, *this) {}
 
@@ -55,6 +56,9 @@ class ProcessServices final : private SignalHost,
   void resume_process(GlobalId) override {}
   void remove_process(GlobalId, Route) override {}
   std::shared_ptr<void> reserve_memory(const Payload&) override { return std::make_shared<char>(); }
+  void reserve_groups(const Payload&, std::function<void(std::shared_ptr<void>)> on_done) override {
+    on_done(std::make_shared<char>());
+  }
   void restore_process(GlobalId, const Payload&) override {}
   void handle_departed_exit(GlobalId) override {}
 

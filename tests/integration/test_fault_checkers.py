@@ -403,6 +403,15 @@ def build_failed_group_change(arguments):
                    [make_fault("pause", 1, 9, paused_nodes)])
 
 
+@add_cases(failures.check_false_failures, ("group-join", ["c", "d"]), ("group-join", ["c"]),
+           ("group-leave", ["c", "d"]))
+@add_cases(failures.check_false_failures, ("group-lookup", ["c", "d"]), ("group-lookup", ["c"]))
+def build_group_call_without_catalog(arguments):
+    name, nodes = arguments
+    return History(make_actor("", make_operation(name, 2, 5, NOT_APPLIED, observer="b")),
+                   [make_fault("catalog", 1, 9, nodes)])
+
+
 # The root actor, which makes the node a the client of the other actors.
 CLIENT_EVENTS = [{**event, "actor": "c"} for event in make_actor("")]
 

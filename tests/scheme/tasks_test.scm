@@ -199,6 +199,8 @@
   (for-each (lambda (member) (recv ('joined #t))) members)
   (group-join! 'workers)
   (check-true (lset= eq? (group-members 'workers) (cons parent members)))
+  (check-true (equal? (group-members 'workers 'reachable) (group-members 'workers)))
+  (check-error-message (group-members 'workers 'all) "expected the symbol reachable")
   (group-leave! 'workers)
   (for-each (lambda (member) (send member (car (nodes))) (recv ('moved #t))) members)
   (sleep 0.1)

@@ -19,65 +19,106 @@ void check_client_group_limit() {
   }
 }
 
-template <bool kIsMember>
-Value set_membership(CallContext& call, Value name) {
+/// Whether `failure` is one of the catalog, for which a process of a --load program waits. Such a
+/// program may start before the machines that complete the quorum.
+bool should_await_quorum(const Failure& failure, bool is_startup_process) {
+  return is_startup_process && failure.kind == FailureKind::kNodeDownNotApplied &&
+         failure.node == kNoNode;
+}
+
+/// As await_result(), and starts again after a failure that the caller waits out. Throws any other
+/// failure, after `error_prefix`.
+template <typename Success, typename Start>
+std::optional<Success> await_group_result(CallContext& call, const std::string& error_prefix,
+                                          const Start& start, const RequestOptions& options) {
+  using Result = std::variant<Success, Failure>;
+  static constexpr std::chrono::milliseconds kRetryDelay{100};
+  const bool is_startup_process = is_startup_owner(get_worker(call).get_process().owner->get_id());
+  const auto start_attempt = [&](auto on_done) {
+    start([on_done, is_startup_process](const Result& result) {
+      const auto retry = [on_done] { on_done(std::nullopt); };
+      const Failure* failure = find_failure(result);
+      if (failure != nullptr && should_await_quorum(*failure, is_startup_process)) {
+        get_node().get_endpoint().start_timer(kRetryDelay, retry);
+      } else if (!try_schedule_retry(failure, retry) && !try_await_catalog_client(failure, retry)) {
+        on_done(result);
+      }
+    });
+  };
+  for (;;) {
+    auto attempt = await_result<std::optional<Result>>(start_attempt, options);
+    if (!attempt) return std::nullopt;
+    if (!*attempt) continue;
+    if (auto* failure = std::get_if<Failure>(&**attempt)) {
+      failure->message.insert(0, error_prefix);
+      throw make_failure_error(*failure);
+    }
+    return std::get<Success>(**attempt);
+  }
+}
+
+Value join_group(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   if (!acquire_effect_permission()) return call.suspend();
-  if (kIsMember && !has_started_request()) {
+  if (!has_started_request()) {
     if (!check_memory_quota(get_worker(call)))
       return call.collect_and_retry(CollectionKind::kMajor);
     check_client_group_limit();
   }
-  const auto is_confirmed = await_result<bool>([&](auto on_done) {
-    const GlobalId pid = get_global_id(get_current_pid());
-    if constexpr (kIsMember) {
-      get_group_component().join_group(written_name, pid, on_done);
-    } else {
-      get_group_component().leave_group(written_name, pid, [=] { on_done(true); });
-    }
-  });
-  if (!is_confirmed) return call.suspend();
-  if (!*is_confirmed) {
-    throw make_failure_error(
-        {FailureKind::kNodeDownUnknown, "cannot confirm the join of group " + written_name +
-                                            ": fewer than half of the machines are reachable"});
-  }
-  return kUnspecified;
+  const auto start_join = [&](auto on_done) {
+    get_group_component().join_group(written_name, get_global_id(get_current_pid()),
+                                     [on_done](const std::optional<Failure>& failure) {
+                                       failure ? on_done(*failure) : on_done(std::monostate());
+                                     });
+  };
+  const auto result =
+      await_group_result<std::monostate>(call, "group " + written_name + ": ", start_join, {});
+  return result ? kUnspecified : call.suspend();
 }
 
-Value list_members(CallContext& call, Value name) {
+Value leave_group(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  // A --load program runs before the next machine starts, and its error would fail the start.
-  const bool needs_restart_quorum =
-      !is_startup_owner(get_worker(call).get_process().owner->get_id());
-  const auto result = await_result<GroupComponent::MemberList>(
+  if (!acquire_effect_permission()) return call.suspend();
+  const auto result = await_result<std::monostate>([&](auto on_done) {
+    get_group_component().leave_group(written_name, get_global_id(get_current_pid()));
+    on_done({});
+  });
+  return result ? kUnspecified : call.suspend();
+}
+
+LookupScope parse_lookup_scope(std::optional<Value> scope) {
+  if (!scope) return LookupScope::kAll;
+  if (!is_symbol(*scope) || get_symbol_name(*scope) != "reachable")
+    throw_type_error("the symbol reachable", *scope);
+  return LookupScope::kReachable;
+}
+
+Value list_members(CallContext& call, Value name, std::optional<Value> scope) {
+  const std::string written_name = format_datum_name(name);
+  const LookupScope lookup_scope = parse_lookup_scope(scope);
+  const auto members = await_group_result<std::shared_ptr<const std::vector<GlobalId>>>(
+      call, "cannot list group " + written_name + ": ",
       [&](auto on_done) {
-        get_group_component().list_members(written_name, needs_restart_quorum, on_done);
+        get_group_component().list_members(written_name, lookup_scope, on_done);
       },
       {.is_restartable = true});
-  if (!result) return call.suspend();
-  const auto& members = *result;
-  if (!members) {
-    throw make_failure_error(
-        {FailureKind::kNodeDownNotApplied,
-         "cannot list group " + written_name +
-             ": a node with members is unreachable, or too few servers are reachable"});
-  }
+  if (!members) return call.suspend();
   ListBuilder list(call.get_heap());
-  for (const GlobalId member : *members) list.append_element(make_pid(member));
+  for (const GlobalId member : **members) list.append_element(make_pid(member));
   return list.finish_list();
 }
 
 constexpr Builtin kGroupBuiltins[] = {
     {"(group-join! name)",
      "Adds the calling process to the cluster-wide group `name`, which is any datum, until it "
-     "leaves or exits. Raises a node-down error if too few machines are reachable to confirm that.",
-     invoke_builtin<set_membership<true>>},
+     "leaves or exits. Raises a node-down error, with no effect, if it cannot reach the catalog.",
+     invoke_builtin<join_group>},
     {"(group-leave! name)", "Removes the calling process from the group.",
-     invoke_builtin<set_membership<false>>},
-    {"(group-members name)",
-     "Returns the pids in the group. Raises a node-down error if a node with members is "
-     "unreachable and may be alive, or if too few servers are reachable.",
+     invoke_builtin<leave_group>},
+    {"(group-members name [scope])",
+     "Returns the pids of all members of the group. Raises a node-down error if it cannot reach "
+     "the catalog or a node with members. If `scope` is the symbol `reachable`, it instead omits "
+     "the members on nodes that are down.",
      invoke_builtin<list_members>},
 };
 const BuiltinTopic kTopic("Process groups", kGroupBuiltins);

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,6 +35,10 @@ class MigrationHost {
   virtual void remove_process(GlobalId pid, Route route) = 0;
   /// Reserves memory for restore_process() until the result is destroyed. Null if it does not fit.
   virtual std::shared_ptr<void> reserve_memory(const Payload& snapshot) = 0;
+  /// Calls `on_done`, possibly at once, when the catalog lists this node for the groups of the
+  /// process. That lasts until its argument is destroyed. Null means that the catalog has failed.
+  virtual void reserve_groups(const Payload& snapshot,
+                              std::function<void(std::shared_ptr<void>)> on_done) = 0;
   /// Creates a paused process from a snapshot, with direct delivery off.
   virtual void restore_process(GlobalId pid, const Payload& snapshot) = 0;
   /// A process that lived here has exited on another node.
@@ -44,7 +49,8 @@ class MigrationHost {
 ///
 /// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
 /// is. That differs from the requested one if the process cannot migrate. A draining destination
-/// refuses the process, and the request fails with kNodeDownNotApplied.
+/// refuses the process, as does one that cannot record its groups, and the request fails with
+/// kNodeDownNotApplied.
 ///
 /// Invariants:
 /// 1. Only the source decides, and it never changes a decision.
@@ -104,6 +110,7 @@ class Migration final : public Service, private RouteListener {
     MigrationState state;
     Payload snapshot;
     std::shared_ptr<void> memory_reservation;
+    std::shared_ptr<void> group_reservation;
     Duration undecided_duration{};  ///< Counts only time in which a relayed decision could arrive.
   };
 
@@ -128,6 +135,7 @@ class Migration final : public Service, private RouteListener {
 
   // migration_destination.cpp
   void handle_state(NodeId source, ByteReader& reader);
+  void send_vote(const Location& location, std::shared_ptr<void> group_reservation);
   void start_arrival(const PreparedState& prepared);
   void restore_watch(const MigrationState::Watch& watch);
   void inherit_timeout(GlobalId watcher, NodeId node, Duration unconfirmed_duration);

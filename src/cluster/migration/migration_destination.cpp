@@ -65,8 +65,23 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
     return endpoint_.send_frame(source, ServiceId::kMigration,
                                 encode_fields(FrameType::kTooLarge, location));
   }
-  prepared_states_.insert_or_assign(location.pid, std::move(prepared));
+  const auto entry = prepared_states_.insert_or_assign(location.pid, std::move(prepared)).first;
   schedule_orphan_sweep();
+  host_.reserve_groups(entry->second.snapshot,
+                       std::bind_front(&Migration::send_vote, this, location));
+}
+
+void Migration::send_vote(const Location& location, std::shared_ptr<void> group_reservation) {
+  const auto entry = prepared_states_.find(location.pid);
+  if (entry == prepared_states_.end() || entry->second.state.version != location.route.version)
+    return;  // The source has aborted.
+  const NodeId source = entry->second.source;
+  if (!group_reservation) {
+    prepared_states_.erase(entry);
+    return endpoint_.send_frame(source, ServiceId::kMigration,
+                                encode_fields(FrameType::kRefused, location));
+  }
+  entry->second.group_reservation = std::move(group_reservation);
   endpoint_.send_frame(source, ServiceId::kMigration,
                        encode_fields(FrameType::kPrepared, location));
   if (!is_enabled(Safeguard::kCommitWait)) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "etcd/store_directory.h"
+#include "base/router_id.h"
 #include "node/components/catalog_component.h"
 #include "node/components/signal_component.h"
 #include "process/workers/worker.h"
@@ -12,64 +12,74 @@
 namespace alate {
 namespace {
 
+constexpr std::chrono::seconds kRecordDeletionTimeout{1};
+
 size_t estimate_membership_bytes(const std::string& name) {
   constexpr size_t kRecordBytes = 512;
   constexpr size_t kNameCopyCount = 3;
   return kRecordBytes + kNameCopyCount * name.size();
 }
 
-/// A majority of the catalog's voters, but at most the store of `member` and those that the
-/// operator had not stopped or drained before it.
-size_t compute_required_store_count(const LocalMemberState& member) {
-  const size_t active_peer_count =
-      std::ranges::count_if(member.member_list.members, [&](const CatalogMember& peer) {
-        const auto record = member.records.find(peer.store_id);
-        return record != member.records.end() && !record->second.is_inactive;
-      });
-  return 1 + std::min(member.member_list.count_voters() / 2, active_peer_count);
+GroupContext make_group_context(Node& node) {
+  auto& catalog = node.get_component<CatalogComponent>();
+  // A client has no status, and no cluster id, until its first catalog host has answered.
+  const auto is_quorum_lost = [&catalog] {
+    return catalog.get_cluster_id() != 0 && !catalog.get_status().has_quorum;
+  };
+  return {node.get_endpoint(),   node.get_membership(),        node.get_requests(),
+          catalog.get_catalog(), get_router_id(node.get_id()), is_quorum_lost};
 }
 
 }  // namespace
 
 GroupComponent::GroupComponent(Node& node)
-    : groups_(node.get_endpoint(), node.get_membership(), node.get_requests(),
-              node.get_component<SignalComponent>().get_signal_service()) {
-  const std::string& state_directory = node.get_options().state_directory;
-  if (state_directory.empty()) return;
-  const StoreDirectory directory(state_directory);
-  client_file_.emplace(node, groups_, directory.get_group_clients_path());
-  groups_.get_restart_quorum().require_stores(
-      compute_required_store_count(directory.read_optional_member()),
-      [&node] { return node.get_component<CatalogComponent>().get_status().has_quorum; });
+    : groups_(make_group_context(node),
+              node.get_component<SignalComponent>().get_signal_service().get_resolver()) {
+  node.get_component<CatalogComponent>().add_cluster_id_listener(
+      [this] { groups_.get_registration().schedule_verification(); });
 }
 
-void GroupComponent::join_group(const std::string& name, GlobalId pid,
-                                ProcessGroups::JoinCallback on_done) {
-  if (const LockedProcess process = get_runtime().processes.find_process(make_pid(pid))) {
-    const auto [entry, is_first] = memberships_.try_emplace(pid);
-    if (is_first) {
-      process->get_extension().exit_handlers.emplace_back([this, pid] { leave_all_groups(pid); });
-    }
-    const size_t byte_count = estimate_membership_bytes(name);
-    if (entry->second.try_emplace(name, process->get_account(), byte_count).second)
-      membership_bytes_ += byte_count;
-  } else {
-    return;  // It exited on arrival.
-  }
-  groups_.add_member(name, pid, std::move(on_done));
+bool GroupComponent::add_charge(const std::string& name, GlobalId pid) {
+  const LockedProcess process = get_runtime().processes.find_process(make_pid(pid));
+  if (!process) return false;
+  const auto [entry, is_first] = memberships_.try_emplace(pid);
+  if (is_first)
+    process->get_extension().exit_handlers.emplace_back([this, pid] { leave_all_groups(pid); });
+  const size_t byte_count = estimate_membership_bytes(name);
+  if (!entry->second.try_emplace(name, process->get_account(), byte_count).second) return false;
+  membership_bytes_ += byte_count;
+  return true;
 }
 
-void GroupComponent::leave_group(const std::string& name, GlobalId pid,
-                                 std::function<void()> on_done) {
+bool GroupComponent::has_charge(const std::string& name, GlobalId pid) const {
   const auto entry = memberships_.find(pid);
-  if (entry == memberships_.end() || entry->second.erase(name) == 0) return on_done();
-  membership_bytes_ -= estimate_membership_bytes(name);
-  groups_.remove_member(name, pid, std::move(on_done));
+  return entry != memberships_.end() && entry->second.contains(name);
 }
 
-void GroupComponent::list_members(const std::string& name, bool needs_restart_quorum,
+void GroupComponent::join_group(const std::string& name, GlobalId pid, CompletionCallback on_done) {
+  const bool is_new = add_charge(name, pid);
+  const GroupId group = compute_group_id(name);
+  groups_.get_registration().reserve_groups(
+      {group}, [=, this, on_done = std::move(on_done)](const ReservationResult& result) {
+        if (const auto* failure = std::get_if<Failure>(&result)) {
+          if (is_new) leave_group(name, pid);
+          return on_done(*failure);
+        }
+        if (has_charge(name, pid)) groups_.get_local_members().add_member(group, pid);
+        on_done(std::nullopt);
+      });
+}
+
+void GroupComponent::leave_group(const std::string& name, GlobalId pid) {
+  const auto entry = memberships_.find(pid);
+  if (entry == memberships_.end() || entry->second.erase(name) == 0) return;
+  membership_bytes_ -= estimate_membership_bytes(name);
+  groups_.get_local_members().remove_member(compute_group_id(name), pid);
+}
+
+void GroupComponent::list_members(const std::string& name, LookupScope scope,
                                   MembersCallback on_done) {
-  const LookupKey key(name, needs_restart_quorum);
+  const LookupKey key(compute_group_id(name), scope);
   lookup_queues_[key].callbacks.push_back(std::move(on_done));
   start_lookup(key);
 }
@@ -83,17 +93,17 @@ void GroupComponent::start_lookup(const LookupKey& key) {
     return;
   }
   ++queue.lookup_count;
-  groups_.list_members(
-      key.first,
-      [this, key, callbacks = std::exchange(queue.callbacks, {})](const auto& members) {
-        const MemberList list =
-            members ? std::make_shared<MemberList::element_type>(members->begin(), members->end())
-                    : nullptr;
-        for (const MembersCallback& callback : callbacks) callback(list);
-        --lookup_queues_[key].lookup_count;
-        start_lookup(key);
-      },
-      key.second);
+  auto finish_calls = [this, key, callbacks = std::exchange(queue.callbacks, {})](
+                          const LookupResult& result, const std::vector<NodeId>& /*hosts*/) {
+    const auto* members = std::get_if<std::vector<GlobalId>>(&result);
+    const MembersResult shared_result =
+        members != nullptr ? MembersResult(std::make_shared<std::vector<GlobalId>>(*members))
+                           : std::get<Failure>(result);
+    for (const MembersCallback& callback : callbacks) callback(shared_result);
+    --lookup_queues_[key].lookup_count;
+    start_lookup(key);
+  };
+  groups_.list_members(key.first, key.second, std::move(finish_calls));
 }
 
 void GroupComponent::leave_all_groups(GlobalId pid) {
@@ -106,7 +116,7 @@ void GroupComponent::leave_all_groups(GlobalId pid) {
       memberships_.erase(pid);
       return;
     }
-    leave_group(std::string(charges.begin()->first), pid, nullptr);
+    leave_group(std::string(charges.begin()->first), pid);
   }
 }
 
@@ -117,9 +127,27 @@ void GroupComponent::write_groups(ByteWriter& writer, GlobalId pid) const {
   for (const auto& [name, charge] : entry->second) writer.write_bytes(name);
 }
 
-void GroupComponent::restore_groups(ByteReader& reader, GlobalId pid) {
-  for (size_t count = reader.read_count(); count > 0; --count) {
-    join_group(std::string(reader.read_bytes()), pid, nullptr);
+std::vector<std::string> GroupComponent::read_groups(ByteReader& reader) {
+  std::vector<std::string> names;
+  for (size_t count = reader.read_count(); count > 0; --count)
+    names.emplace_back(reader.read_bytes());
+  return names;
+}
+
+void GroupComponent::reserve_groups(const std::vector<std::string>& names,
+                                    std::function<void(GroupReservation)> on_done) {
+  std::vector<GroupId> groups;
+  std::ranges::transform(names, std::back_inserter(groups), compute_group_id);
+  groups_.get_registration().reserve_groups(
+      groups, [on_done = std::move(on_done)](const ReservationResult& result) {
+        const auto* reservation = std::get_if<GroupReservation>(&result);
+        on_done(reservation != nullptr ? *reservation : nullptr);
+      });
+}
+
+void GroupComponent::restore_groups(const std::vector<std::string>& names, GlobalId pid) {
+  for (const std::string& name : names) {
+    if (add_charge(name, pid)) groups_.get_local_members().add_member(compute_group_id(name), pid);
   }
 }
 
@@ -128,8 +156,18 @@ void GroupComponent::record_departure(const Location& location) {
   if (entry.empty()) return;
   for (const auto& [name, charge] : entry.mapped()) {
     membership_bytes_ -= estimate_membership_bytes(name);
-    groups_.record_departure(name, location);
+    groups_.get_local_members().record_departure(compute_group_id(name), location);
   }
+}
+
+void GroupComponent::delete_records() {
+  if (get_node().get_options().catalog_host == get_node().get_id()) return;  // They end with it.
+  HostRegistration& registration = groups_.get_registration();
+  {
+    const NodeLock lock;
+    registration.close();
+  }
+  wait_until([&] { return !registration.has_pending_deletions(); }, kRecordDeletionTimeout);
 }
 
 }  // namespace alate

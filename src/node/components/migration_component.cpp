@@ -72,10 +72,10 @@ void MigrationComponent::pause_process(GlobalId pid) {
 void MigrationComponent::snapshot_process(GlobalId pid) {
   Bytes registrations;
   ByteWriter writer(registrations);
+  groups_.write_groups(writer, pid);
   writer.write_bytes(names_.encode_names(pid));
   get_node().get_component<ProxyComponent>().get_console_relay().write_backlog_positions(writer,
                                                                                          pid);
-  groups_.write_groups(writer, pid);
   const bool is_draining = get_node().get_membership().get_self().is_draining;
   alate::snapshot_process(
       make_pid(pid), [this, pid, registrations, is_draining](const ProcessSnapshot& snapshot) {
@@ -155,9 +155,17 @@ std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot
   return std::make_shared<MemoryCharge>(owner->get_account(), private_bytes);
 }
 
+void MigrationComponent::reserve_groups(const Payload& snapshot,
+                                        std::function<void(std::shared_ptr<void>)> on_done) {
+  const SnapshotReader reader(snapshot);
+  ByteReader registrations(reader.get_registrations());
+  groups_.reserve_groups(GroupComponent::read_groups(registrations), std::move(on_done));
+}
+
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   const SnapshotReader reader(snapshot);
   ByteReader registrations(reader.get_registrations());
+  const std::vector<std::string> group_names = GroupComponent::read_groups(registrations);
   const ByteView names = registrations.read_bytes();
   OwnerId owner_id = reader.get_owner();
   if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);
@@ -171,7 +179,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
   get_node().get_component<ProxyComponent>().get_console_relay().restore_backlog_positions(
       registrations, pid);
-  groups_.restore_groups(registrations, pid);
+  groups_.restore_groups(group_names, pid);
   names_.restore_names(names, pid);
 }
 

@@ -26,6 +26,8 @@ class MigrationComponent final : private MigrationHost {
   void resume_process(GlobalId pid) override;
   void remove_process(GlobalId pid, Route route) override;
   std::shared_ptr<void> reserve_memory(const Payload& snapshot) override;
+  void reserve_groups(const Payload& snapshot,
+                      std::function<void(std::shared_ptr<void>)> on_done) override;
   void restore_process(GlobalId pid, const Payload& snapshot) override;
   void handle_departed_exit(GlobalId pid) override;
 

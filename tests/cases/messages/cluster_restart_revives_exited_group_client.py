@@ -1,4 +1,4 @@
-# An unreachable node counts for `group-members` only "until it is known to have exited". A client
+# A client that has exited fails no lookup, also after a restart of every machine. The client
 # exits while c is down, and then a and b are down together. In the control, b keeps running.
 # case: timeout=90 severity=3
 import time

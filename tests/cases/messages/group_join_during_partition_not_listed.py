@@ -1,19 +1,22 @@
-# Once `group-join!` has returned on a server that is cut off, `group-members` on the other side
-# lists the member or raises node-down.
+# A server that is cut off from the quorum refuses a join, and the other side lists no member. In
+# the control, the join succeeds and is listed.
 # case: severity=3
 import contextlib
 
-from harness import IS_CONTROL, Cluster, check_condition
+from harness import IS_CONTROL, Cluster, check_equal
 
 cluster = Cluster(has_namespaces=True)
 client = cluster.connect_client()
 observer = cluster.connect_client(host="y")
 with contextlib.nullcontext() if IS_CONTROL else cluster.partition_hosts("c", "aby"):
-    client.run_setup("""
-      (define parent (self))
-      (spawn 'c0 (lambda () (group-join! 'positions) (send parent 'joined) (recv)))
-      (recv)""")
-    output = observer.evaluate_source(
-        "(guard (raised ((node-down-error? raised) 'node-down))"
-        " (length (group-members 'positions)))")
-check_condition(output in ("1", "node-down"), "1 member or node-down", output)
+    result = client.evaluate_source("""
+      (let ((parent (self)))
+        (spawn 'c0 (lambda ()
+                     (send parent (guard (raised ((node-down-error? raised) 'node-down))
+                                    (group-join! 'positions)
+                                    'joined))
+                     (recv)))
+        (recv))""")
+    check_equal("the join", "joined" if IS_CONTROL else "node-down", result)
+    output = observer.evaluate_source("(capture-error (length (group-members 'positions)))")
+check_equal("the number of members", "1" if IS_CONTROL else "0", output)

@@ -1,7 +1,7 @@
-# `group-members` raises while "a node with members of the group is unreachable". Machine a is down
-# during the join, and restarts alone with a `--load` program. In the control, it is running then.
+# The lookup of a `--load` program waits for the quorum, and then raises for a sleeping client with
+# a member. Machine a is down during the join, and restarts first. In the control, it is running.
 # case: timeout=90 severity=1
-from harness import IS_CONTROL, Cluster, check_equal, pause_processes, write_file
+from harness import IS_CONTROL, Cluster, check_equal, pause_processes, wait_until, write_file
 
 result_path = write_file("result.txt", "")
 program_path = write_file("lookup.scm", f"""
@@ -15,5 +15,7 @@ subscriber.run_setup("(group-join! 'subscribers) (sleep 2)")
 with pause_processes([subscriber.process.pid]):
     cluster.stop_machines("abc" if IS_CONTROL else "bc")
     cluster.start_machines("a", options=[f"--load={program_path}"])
-    with open(result_path) as result_file:
-        check_equal("the lookup", "node-down", result_file.read())
+    check_equal("the lookup without a quorum", "", result_path.read_text())
+    cluster.start_machines("bc")
+    wait_until(lambda: result_path.read_text() != "", 20)
+    check_equal("the lookup", "node-down", result_path.read_text())

@@ -1,4 +1,4 @@
-# `group-members` raises while "a node with members of the group is unreachable". The only machine
+# `group-members` raises while a sleeping client with a member is unreachable. The only machine
 # loses power after the join. The control first syncs its files.
 # case: timeout=90 severity=1
 from fault_disk import FaultDisk

@@ -1,4 +1,4 @@
-# An unreachable node counts for `group-members` only "until it is known to have exited". A client
+# A client that has exited fails no lookup on a machine that has missed the exit. The client
 # exits while a and b are running. Machine c, which is down then, returns after a rolling restart of
 # a and b. In the control, a and b are not restarted.
 # case: timeout=90 severity=3

@@ -1,5 +1,5 @@
-# A machine saves which clients have group members. If such a client exits while that machine is
-# down, lookups must not need it after the restart. The control keeps the machine running.
+# If a client with group members exits while a machine is down, lookups must not need that client
+# after the restart. The control keeps the machine running.
 # case: severity=3
 from harness import IS_CONTROL, Cluster, check_equal
 

@@ -1,5 +1,5 @@
 # `group-members` raises while "a node with members of the group is unreachable". Machine a is down
-# during the joins, so only b and c save the client. Both restart, after a, with their disks intact.
+# during the joins, so only b and c record the client. Both restart after a, with their disks.
 # In the control, a is running during the joins.
 # case: timeout=90 severity=1
 import time

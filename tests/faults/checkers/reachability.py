@@ -69,10 +69,6 @@ def find_quorum_faults(history, faults, node):
                   if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)], node)]
 
 
-def count_unreachable_machines(history, faults, node):
-    return sum(are_all_unreachable(faults, node, nodes) for nodes in history.machines.values())
-
-
 def find_member_nodes(history, lookup):
     """Returns the nodes of the processes that had joined the group of `lookup` by its end."""
     group_round = history.get_round(lookup.actor)
@@ -84,23 +80,16 @@ def find_member_nodes(history, lookup):
 
 
 def find_group_faults(history, operation, faults):
-    """A join needs half of the machines. A lookup needs more, and every node with members."""
-    machine_count = len(history.machines)
-    pairs = []
+    """A join needs the catalog. A lookup needs it on the observer, and every node with members."""
     if operation.name == "group-join":
-        pairs = [(node, server) for node in find_needed_nodes(history, operation)
-                 if 2 * count_unreachable_machines(history, faults, node) > machine_count
-                 for server in history.servers]
-    elif operation.name == "group-lookup":
-        observer = operation.arguments["observer"]
-        peers = find_member_nodes(history, operation)
-        unreachable_count = sum(are_all_unreachable(faults, observer, [server])
-                                for server in history.servers)
-        if (2 * count_unreachable_machines(history, faults, observer) >= machine_count
-                or 2 * unreachable_count > len(history.servers)):
-            peers |= history.servers
-        pairs = [(observer, peer) for peer in peers]
-    return [fault for fault in faults if any(itertools.starmap(fault.separates_nodes, pairs))]
+        return find_quorum_faults(history, faults, operation.node)
+    if operation.name != "group-lookup":
+        return []
+    observer = operation.arguments["observer"]
+    hosts = find_member_nodes(history, operation)
+    return find_quorum_faults(history, faults, observer) + [
+        fault for fault in faults if fault.kind in NODE_FAULT_KINDS
+        and any(fault.separates_nodes(observer, host) for host in hosts)]
 
 
 def find_blocking_faults(history, operation, ignored_faults=()):
@@ -109,6 +98,7 @@ def find_blocking_faults(history, operation, ignored_faults=()):
               if fault not in ignored_faults]
     if operation.name in CATALOG_OPERATIONS:
         return find_quorum_faults(history, faults, operation.node)
+    group_faults = find_group_faults(history, operation, faults)
     faults = [fault for fault in faults if fault.kind in NODE_FAULT_KINDS]
     if operation.name in ("map", "sum", "async", "nodes", "dataset-map"):
         holders = operation.name == "dataset-map" and operation.arguments.get("holders")
@@ -117,5 +107,5 @@ def find_blocking_faults(history, operation, ignored_faults=()):
     nodes = find_needed_nodes(history, operation)
     if operation.name == "effect-map":  # Any server can take part.
         nodes |= history.servers
-    group_faults = find_group_faults(history, operation, faults)
-    return [fault for fault in faults if separates_any_pair(fault, nodes) or fault in group_faults]
+    return group_faults + [fault for fault in faults
+                           if separates_any_pair(fault, nodes) and fault not in group_faults]

@@ -146,16 +146,19 @@
                                 (record-operation! actor 'nodes (list 'expected servers) nodes)
                                 (watch-node actor)))))
 
-;; The result of the lookup says whether another node saw the change once it had returned.
+;; The result of the lookup says whether another node saw the change once it had returned. A
+;; refused join must have no effect.
 (define (change-group-membership! actor group joins?)
   (let ((pid (self))
         (observer (draw-element actor servers)))
-    (when (record-operation! actor (if joins? 'group-join 'group-leave) '()
-                             (lambda () (if joins? (group-join! group) (group-leave! group)) #t))
-      (record-operation! actor 'group-lookup (list 'joins joins? 'observer observer)
-                         (lambda ()
-                           (let ((task (async observer (lambda () (group-members group)))))
-                             (eq? joins? (pair? (memv pid (await task))))))))))
+    (define has-changed?
+      (record-operation! actor (if joins? 'group-join 'group-leave) '()
+                         (lambda () (if joins? (group-join! group) (group-leave! group)) #t)))
+    (define is-member? (and joins? has-changed? #t))
+    (record-operation! actor 'group-lookup (list 'joins is-member? 'observer observer)
+                       (lambda ()
+                         (let ((task (async observer (lambda () (group-members group)))))
+                           (eq? is-member? (pair? (memv pid (await task)))))))))
 
 (define (run-group-round round)
   (let ((group (list run-id (actor-name round)))

@@ -15,11 +15,10 @@ TEST_F(Exemption, FailureOfTheCatalogDeniesNoServer) {
   outages.sample_nodes();
   for (size_t count = 0; count <= 4; ++count) {
     if (count > 0) outages.record_link_outage(first_client_, get_server(count - 1), 1s);
-    EXPECT_EQ(outages.is_denied_half_of_cluster(first_client_, start), count >= 2);
     EXPECT_EQ(outages.is_denied_all_servers(first_client_, start), count == 4);
   }
-  EXPECT_FALSE(outages.is_denied_half_of_cluster(second_client_, start));
-  EXPECT_FALSE(outages.is_denied_half_of_cluster(first_client_, start + 7s));
+  EXPECT_FALSE(outages.is_denied_all_servers(second_client_, start));
+  EXPECT_FALSE(outages.is_denied_all_servers(first_client_, start + 7s));
 }
 
 TEST_F(Exemption, OnlyAClientWithoutContactWithTheHomeMayLoseACell) {

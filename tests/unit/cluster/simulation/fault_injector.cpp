@@ -175,7 +175,6 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
     case Fault::kCatalogOutage:
       return storage.quorum.start_outage(duration);
     case Fault::kPowerLoss:
-      has_lost_all_servers_ = true;
       return lose_power("", duration);
     case Fault::kDamagedDisk:
       return damage_drive(node, duration);

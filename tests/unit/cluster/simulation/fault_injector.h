@@ -30,9 +30,6 @@ class FaultInjector {
   bool has_overlapping_faults() const { return profile_ == FaultProfile::kMixed; }
   /// Whether `node` has been cut off from some other node, or has stopped.
   bool is_affected(NodeId node) const;
-  bool exceeds_one_failure() const { return exceeds_one_failure_; }
-  /// Whether every machine has lost power at once.
-  bool has_lost_all_servers() const { return has_lost_all_servers_; }
   /// Whether the faults since `start` may have denied `node` the catalog, or a majority of the
   /// servers or of some replicas.
   bool may_lack_majority(NodeId node, Instant start) const {
@@ -68,7 +65,6 @@ class FaultInjector {
   size_t initial_node_count_ = network_.get_nodes().size();
   size_t crash_count_ = 0;
   bool exceeds_one_failure_ = false;
-  bool has_lost_all_servers_ = false;
   bool has_damaged_drive_ = false;
 };
 

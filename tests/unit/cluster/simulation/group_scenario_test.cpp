@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "cluster/catalog/store_registry.h"
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -8,11 +7,14 @@ namespace {
 using namespace std::chrono_literals;
 using Members = std::set<GlobalId>;
 
-constexpr char kGroupName[] = "workers";
+/// The latest time after its last contact at which a client's records are deleted.
+constexpr Duration kClientExpiryTimeout = kAbandonmentTimeout + 35s;
 
 class GroupScenario : public ScriptedScenario {
  protected:
-  using ScriptedScenario::ScriptedScenario;
+  explicit GroupScenario(size_t machine_count = 0) : ScriptedScenario(machine_count) {
+    quorum_.max_delay = std::chrono::microseconds(20);
+  }
 
   /// Cuts `side` off from every other node.
   void partition_nodes(const std::set<NodeId>& side) {
@@ -22,17 +24,13 @@ class GroupScenario : public ScriptedScenario {
     }
   }
 
-  /// Replaces every server while `second_client_` is paused. Each restores `saved_clients`, if any.
-  void restart_servers(const Bytes& saved_clients, Duration age) {
+  /// Replaces every server while `second_client_` is paused.
+  void restart_servers() {
     network_.pause_node(get_node(second_client_).get_node());
     for (size_t index = 0; index < 4; ++index)
       network_.crash_node(get_node(get_server(index)).get_node());
-    for (size_t index = 0; index < 4; ++index) {
+    for (size_t index = 0; index < 4; ++index)
       simulation_.restart_node(get_node(get_server(index)).get_node());
-      if (saved_clients.empty()) continue;
-      simulation_.get_nodes().back()->get_groups().get_exchange().restore_clients(saved_clients,
-                                                                                  age);
-    }
     network_.run_for(5s);
   }
 
@@ -46,69 +44,56 @@ class GroupScenario : public ScriptedScenario {
     return simulation_.get_nodes().back()->get_node().get_id();
   }
 
-  /// Returns whether the change was confirmed.
-  bool try_set_membership(GlobalId pid, bool is_member) {
+  bool try_join_group(GlobalId pid) {
     std::optional<bool> result;
     simulation_.run_process(pid, [&](ModelNode& node, ModelProcess& process) {
-      node.set_membership(process, kGroupName, is_member,
-                          [&](bool is_confirmed) { result = is_confirmed; });
+      node.join_group(process, [&](bool is_member) { result = is_member; });
     });
     EXPECT_TRUE(network_.run_until([&] { return result.has_value(); }));
     return result.value_or(false);
   }
-
-  void set_membership(GlobalId pid, bool is_member) {
-    EXPECT_TRUE(try_set_membership(pid, is_member));
+  void join_group(GlobalId pid) { EXPECT_TRUE(try_join_group(pid)); }
+  void leave_group(GlobalId pid) {
+    EXPECT_TRUE(simulation_.run_process(pid, &ModelNode::leave_group));
   }
 
   GlobalId create_member(NodeId node) {
     const GlobalId pid = create_process(node);
-    set_membership(pid, true);
+    join_group(pid);
     return pid;
   }
 
-  std::optional<Members> list_members(NodeId caller) {
-    std::optional<Members> members;
-    bool is_done = false;
-    network_.run_on_node(get_node(caller).get_node(), [&] {
-      get_node(caller).get_groups().list_members(kGroupName, [&](const auto& result) {
-        members = result;
-        is_done = true;
-      });
-    });
-    EXPECT_TRUE(network_.run_until([&] { return is_done; }));
-    return members;
+  /// Returns once the destination has sent *prepared*, which waits for the catalog.
+  void prepare_member_migration(GlobalId pid, NodeId destination) {
+    prepare_migration(pid, destination);
+    const std::string prefix = make_index_prefix(destination);
+    EXPECT_TRUE(network_.run_until([&] { return count_keys(prefix) == 1; }));
+    network_.run_for(100us);
   }
 
-  /// Makes the registrar subscribe to every node.
+  void start_lookup(NodeId caller, LookupScope scope = LookupScope::kAll) {
+    result_.reset();
+    network_.run_on_node(get_node(caller).get_node(), [&] {
+      get_node(caller).list_members(scope,
+                                    [this](const LookupResult& result) { result_ = result; });
+    });
+  }
+  /// Returns nothing if the lookup fails.
+  std::optional<Members> finish_lookup() {
+    EXPECT_TRUE(network_.run_until([this] { return result_.has_value(); }));
+    const auto* members = result_ ? std::get_if<std::vector<GlobalId>>(&*result_) : nullptr;
+    if (members == nullptr) return std::nullopt;
+    return Members(members->begin(), members->end());
+  }
+  std::optional<Members> list_members(NodeId caller, LookupScope scope = LookupScope::kAll) {
+    start_lookup(caller, scope);
+    return finish_lookup();
+  }
+
+  /// Gives `first_client_` the current hosts as its hint, and lets every record settle.
   void fill_cache() {
     list_members(first_client_);
     network_.run_for(5s);
-  }
-
-  /// Returns once `client` and the servers consider each other down.
-  void partition_from_servers(NodeId client) {
-    for (size_t index = 0; index < simulation_.get_server_count(); ++index) {
-      network_.partition_pair(client, get_server(index));
-    }
-    EXPECT_EQ(list_members(client), std::nullopt);
-    network_.run_for(5s);
-  }
-
-  /// The leave must wait for the rest of stall_links_to_servers(), but for no failure timeout.
-  void leave_after_stalled_departure(GlobalId pid) {
-    const Instant start = network_.get_now();
-    set_membership(pid, false);
-    EXPECT_GT(network_.get_now() - start, 50ms);
-    EXPECT_LT(network_.get_now() - start, 1s);
-  }
-
-  /// Until then, a server cannot tell whether a member on an unreachable client has left.
-  void expect_no_members_after_heal() {
-    EXPECT_EQ(list_members(get_server(0)), std::nullopt);
-    network_.heal_partitions();
-    network_.run_for(5s);
-    EXPECT_EQ(list_members(get_server(0)), Members());
   }
 
   void stall_links_to_servers(NodeId source) {
@@ -116,20 +101,26 @@ class GroupScenario : public ScriptedScenario {
       network_.stall_link(source, get_server(index), 200ms);
     }
   }
+
+  size_t count_keys(const std::string& prefix) {
+    return catalog_.list_entries({prefix}).entries.size();
+  }
+
+  SimulatedQuorum& quorum_ = world_.storage.quorum;
+  CatalogState& catalog_ = quorum_.get_state();
+  std::optional<LookupResult> result_;
 };
 
-TEST_F(GroupScenario, JoinOnANewServerReturnsOnceEveryServerKnowsIt) {
+TEST_F(GroupScenario, JoinOnANewServerIsListedBeforeGossipArrives) {
   for (size_t index = 0; index < 4; ++index) stall_links_to_servers(get_server(index));
   simulation_.add_server();
   SimulatedNode& server = simulation_.get_nodes().back()->get_node();
   ASSERT_TRUE(network_.run_until([&] { return server.membership.get_servers().size() == 5; }));
   const GlobalId member = create_member(server.get_id());
-  for (size_t index = 0; index < 4; ++index)
-    EXPECT_NE(get_node(get_server(index)).get_node().membership.find_member(member.node), nullptr);
   EXPECT_EQ(list_members(get_server(3)), Members{member});
 }
 
-TEST_F(GroupScenario, JoinDuringAPauseIsRepeatedOncePerServer) {
+TEST_F(GroupScenario, JoinDuringAPauseSucceedsWithFewFrames) {
   for (int count = 0; count < 12; ++count) simulation_.add_server();
   network_.run_for(5s);
   SimulatedNode& client = get_node(first_client_).get_node();
@@ -139,9 +130,9 @@ TEST_F(GroupScenario, JoinDuringAPauseIsRepeatedOncePerServer) {
   network_.pause_node(client);
   network_.run_for(5s);
   bool is_done = false;
-  get_node(first_client_)
-      .set_membership(get_process(member), kGroupName, true,
-                      [&](bool is_confirmed) { is_done = is_confirmed; });
+  get_node(first_client_).join_group(get_process(member), [&](bool is_member) {
+    is_done = is_member;
+  });
   const uint64_t byte_count = client.endpoint.get_counters().sent_byte_count;
   network_.resume_node(client);
   ASSERT_TRUE(network_.run_until([&] { return is_done; }));
@@ -150,7 +141,7 @@ TEST_F(GroupScenario, JoinDuringAPauseIsRepeatedOncePerServer) {
 }
 
 TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
-  set_membership(create_member(get_server(0)), false);  // It has announced itself while listed.
+  leave_group(create_member(get_server(0)));
   SimulatedNode& server = get_node(get_server(0)).get_node();
   network_.run_on_node(server, [&] {
     server.membership.set_draining(true);
@@ -161,7 +152,7 @@ TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
   EXPECT_EQ(list_members(get_server(3)), Members{member});
 }
 
-TEST_F(GroupScenario, DrainWaitsUntilTheRegistrarHasTheArrival) {
+TEST_F(GroupScenario, MemberOfADrainedAndStoppedServerIsListed) {
   const GlobalId member = create_member(get_server(0));
   fill_cache();
   for (const size_t index : {1, 2, 3})
@@ -173,7 +164,7 @@ TEST_F(GroupScenario, DrainWaitsUntilTheRegistrarHasTheArrival) {
   EXPECT_EQ(list_members(first_client_), Members{member});
 }
 
-TEST_F(GroupScenario, LookupRestartsIfASourceExitsWhileItsCachedRecordsAreInTransit) {
+TEST_F(GroupScenario, MemberIsListedAfterTheExitOfItsFormerHost) {
   const GlobalId member = create_member(second_client_);
   fill_cache();
   stall_links_to_servers(get_server(0));
@@ -196,16 +187,37 @@ TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
-TEST_F(GroupScenario, SilentNodeWithMembersFailsLookupsUntilItIsAbandoned) {
+TEST_F(GroupScenario, SilentClientFailsLookupsForFiveMinutes) {
   const Members expected{create_member(get_server(0))};
-  for (const NodeId node : {get_server(2), second_client_}) {
-    create_member(node);
-    fill_cache();
-    network_.crash_node(get_node(node).get_node());
+  create_member(second_client_);
+  fill_cache();
+  network_.crash_node(get_node(second_client_).get_node());
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  EXPECT_EQ(list_members(first_client_, LookupScope::kReachable), expected);
+  network_.run_for(kAbandonmentTimeout - 10s);
+  EXPECT_EQ(list_members(get_server(0)), std::nullopt);
+  network_.run_for(kClientExpiryTimeout - kAbandonmentTimeout);
+  EXPECT_EQ(list_members(first_client_), expected);
+  EXPECT_EQ(count_keys("group"), 3);
+}
+
+TEST_F(GroupScenario, SilentServerFailsLookupsUntilItRestartsOrIsDecommissioned) {
+  const Members expected{create_member(get_server(0))};
+  for (const size_t index : {2, 3}) {
+    SimulatedNode& server = get_node(get_server(index)).get_node();
+    create_member(server.get_id());
+    network_.crash_node(server);
     EXPECT_EQ(list_members(first_client_), std::nullopt);
-    network_.run_for(10s);
+    network_.run_for(2 * kAbandonmentTimeout);
     EXPECT_EQ(list_members(get_server(0)), std::nullopt);
-    network_.run_for(kAbandonmentTimeout);
+    EXPECT_EQ(list_members(get_server(1), LookupScope::kReachable), expected);
+    if (index == 2) {
+      simulation_.restart_node(server);
+    } else {
+      const StoreId store = server.membership.get_self().store_id;
+      catalog_.commit_transaction({.writes = {{make_store_key(kDecommissionedPrefix, store), ""}}});
+    }
+    network_.run_for(2s);
     EXPECT_EQ(list_members(first_client_), expected);
   }
 }
@@ -213,7 +225,7 @@ TEST_F(GroupScenario, SilentNodeWithMembersFailsLookupsUntilItIsAbandoned) {
 TEST_F(GroupScenario, SilentNodeWithoutMembersFailsNoLookup) {
   const Members expected{create_member(get_server(0))};
   for (const NodeId node : {get_server(2), second_client_}) {
-    set_membership(create_member(node), false);
+    leave_group(create_member(node));
     fill_cache();
     network_.crash_node(get_node(node).get_node());
     EXPECT_EQ(list_members(first_client_), expected);
@@ -232,26 +244,23 @@ TEST_F(GroupScenario, IsolationOfAnyServerWithMembersFailsLookups) {
   }
 }
 
-TEST_F(GroupScenario, CachedLookupTakesASecondRoundTripOnlyForMembers) {
-  fill_cache();
-  Instant start = network_.get_now();
-  EXPECT_EQ(list_members(first_client_), Members());
-  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
-  Members expected{create_member(first_client_)};
-  fill_cache();
-  start = network_.get_now();
-  EXPECT_EQ(list_members(first_client_), expected);
-  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
-  for (const NodeId node : {get_server(0), get_server(1), second_client_})
-    expected.insert(create_member(node));
-  fill_cache();
-  start = network_.get_now();
-  EXPECT_EQ(list_members(first_client_), expected);
-  EXPECT_LT(network_.get_now() - start, 4.25 * network_.conditions.max_delay);
+TEST_F(GroupScenario, RepeatedLookupTakesOneReadAndTwoRoundTrips) {
+  const SimulatedCatalog& catalog = get_node(first_client_).get_tasks().catalog;
+  Members expected;
+  for (const NodeId node : {kNoNode, first_client_, get_server(0), get_server(1), second_client_}) {
+    if (node != kNoNode) expected.insert(create_member(node));
+    list_members(first_client_);
+    const uint64_t request_count = catalog.get_request_count();
+    const Instant start = network_.get_now();
+    EXPECT_EQ(list_members(first_client_), expected);
+    EXPECT_EQ(catalog.get_request_count() - request_count, 1);
+    EXPECT_LT(network_.get_now() - start,
+              4.25 * network_.conditions.max_delay + 2 * quorum_.max_delay + 1ms);
+  }
 }
 
 TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
-  set_membership(create_member(second_client_), false);  // A node with members is asked directly.
+  leave_group(create_member(second_client_));
   fill_cache();
   stall_links_to_servers(second_client_);
   Members expected{create_member(second_client_)};
@@ -261,22 +270,30 @@ TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
-TEST_F(GroupScenario, JoinInAnAnnouncedBucketWaitsForTheCaches) {
-  const std::string other_group = std::string(1, '\0') + kGroupName;
-  ASSERT_EQ(compute_group_bucket(other_group), compute_group_bucket(kGroupName));
-  simulation_.run_process(create_process(second_client_),
-                          [&](ModelNode& node, ModelProcess& process) {
-                            node.set_membership(process, other_group, true, [](bool) {});
-                          });
+TEST_F(GroupScenario, LookupFindsAHostThatAppearsAfterItsFirstRead) {
+  const GlobalId pid = create_member(get_server(0));
+  network_.stall_link(first_client_, get_server(0), 300ms);
+  start_lookup(first_client_);
+  network_.run_for(10ms);
+  migrate_process(pid, get_server(1));
+  EXPECT_EQ(finish_lookup(), Members{pid});
+}
+
+TEST_F(GroupScenario, MemberThatMovesBetweenTheRepliesIsListed) {
+  const GlobalId pid = create_member(get_server(0));
+  const Members expected{pid, create_member(get_server(1))};
   fill_cache();
-  stall_links_to_servers(second_client_);
-  const Members expected{create_member(second_client_)};
-  EXPECT_EQ(list_members(first_client_), expected);
+  start_lookup(first_client_);
+  network_.run_for(1ms);  // The first requests have left, and the second have not.
+  network_.stall_link(first_client_, get_server(0), 300ms);
+  network_.run_for(50ms);
+  migrate_process(pid, get_server(1));
+  EXPECT_EQ(finish_lookup(), expected);
 }
 
 TEST_F(GroupScenario, MemberIsListedBeforeTheCommitArrives) {
   const GlobalId pid = create_member(get_server(0));
-  prepare_migration(pid, get_server(1));
+  prepare_member_migration(pid, get_server(1));
   network_.stall_link(get_server(0), get_server(1), 200ms);
   network_.run_for(10ms);
   EXPECT_EQ(list_members(first_client_), Members{pid});
@@ -284,7 +301,7 @@ TEST_F(GroupScenario, MemberIsListedBeforeTheCommitArrives) {
 
 TEST_F(GroupScenario, MemberThatHasMigratedToAnUnreachableClientFailsLookups) {
   const GlobalId pid = create_member(get_server(0));
-  prepare_migration(pid, second_client_);
+  prepare_member_migration(pid, second_client_);
   network_.pause_node(get_node(second_client_).get_node());
   network_.run_for(10ms);
   EXPECT_EQ(list_members(get_server(1)), std::nullopt);
@@ -305,7 +322,7 @@ TEST_F(GroupScenario, MemberThatHasMigratedToAnExitedClientFailsNoLookup) {
 TEST_F(GroupScenario, ServerThatMissedALeaveFailsNoLookup) {
   const GlobalId pid = create_member(get_server(3));
   network_.partition_pair(get_server(2), get_server(3));
-  set_membership(pid, false);
+  leave_group(pid);
   network_.run_for(10s);
   network_.isolate_node(get_server(3));
   network_.run_for(10s);
@@ -314,27 +331,25 @@ TEST_F(GroupScenario, ServerThatMissedALeaveFailsNoLookup) {
   network_.heal_partitions();
 }
 
-// An expected failure: an imported entry has no version.
 TEST_F(GroupScenario, NewServerThatMissedALeaveFailsNoLookup) {
   const GlobalId pid = create_member(get_server(3));
   simulation_.add_server();
   network_.partition_pair(simulation_.get_nodes().back()->get_node().get_id(), get_server(3));
   network_.run_for(10s);
-  set_membership(pid, false);
+  leave_group(pid);
   network_.run_for(1s);
   network_.isolate_node(get_server(3));
   network_.run_for(10s);
-  const std::optional<Members> members = list_members(get_server(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(members, Members()), "nullopt");
+  EXPECT_EQ(list_members(get_server(0)), Members());
   network_.heal_partitions();
 }
 
 TEST_F(GroupScenario, ServerThatMissedASecondJoinHidesNoMember) {
   const GlobalId pid = create_member(get_server(3));
-  set_membership(pid, false);
+  leave_group(pid);
   network_.run_for(1s);
   network_.partition_pair(get_server(2), get_server(3));
-  set_membership(pid, true);
+  join_group(pid);
   network_.isolate_node(get_server(3));
   network_.run_for(10s);
   for (const NodeId caller : {get_server(0), get_server(2), first_client_})
@@ -342,34 +357,23 @@ TEST_F(GroupScenario, ServerThatMissedASecondJoinHidesNoMember) {
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, JoinKnownOnlyToTheCallerFailsItsLookup) {
-  const NodeId caller = get_server(1);  // Not the registrar.
+TEST_F(GroupScenario, JoinInAMinorityIsRefusedAndFailsNoLookup) {
   const NodeId host = get_server(3);
-  for (const NodeId node : {get_server(0), get_server(2), first_client_, second_client_}) {
-    network_.partition_pair(caller, node);
-    network_.partition_pair(host, node);
-  }
-  create_member(host);
+  partition_nodes({get_server(1), host});
+  EXPECT_FALSE(try_join_group(create_process(host)));
   network_.heal_partitions();
+  network_.run_for(10s);
   network_.isolate_node(host);
   network_.run_for(20s);
-  EXPECT_EQ(list_members(caller), std::nullopt);
+  EXPECT_EQ(list_members(get_server(1)), Members());
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, CachedRecordsDoNotCountTowardsAQuorum) {
-  const NodeId registrar = get_server(2);
-  network_.run_for(5s);
+TEST_F(GroupScenario, JoinOnAServerThatTheCallerCannotReachFailsItsLookup) {
   fill_cache();
-  network_.partition_pair(registrar, get_server(3));
+  network_.partition_pair(get_server(2), get_server(3));
   network_.partition_pair(first_client_, get_server(3));
-  // The join makes the client detect the partition.
-  set_membership(create_member(first_client_), false);
-  simulation_.run_process(create_process(get_server(3)), [](ModelNode& node, auto& process) {
-    node.set_membership(process, kGroupName, true, [](bool) {});
-  });
-  network_.run_for(50ms);
-  // Only the servers whose records the registrar has cached know of the member.
+  create_member(get_server(3));
   EXPECT_EQ(list_members(first_client_), std::nullopt);
   network_.heal_partitions();
 }
@@ -378,7 +382,7 @@ TEST_F(GroupScenario, MemberInTransitFromAnUnreachableServerFailsLookups) {
   network_.partition_pair(get_server(1), get_server(3));
   const GlobalId pid = create_member(get_server(3));
   EXPECT_EQ(list_members(get_server(1)), std::nullopt);
-  prepare_migration(pid, second_client_);
+  prepare_member_migration(pid, second_client_);
   network_.stall_link(get_server(3), second_client_, 200ms);
   network_.run_for(50ms);
   EXPECT_EQ(list_members(get_server(1)), std::nullopt);
@@ -399,21 +403,40 @@ TEST_F(GroupScenario, CrashOfAFormerHostDuringAPauseFailsNoLookup) {
   EXPECT_EQ(list_members(first_client_), Members{pid});
 }
 
-TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedInAPartition) {
-  const NodeId destination = add_server();
+TEST_F(GroupScenario, MigrationOfAMemberInAMinorityIsRefused) {
+  const NodeId server = add_server();
   network_.run_for(5s);
   const GlobalId pid = create_member(get_server(3));
-  partition_nodes({get_server(3), destination});
+  partition_nodes({get_server(3), server, second_client_});
   network_.run_for(10s);
-  migrate_process(pid, destination);
-  restart_server(get_server(3));
-  network_.isolate_node(destination);
-  network_.run_for(10s);
-  for (const NodeId caller : {get_server(0), first_client_})
-    EXPECT_EQ(list_members(caller), std::nullopt);
+  for (const NodeId destination : {server, second_client_}) {
+    migrate_process(pid, destination);
+    network_.run_for(5s);
+    EXPECT_EQ(world_.last_nodes.at(pid), get_server(3));
+    EXPECT_TRUE(get_process(pid).is_runnable());
+    EXPECT_EQ(list_members(first_client_), std::nullopt);
+  }
   network_.heal_partitions();
   network_.run_for(20s);
   EXPECT_EQ(list_members(first_client_), Members{pid});
+}
+
+TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigrated) {
+  for (const NodeId destination : {get_server(1), second_client_}) {
+    const NodeId source = add_server();
+    network_.run_for(5s);
+    const GlobalId pid = create_member(source);
+    migrate_process(pid, destination);
+    restart_server(source);
+    network_.isolate_node(destination);
+    network_.run_for(10s);
+    for (const NodeId caller : {get_server(0), first_client_})
+      EXPECT_EQ(list_members(caller), std::nullopt);
+    network_.heal_partitions();
+    network_.run_for(20s);
+    EXPECT_EQ(list_members(first_client_), Members{pid});
+    leave_group(pid);
+  }
 }
 
 TEST_F(GroupScenario, RestartOfAHostAfterAnotherFailureFailsNoLookup) {
@@ -437,83 +460,121 @@ TEST_F(GroupScenario, RestartOfAHostWhileAClientSleepsFailsNoLookup) {
   network_.resume_node(client);
 }
 
-// An expected failure: the other side does not know that the client could be a destination.
-TEST_F(GroupScenario, RestartOfAFormerHostHidesNoMemberThatMigratedToAClient) {
-  const GlobalId pid = create_member(get_server(3));
-  partition_nodes({get_server(3), second_client_});
-  network_.run_for(10s);
-  migrate_process(pid, second_client_);
-  restart_server(get_server(3));
-  network_.isolate_node(second_client_);
-  network_.run_for(10s);
-  const std::optional<Members> members = list_members(first_client_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
-  network_.heal_partitions();
-}
-
-// An expected failure: the new server gives a majority to the half that missed the join.
 TEST_F(GroupScenario, NewServerInAnEvenSplitHidesNoMember) {
   const std::set<NodeId> side{get_server(2), get_server(3)};
   partition_nodes(side);
   network_.run_for(10s);
-  create_member(get_server(3));
+  EXPECT_FALSE(try_join_group(create_process(get_server(3))));
   add_server();
   partition_nodes(side);
   network_.run_for(10s);
-  const std::optional<Members> members = list_members(first_client_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  EXPECT_FALSE(try_join_group(create_process(get_server(3))));
   network_.heal_partitions();
+  network_.run_for(10s);
+  EXPECT_EQ(list_members(first_client_), Members());
 }
 
-// An expected failure: the partition cannot be told from a power loss.
 TEST_F(GroupScenario, LongPartitionHidesNoMember) {
   create_member(get_server(3));
   network_.isolate_node(get_server(3));
   network_.run_for(kAbandonmentTimeout + 20s);
-  const std::optional<Members> members = list_members(first_client_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, RestoredClientFailsLookupsUntilItIsAbandoned) {
-  create_member(second_client_);
-  restart_servers(get_node(get_server(0)).get_groups().get_exchange().export_clients(),
-                  kAbandonmentTimeout - 30s);
+TEST_F(GroupScenario, RestartOfEveryServerHidesNoMemberOnASleepingClient) {
+  const GlobalId pid = create_member(second_client_);
+  restart_servers();
   const NodeId caller = simulation_.get_late_client().get_member().id;
   EXPECT_EQ(list_members(caller), std::nullopt);
-  network_.run_for(30s);
-  EXPECT_EQ(list_members(caller), Members());
   network_.resume_node(get_node(second_client_).get_node());
-}
-
-TEST_F(GroupScenario, MissingRestartQuorumFailsLookupsUntilTheAbandonmentTimeout) {
-  for (size_t index = 0; index < 4; ++index) {
-    RestartQuorum& quorum = get_node(get_server(index)).get_groups().get_restart_quorum();
-    quorum.require_stores(9, [] { return false; });
-  }
-  network_.run_for(kAbandonmentTimeout - 10s);
-  EXPECT_EQ(list_members(first_client_), std::nullopt);
-  EXPECT_EQ(list_members(get_server(0)), std::nullopt);
   network_.run_for(10s);
-  EXPECT_EQ(list_members(first_client_), Members());
+  EXPECT_EQ(list_members(caller), Members{pid});
 }
 
-TEST_F(GroupScenario, CatalogQuorumOverridesAnOutdatedStoreCount) {
-  for (size_t index = 0; index < 4; ++index) {
-    RestartQuorum& quorum = get_node(get_server(index)).get_groups().get_restart_quorum();
-    quorum.require_stores(9, [] { return true; });
+TEST_F(GroupScenario, ClientThatReturnsAfterFiveMinutesIsListedAgain) {
+  const GlobalId pid = create_member(second_client_);
+  network_.isolate_node(second_client_);
+  network_.run_for(kClientExpiryTimeout + 30s);  // One renewal may commit late.
+  world_.group_history.record_leave(pid);
+  EXPECT_EQ(list_members(first_client_), Members());
+  network_.heal_partitions();
+  world_.group_history.record_join(pid);
+  const Members expected{pid, create_member(second_client_)};
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, JoinOnAClientRestoresRecordsWhoseDeletionItHasNotNoticed) {
+  Members expected{create_member(second_client_)};
+  CatalogTransaction deletion{.writes = {{make_host_key(0, second_client_)}}};
+  append_group_writes(deletion, kModelGroup, second_client_, std::nullopt);
+  catalog_.commit_transaction(deletion);
+  expected.insert(create_member(second_client_));
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, OutageOfTheCatalogExpiresNoClient) {
+  const Members expected{create_member(second_client_), create_member(get_server(1))};
+  fill_cache();
+  quorum_.start_outage(2 * kAbandonmentTimeout);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  EXPECT_EQ(list_members(first_client_, LookupScope::kReachable), expected);
+  network_.run_for(2 * kAbandonmentTimeout - 20s);
+  network_.isolate_node(second_client_);
+  network_.run_for(1min);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, ConnectedClientNeverExpires) {
+  const GlobalId pid = create_member(second_client_);
+  for (int minute = 0; minute < 12; ++minute) {
+    network_.run_for(1min);
+    EXPECT_EQ(list_members(first_client_), Members{pid});
   }
-  EXPECT_EQ(list_members(first_client_), Members());
 }
 
-// An expected failure: no server has any record of the client.
-TEST_F(GroupScenario, LossOfTheSavedClientsHidesNoMember) {
-  create_member(second_client_);
-  restart_servers({}, {});
-  const std::optional<Members> members =
-      list_members(simulation_.get_late_client().get_member().id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(members, Members()), "members");
-  network_.resume_node(get_node(second_client_).get_node());
+TEST_F(GroupScenario, RecordsOfManyGroupsAreAddedAndDeletedDespiteLostRequests) {
+  std::vector<GroupId> groups;
+  for (uint64_t index = 0; index < 5 * kMaxGroupsPerTransaction; ++index)
+    groups.push_back({index, index});
+  std::vector<GroupReservation> reservations;
+  const auto reserve_groups = [&](NodeId node) {
+    bool is_done = false;
+    get_node(node).get_groups().get_registration().reserve_groups(
+        groups, [&](const ReservationResult& result) {
+          is_done = true;
+          const auto* reservation = std::get_if<GroupReservation>(&result);
+          if (reservation == nullptr) return;
+          EXPECT_EQ(count_keys(make_index_prefix(node)), groups.size());
+          reservations.push_back(*reservation);
+        });
+    EXPECT_TRUE(network_.run_until([&] { return is_done; }, 5min));
+  };
+  quorum_.failure_probability = 0.1;
+  for (int round = 0; round < 20; ++round) {
+    reserve_groups(get_server(0));
+    network_.run_for(SimulatedCatalog::kMaxCommitDelay);
+    EXPECT_TRUE(reservations.empty() || count_keys("group/") == groups.size());
+    reservations.clear();
+    network_.run_for(network_.draw_duration({}, 300ms));
+  }
+  quorum_.failure_probability = 0;
+  reserve_groups(second_client_);
+  ASSERT_EQ(reservations.size(), 1);
+  network_.stop_node(get_node(second_client_).get_node());
+  network_.run_for(15s);
+  EXPECT_EQ(count_keys("group/") + count_keys("group-index/"), 0);
+}
+
+TEST_F(GroupScenario, GroupWithMoreThanOnePageOfHostsIsListed) {
+  const Members expected{create_member(get_server(0)), create_member(second_client_)};
+  for (NodeId node = 1; node <= kMaxPageEntryCount; ++node) {
+    CatalogTransaction addition;
+    append_group_writes(addition, kModelGroup, node, "ended");
+    catalog_.commit_transaction(addition);
+  }
+  EXPECT_EQ(list_members(first_client_), expected);
 }
 
 /// Server `index` is on machine `index % 3`.
@@ -527,7 +588,7 @@ TEST_F(DividedMachineScenario, SideWithFewerServersConfirmsNoJoinAndFailsLookups
   network_.run_for(5s);
   partition_nodes({get_server(2), get_server(3)});
   network_.run_for(10s);
-  EXPECT_FALSE(try_set_membership(create_process(get_server(3)), true));
+  EXPECT_FALSE(try_join_group(create_process(get_server(3))));
   const Members expected{create_member(get_server(0))};
   EXPECT_EQ(list_members(get_server(1)), expected);
   EXPECT_EQ(list_members(get_server(2)), std::nullopt);
@@ -549,7 +610,7 @@ TEST_F(DividedMachineScenario, CrashOfAMachineWithMostServersFailsNoJoinOrLookup
 TEST_F(DividedMachineScenario, EvenSplitHidesNoMember) {
   partition_nodes({get_server(2), get_server(3)});
   network_.run_for(10s);
-  create_member(get_server(3));
+  EXPECT_FALSE(try_join_group(create_process(get_server(3))));
   EXPECT_EQ(list_members(first_client_), std::nullopt);
   network_.heal_partitions();
 }
@@ -560,27 +621,22 @@ TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   fill_cache();
   stall_links_to_servers(second_client_);
   migrate_process(pid, first_client_);
-  set_membership(pid, false);
+  leave_group(pid);
   EXPECT_EQ(list_members(first_client_).value_or(Members{pid}).count(pid), 0);
 }
 
-TEST_F(GroupScenario, LeaveOverridesAnEarlierReply) {
+TEST_F(GroupScenario, LeaveDuringALookupIsReflectedByTheNext) {
   const GlobalId pid = create_member(get_server(0));
   const Members expected{create_member(second_client_)};
   fill_cache();
   network_.stall_link(second_client_, first_client_, 500ms);
-  std::optional<Members> members;
-  network_.run_on_node(get_node(first_client_).get_node(), [&] {
-    get_node(first_client_).get_groups().list_members(kGroupName, [&](const auto& result) {
-      members = result;
-    });
-  });
+  start_lookup(first_client_);
   network_.run_for(50ms);
   migrate_process(pid, first_client_);
-  set_membership(pid, false);
-  EXPECT_EQ(members, std::nullopt);
-  network_.run_for(1s);
-  EXPECT_EQ(members, expected);
+  leave_group(pid);
+  EXPECT_FALSE(result_);
+  EXPECT_NE(finish_lookup(), std::nullopt);
+  EXPECT_EQ(list_members(first_client_), expected);
 }
 
 TEST_F(GroupScenario, NewServersKnowTheMembersOfUnreachableNodes) {
@@ -588,7 +644,6 @@ TEST_F(GroupScenario, NewServersKnowTheMembersOfUnreachableNodes) {
     const GlobalId pid = create_member(node);
     network_.isolate_node(node);
     network_.run_for(10s);
-    // Enough that one of them becomes the registrar.
     for (int count = 0; count < 16; ++count) {
       simulation_.add_server();
       network_.isolate_node(node);
@@ -598,38 +653,35 @@ TEST_F(GroupScenario, NewServersKnowTheMembersOfUnreachableNodes) {
     network_.heal_partitions();
     network_.run_for(20s);
     EXPECT_EQ(list_members(first_client_), Members{pid});
-    set_membership(pid, false);
+    leave_group(pid);
   }
 }
 
-TEST_F(GroupScenario, JoinReachesTheOtherSideThroughAPeer) {
+TEST_F(GroupScenario, JoinOnAServerThatReachesOnlyAClientIsRefused) {
   const NodeId server = get_server(3);
-  const GlobalId pid = create_process(server);
-  send_message(create_process(second_client_), pid);
-  fill_cache();
   for (const NodeId node : {get_server(0), get_server(1), get_server(2), first_client_})
     network_.partition_pair(server, node);
   network_.run_for(10s);
-  set_membership(pid, true);
-  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  EXPECT_FALSE(try_join_group(create_process(server)));
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, JoinOnAnIsolatedNodeIsNotConfirmed) {
+TEST_F(GroupScenario, JoinOnAnIsolatedNodeIsRefused) {
   for (const NodeId node : {get_server(3), second_client_}) {
     for (const Duration delay : {0s, 10s}) {
       network_.isolate_node(node);
       network_.run_for(delay);
       const GlobalId pid = create_process(node);
       const Instant start_time = network_.get_now();
-      EXPECT_FALSE(try_set_membership(pid, true));
+      EXPECT_FALSE(try_join_group(pid));
       EXPECT_LT(network_.get_now() - start_time, 5s);
-      EXPECT_FALSE(try_set_membership(pid, true));
+      EXPECT_FALSE(try_join_group(pid));
       network_.heal_partitions();
       network_.run_for(20s);
+      EXPECT_EQ(list_members(first_client_), Members());
+      join_group(pid);
       EXPECT_EQ(list_members(first_client_), Members{pid});
-      set_membership(pid, true);
-      set_membership(pid, false);
+      leave_group(pid);
       network_.run_for(1s);
     }
   }
@@ -644,28 +696,26 @@ TEST_F(GroupScenario, LookupOnAnIsolatedServerHasNoResult) {
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, EvenSplitConfirmsJoinsAndFailsLookups) {
+TEST_F(GroupScenario, EvenSplitRefusesJoinsAndLookups) {
   for (const NodeId client : {first_client_, second_client_}) network_.isolate_node(client);
   for (size_t index = 0; index < 4; ++index)
     network_.partition_pair(get_server(index / 2), get_server(2 + index % 2));
   network_.run_for(10s);
-  create_member(get_server(0));
+  EXPECT_FALSE(try_join_group(create_process(get_server(0))));
   EXPECT_EQ(list_members(get_server(3)), std::nullopt);
   network_.heal_partitions();
 }
 
-TEST_F(GroupScenario, NewServersDoNotRestartTheAbandonmentTimeout) {
-  for (const NodeId node : {second_client_, get_server(3)}) {
-    create_member(node);
-    network_.crash_node(get_node(node).get_node());
-    network_.run_for(150s);
-    // Enough that one of them becomes the registrar.
-    for (int count = 0; count < 16; ++count) simulation_.add_server();
-    network_.run_for(kAbandonmentTimeout - 165s);
-    EXPECT_EQ(list_members(first_client_), std::nullopt);
-    network_.run_for(30s);
-    EXPECT_EQ(list_members(first_client_), Members());
-  }
+TEST_F(GroupScenario, NewServersAndARestartDoNotDelayTheExpiryOfAClient) {
+  create_member(second_client_);
+  network_.crash_node(get_node(second_client_).get_node());
+  network_.run_for(150s);
+  for (int count = 0; count < 16; ++count) simulation_.add_server();
+  restart_server(get_server(0));
+  network_.run_for(kAbandonmentTimeout - 165s);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.run_for(kClientExpiryTimeout - kAbandonmentTimeout + 15s);
+  EXPECT_EQ(list_members(first_client_), Members());
 }
 
 TEST_F(GroupScenario, ExitOverridesAFormerNodesRecord) {
@@ -679,39 +729,39 @@ TEST_F(GroupScenario, ExitOverridesAFormerNodesRecord) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
-TEST_F(GroupScenario, LeaveOnAnUnannouncedClientOverridesAFormerNodesRecord) {
+TEST_F(GroupScenario, LeaveOnAClientOverridesAFormerNodesRecord) {
   const GlobalId pid = create_member(second_client_);
   fill_cache();
   for (const NodeId client : {first_client_, second_client_}) stall_links_to_servers(client);
   migrate_process(pid, first_client_);
-  set_membership(pid, false);
+  leave_group(pid);
   EXPECT_EQ(list_members(get_server(0)), Members());
 }
 
-TEST_F(GroupScenario, LeaveOnAnUnreachableNodeWaitsForTheDeparture) {
-  const GlobalId pid = create_member(second_client_);
-  partition_from_servers(first_client_);
-  list_members(get_server(0));
-  network_.run_for(1s);
-  stall_links_to_servers(second_client_);
-  migrate_process(pid, first_client_);
-  ASSERT_EQ(world_.last_nodes.at(pid), first_client_);
-  leave_after_stalled_departure(pid);
-  expect_no_members_after_heal();
-}
-
-TEST_F(GroupScenario, LeaveWaitsForTheDeparturesFromAllFormerNodes) {
+TEST_F(GroupScenario, LeaveAfterSeveralMigrationsTakesEffectAtOnce) {
   const NodeId destination = simulation_.add_client();
   const GlobalId pid = create_member(second_client_);
-  network_.run_for(1s);
-  partition_from_servers(destination);
   fill_cache();
   stall_links_to_servers(second_client_);
   migrate_process(pid, first_client_);
   migrate_process(pid, destination);
   ASSERT_EQ(world_.last_nodes.at(pid), destination);
-  leave_after_stalled_departure(pid);
-  expect_no_members_after_heal();
+  leave_group(pid);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+}
+
+TEST_F(GroupScenario, DrainWaitsUntilAMemberHasStartedAtItsDestination) {
+  const GlobalId pid = create_member(get_server(0));
+  prepare_member_migration(pid, second_client_);
+  network_.pause_node(get_node(second_client_).get_node());
+  bool has_stopped = false;
+  simulation_.drain_and_stop_node(get_node(get_server(0)), [&] { has_stopped = true; });
+  network_.run_for(10s);
+  EXPECT_FALSE(has_stopped);
+  network_.resume_node(get_node(second_client_).get_node());
+  ASSERT_TRUE(network_.run_until([&] { return has_stopped; }));
+  EXPECT_EQ(count_keys(make_index_prefix(get_server(0))), 0);
+  EXPECT_EQ(list_members(first_client_), Members{pid});
 }
 
 TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashes) {
@@ -719,8 +769,9 @@ TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashes) {
   fill_cache();
   stall_links_to_servers(second_client_);
   migrate_process(pid, first_client_);
+  network_.run_for(200ms);
   network_.crash_node(get_node(second_client_).get_node());
-  set_membership(pid, false);
+  leave_group(pid);
   EXPECT_EQ(list_members(get_server(0)), Members());
 }
 
@@ -737,7 +788,7 @@ TEST_F(GroupScenario, LeaveDuringAPartitionTakesEffect) {
   const GlobalId pid = create_member(get_server(0));
   fill_cache();
   network_.isolate_node(get_server(0));
-  set_membership(pid, false);
+  leave_group(pid);
   network_.heal_partitions();
   network_.run_for(5s);
   EXPECT_EQ(list_members(first_client_), Members());
@@ -746,7 +797,9 @@ TEST_F(GroupScenario, LeaveDuringAPartitionTakesEffect) {
 TEST_F(GroupScenario, IsolatedClientGetsNoResult) {
   create_member(get_server(0));
   network_.isolate_node(first_client_);
+  const Instant start = network_.get_now();
   EXPECT_EQ(list_members(first_client_), std::nullopt);
+  EXPECT_LT(network_.get_now() - start, kFailureReportTimeout);
   network_.run_for(30s);
   EXPECT_EQ(list_members(first_client_), std::nullopt);
   network_.heal_partitions();

@@ -1,3 +1,4 @@
+#include "base/log.h"
 #include "unit/cluster/simulation/workload.h"
 
 namespace alate {
@@ -5,132 +6,123 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr char kGroupName[] = "workers";
+constexpr Duration kSampleInterval = 100ms;
+/// The time in which a node that reaches the catalog deletes a record that it no longer needs.
+constexpr Duration kRecordDeletionTimeout = 1s;
 
-/// Uses the processes of the signal workload, which migrate and exit.
+/// Also uses the processes of the signal workload, which exit. GroupHistory checks each list of
+/// members, and this class checks that a lookup fails only for the catalog or a recorded host.
 class GroupWorkload final : public Workload {
  public:
-  using Workload::Workload;
+  GroupWorkload(Simulation& simulation, const FaultInjector& faults)
+      : Workload(simulation, faults) {
+    while (world_.pids.size() < 3) simulation_.draw_node().create_process();
+    sample_hosts();
+  }
 
   Duration start_operation() override {
-    for (const auto& node : network_.get_nodes()) {
-      if (!faults_.is_affected(node->get_id()))
-        last_unaffected_times_[node->get_id()] = network_.get_now();
-    }
-    if (!world_.pids.empty() && network_.draw_boolean(0.3)) {
-      simulation_.run_process(network_.draw_element(world_.pids),
-                              std::bind_front(&GroupWorkload::toggle_membership, this));
+    if (network_.draw_boolean(0.5)) {
+      const auto scope = network_.draw_boolean(0.75) ? LookupScope::kAll : LookupScope::kReachable;
+      run_on_random_node([=, this](ModelNode& node) { check_lookup(node, scope); });
     } else {
-      run_on_random_node([this](ModelNode& node) { check_lookup(node, /*is_final=*/false); });
+      simulation_.run_process(network_.draw_element(world_.pids),
+                              std::bind_front(&GroupWorkload::change_member, this));
     }
-    return 200ms;
+    return max_delay_;
   }
 
   void check_final_state() override {
-    // A silent crash cannot be told from a partition until the node is abandoned.
-    const auto is_crashed_host = [this](const auto& node) {
-      return node->get_node().is_crashed && is_affected_host(*node);
-    };
-    if (std::ranges::any_of(simulation_.get_nodes(), is_crashed_host))
-      network_.run_for(kAbandonmentTimeout + 10s);
-    check_lookup(simulation_.get_late_client(), /*is_final=*/true);
+    is_final_ = true;
+    end_crashed_hosts();
+    check_lookup(simulation_.get_late_client(), LookupScope::kAll);
+    network_.run_for(5s);
+    for (const GlobalId pid : world_.pids) simulation_.run_process(pid, &ModelNode::leave_group);
+    network_.run_for(kRecordDeletionTimeout);
+    for (const CatalogEntry& entry :
+         world_.storage.quorum.get_state().list_entries({"group/"}).entries) {
+      history_.check(
+          world_.nodes.at(parse_node_id(entry.key))->get_migration().get_prepared_count() > 0,
+          "leak: a record of a group remains");
+    }
   }
 
  private:
-  /// Twice the number of changes, less one while a change is in progress. Joins and leaves
-  /// alternate.
-  using Phase = uint64_t;
-
-  void toggle_membership(ModelNode& node, ModelProcess& process) {
-    Phase& phase = phases_[process.pid];
-    if (phase % 2 != 0) return;
-    const auto finish = world_.begin_operation(node, "progress: a change of a group never ended");
-    node.set_membership(process, kGroupName, ++phase % 4 == 1,
-                        [this, &phase, finish, pid = process.pid, host = node.get_member().id,
-                         start = network_.get_now()](bool is_confirmed) {
-                          history_.check(is_confirmed || may_fail_join(host, start),
-                                         "groups: a join on a connected node failed");
-                          ++phase;
-                          confirmations_[pid] = is_confirmed;
-                          finish();
-                        });
-  }
-
-  bool may_be_unreachable(NodeId node) const {
-    return faults_.is_affected(node) && faults_.get_profile() != FaultProfile::kRollingRestart;
-  }
-
-  /// Whether an outage since `start` may have denied `host` half of the machines.
-  bool may_fail_join(NodeId host, Instant start) const {
-    return (may_be_unreachable(host) || faults_.exceeds_one_failure()) &&
-           world_.outages.is_denied_half_of_cluster(host, start);
-  }
-
-  /// Whether `node` has had a fault, and a member since then or since `start`.
-  bool is_affected_host(ModelNode& node, Instant start = Instant::max()) {
-    const NodeId id = node.get_node().get_id();
-    if (!may_be_unreachable(id)) return false;
-    const auto deadline = world_.group_host_deadlines.find(id);
-    return (deadline != world_.group_host_deadlines.end() &&
-            deadline->second >= std::min(start, last_unaffected_times_[id])) ||
-           std::ranges::any_of(phases_, [&](const auto& entry) {
-             const ModelProcess* process = node.find_process(entry.first);
-             return process != nullptr && !process->group_names.empty();
-           });
-  }
-
-  /// Without overlapping faults, a caller that is not affected must also regard the host as down.
-  bool may_fail_lookup(ModelNode& caller, Instant start) {
-    const NodeId id = caller.get_node().get_id();
-    const bool is_connected = !may_be_unreachable(id) && !faults_.exceeds_one_failure();
-    return may_fail_join(id, start) ||
-           (!is_connected && world_.outages.is_evenly_split(id, start)) ||
-           std::ranges::any_of(simulation_.get_nodes(), [&](const auto& node) {
-             const NodeId host = node->get_node().get_id();
-             return is_affected_host(*node, start) &&
-                    world_.outages.has_outage({id, host}, start) &&
-                    (!is_connected || caller.get_node().membership.is_down(host));
-           });
-  }
-
-  /// The known issue `LossOfTheSavedClientsHidesNoMember`. Simulated servers save no clients.
-  bool may_be_unannounced(GlobalId pid, const ModelNode& caller, Instant start) const {
-    const Member& host = world_.nodes.at(world_.last_nodes.at(pid))->get_member();
-    return host.is_client && faults_.has_lost_all_servers() &&
-           (world_.outages.is_denied_all_servers(host.id, start) ||
-            world_.outages.has_outage({host.id, caller.get_member().id}, start));
-  }
-
-  void check_lookup(ModelNode& node, bool is_final) {
-    const auto finish = world_.begin_operation(node, "progress: a group was never listed");
-    const Instant start = network_.get_now();
-    const auto handle_members = [=, this, &node, initial_phases = phases_](const auto& members) {
-      finish();
-      history_.check(members || (!is_final && may_fail_lookup(node, start)),
-                     "groups: a lookup on a connected node failed");
-      for (const auto& [pid, phase] : initial_phases) {
-        if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
-        if (phase % 4 == 0) {
-          history_.check(!members->contains(pid), "groups: a former member is still listed");
-        } else if (world_.is_running(pid) &&
-                   (is_final || (confirmations_[pid] && !may_be_unannounced(pid, node, start)))) {
-          history_.check(members->contains(pid), "groups: a member is not listed");
-        }
-      }
-      for (const GlobalId pid : exited_pids_) {
-        history_.check(!members || !members->contains(pid), "groups: an exited member is listed");
-      }
-    };
-    for (const auto& [pid, phase] : phases_) {
-      if (is_final && !world_.is_running(pid)) exited_pids_.push_back(pid);
+  void change_member(ModelNode& node, ModelProcess& process) {
+    if (process.is_member && network_.draw_boolean(migration_probability_)) {
+      return node.get_migration().evict_process(process.pid,
+                                                simulation_.draw_node().get_node().get_id());
     }
-    node.get_groups().list_members(kGroupName, handle_members);
+    if (process.is_member) return node.leave_group(process);
+    const auto finish = world_.begin_operation(node, "progress: a join of a group never ended");
+    node.join_group(process, [finish](bool /*is_member*/) { finish(); });
   }
 
-  std::map<GlobalId, Phase> phases_;
-  std::map<GlobalId, bool> confirmations_;  // Whether the last change returned without an error.
-  std::map<NodeId, Instant> last_unaffected_times_;
-  std::vector<GlobalId> exited_pids_;  // Before the final lookup.
+  /// A node may be recorded while it has members or awaits one, and then until it has had the
+  /// catalog for kRecordDeletionTimeout.
+  void sample_hosts() {
+    if (is_final_) return;
+    const Instant now = network_.get_now();
+    for (const auto& node : simulation_.get_nodes()) {
+      const NodeId id = node->get_member().id;
+      if (node->needs_group_record()) groups_.record_host(id);
+      const auto entry = record_times_.find(id);
+      const bool was_recorded =
+          entry != record_times_.end() && entry->second + kSampleInterval >= now;
+      if (groups_.was_host_since(id, now - kRecordDeletionTimeout) ||
+          (was_recorded && world_.outages.has_catalog_outage(id, now)))
+        record_times_[id] = now;
+    }
+    network_.schedule_event(kSampleInterval, [this] { sample_hosts(); });
+  }
+
+  bool may_fail_lookup(NodeId caller, Instant start, NodeId host) {
+    if (is_final_) return false;
+    if (host == kNoNode) return world_.outages.has_catalog_outage(caller, start);
+    return (groups_.was_host_since(host, start - kSampleInterval) ||
+            record_times_[host] + kSampleInterval >= start) &&
+           world_.outages.has_outage({caller, host}, start);
+  }
+
+  void check_lookup(ModelNode& node, LookupScope scope) {
+    const auto finish = world_.begin_operation(node, "progress: a group was never listed");
+    node.list_members(scope, [this, finish, caller = node.get_member().id,
+                              start = network_.get_now()](const LookupResult& result) {
+      finish();
+      const auto* failure = std::get_if<Failure>(&result);
+      if (failure == nullptr || may_fail_lookup(caller, start, failure->node)) return;
+      log_info("group_lookup_failed", {{"ms", network_.get_elapsed_ms()},
+                                       {"node", world_.nodes.at(caller)->get_member().name},
+                                       {"reason", failure->message}});
+      history_.check(false, "groups: a lookup on a connected node failed");
+    });
+  }
+
+  /// A crashed server counts until it restarts, and a crashed client for five minutes.
+  void end_crashed_hosts() {
+    std::map<std::string, const SimulatedNode*> latest_nodes;
+    std::set<std::string> host_names;
+    for (const auto& node : network_.get_nodes()) {
+      const Member& member = node->membership.get_self();
+      latest_nodes[member.name] = node.get();
+      if (node->is_crashed && record_times_[member.id] + kSampleInterval >= network_.get_now())
+        host_names.insert(member.name);
+    }
+    Duration delay{};
+    for (const std::string& name : host_names) {
+      const SimulatedNode& node = *latest_nodes.at(name);
+      const bool is_client = node.membership.get_self().is_client;
+      if (node.is_crashed && !is_client) simulation_.restart_node(node);
+      delay = std::max<Duration>(delay, is_client ? kAbandonmentTimeout + 40s : 5s);
+    }
+    network_.run_for(delay);
+  }
+
+  GroupHistory& groups_ = world_.group_history;
+  /// Some seeds keep the members moving during each lookup.
+  const Duration max_delay_ = network_.draw_boolean(0.3) ? 20ms : 200ms;
+  const double migration_probability_ = network_.draw_boolean(0.5) ? 0.9 : 0.3;
+  std::map<NodeId, Instant> record_times_;  // The last sample at which each may have been recorded.
+  bool is_final_ = false;
 };
 
 }  // namespace

@@ -13,9 +13,6 @@ using enum SignalKind;
 /// Refs have a node of their own, so that they never equal a pid.
 constexpr NodeId kRefNode = 1;
 
-constexpr std::chrono::seconds kMaxLeaveDelay{1};
-constexpr std::chrono::seconds kDepartureRecordLifetime{30};
-
 }  // namespace
 
 bool ModelWorld::is_running(GlobalId pid) const {
@@ -41,7 +38,9 @@ void ModelWorld::record_node_down(const History::ProcessPair& pair, Instant star
     involved_nodes.insert(visited_nodes[pid].begin(), visited_nodes[pid].end());
     involved_nodes.insert(transit_nodes[pid].begin(), transit_nodes[pid].end());
   }
-  const bool is_refused = destination != kNoNode && nodes.at(destination)->get_member().is_draining;
+  const bool is_refused =
+      destination != kNoNode && (nodes.at(destination)->get_member().is_draining ||
+                                 group_history.was_refused_since(pair.second, destination, start));
   history.check(is_refused || outages.has_outage(involved_nodes, start),
                 "P5: a reachable process was reported as node-down");
 }
@@ -250,17 +249,56 @@ void ModelNode::receive_messages(ModelProcess& process) {
   }
 }
 
-void ModelNode::set_membership(ModelProcess& process, const std::string& name, bool is_member,
-                               ProcessGroups::JoinCallback on_done) {
-  extend_host_deadline(process, node_.get_id(), kMaxLeaveDelay);
-  process.group_names.erase(name);
-  if (!is_member)
-    return groups_.remove_member(name, process.pid, std::bind_front(std::move(on_done), true));
-  process.group_names.insert(name);
-  groups_.add_member(name, process.pid, std::move(on_done));
+void ModelNode::reserve_group(GlobalId pid, std::function<void(GroupReservation)> on_done) {
+  ++pending_reservation_count_;
+  world_.group_history.record_host(node_.get_id());
+  auto finish = [this, pid, on_done = std::move(on_done),
+                 start = world_.network.get_now()](const ReservationResult& result) {
+    --pending_reservation_count_;
+    world_.group_history.record_host(node_.get_id());
+    const auto* reservation = std::get_if<GroupReservation>(&result);
+    if (reservation == nullptr) world_.group_history.record_refusal(pid, node_.get_id(), start);
+    on_done(reservation != nullptr ? *reservation : nullptr);
+  };
+  groups_.get_registration().reserve_groups({kModelGroup}, std::move(finish));
+}
+
+void ModelNode::join_group(ModelProcess& process, std::function<void(bool)> on_done) {
+  reserve_group(process.pid, [this, pid = process.pid,
+                              on_done = std::move(on_done)](const GroupReservation& reservation) {
+    ModelProcess* member = find_process(pid);
+    if (!reservation || member == nullptr || member->is_paused) return on_done(false);
+    member->is_member = true;
+    groups_.get_local_members().add_member(kModelGroup, pid);
+    world_.group_history.record_join(pid);
+    on_done(true);
+  });
+}
+
+void ModelNode::leave_group(ModelProcess& process) {
+  if (!std::exchange(process.is_member, false)) return;
+  groups_.get_local_members().remove_member(kModelGroup, process.pid);
+  world_.group_history.record_leave(process.pid);
+  world_.group_history.record_host(node_.get_id());
+}
+
+void ModelNode::list_members(LookupScope scope, std::function<void(const LookupResult&)> on_done) {
+  groups_.list_members(kModelGroup, scope,
+                       [check_result = world_.group_history.begin_lookup(node_.get_id(), scope),
+                        on_done = std::move(on_done)](const LookupResult& result, const auto&) {
+                         check_result(result);
+                         on_done(result);
+                       });
+}
+
+bool ModelNode::needs_group_record() {
+  return pending_reservation_count_ > 0 || migration_.get_prepared_count() > 0 ||
+         groups_.get_local_members().has_members_in_transit() ||
+         std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.is_member; });
 }
 
 void ModelNode::exit_process(ModelProcess& process) {
+  leave_group(process);
   const ModelProcess exited = std::move(process);
   processes_.erase(exited.pid);
   world_.last_nodes.erase(exited.pid);
@@ -271,8 +309,6 @@ void ModelNode::exit_process(ModelProcess& process) {
   for (const auto& [ref, watcher] : exited.watchers) {
     send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
-  extend_host_deadline(exited, node_.get_id(), kMaxLeaveDelay);
-  for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
   defer_handoff([this, pid = exited.pid] {
     drain_outboxes();
     signal_service_.get_loss_reporter().handle_sender_exit(pid);
@@ -429,17 +465,12 @@ void ModelNode::resume_process(GlobalId pid) {
   world_.pause_times.erase(pid);
 }
 
-void ModelNode::extend_host_deadline(const ModelProcess& process, NodeId node, Duration duration) {
-  if (process.group_names.empty()) return;
-  Instant& deadline = world_.group_host_deadlines[node];
-  deadline = std::max(deadline, world_.network.get_now() + duration);
-}
-
 void ModelNode::remove_process(GlobalId pid, Route route) {
   world_.transit_nodes[pid].insert(route.node);
-  extend_host_deadline(processes_[pid], node_.get_id(), kMaxLeaveDelay);
-  extend_host_deadline(processes_[pid], route.node, kDepartureRecordLifetime);
-  for (const auto& name : processes_[pid].group_names) groups_.record_departure(name, {pid, route});
+  if (processes_[pid].is_member) {
+    groups_.get_local_members().record_departure(kModelGroup, {pid, route});
+    world_.group_history.record_host(node_.get_id());
+  }
   if (processes_[pid].is_paused) processes_.erase(pid);
 }
 
@@ -449,10 +480,25 @@ bool ModelNode::is_watch_held(const RoutedSignal& watch) {
          process->watches.contains(watch.kind == kLink ? watch.target : watch.ref);
 }
 
+void ModelNode::reserve_groups(const Payload& snapshot,
+                               std::function<void(std::shared_ptr<void>)> on_done) {
+  const ModelProcess& process =
+      world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
+  if (!process.is_member) return on_done(std::make_shared<char>());
+  reserve_group(process.pid, std::move(on_done));
+}
+
 void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
   accept_payload(snapshot.bytes, snapshot.dependencies);
-  add_process(pid) = world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
-  for (const auto& name : processes_[pid].group_names) groups_.add_member(name, pid);
+  const ModelProcess& process =
+      world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
+  if (process.is_member) {
+    if (world_.nodes.at(world_.last_nodes.at(pid))->get_node().is_crashed)
+      world_.group_history.record_leave(pid);
+    world_.group_history.record_join(pid);
+    groups_.get_local_members().add_member(kModelGroup, pid);
+  }
+  add_process(pid) = process;
 }
 
 }  // namespace alate

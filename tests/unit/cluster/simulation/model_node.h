@@ -9,11 +9,14 @@
 #include "cluster/groups/process_groups.h"
 #include "cluster/migration/migration.h"
 #include "unit/cluster/simulated_disk.h"
+#include "unit/cluster/simulation/group_history.h"
 #include "unit/cluster/simulation/model_cells.h"
 #include "unit/cluster/simulation/outage_history.h"
 #include "unit/cluster/tasks/task_node.h"
 
 namespace alate {
+
+inline constexpr GroupId kModelGroup{1, 2};
 
 /// A link, monitor or request, as its holder sees it.
 struct ModelWatch {
@@ -30,8 +33,8 @@ struct ModelProcess {
   std::map<GlobalId, ModelWatch> watches;     ///< By ref, or for a link by the peer's pid.
   std::map<GlobalId, RoutedSignal> watchers;  ///< The monitors and unanswered calls on it, by ref.
   std::set<GlobalId> unraised_losses;         ///< Targets for which a `recv` would raise.
-  std::set<std::string> group_names;
   std::optional<GlobalId> awaited_ref;
+  bool is_member = false;  ///< Of kModelGroup.
   bool is_blocked = false;
   bool is_paused = false;
   bool accepts_direct_delivery = true;
@@ -62,6 +65,7 @@ struct ModelWorld {
   History history;
   SimulatedStorage storage{network};
   CellHistory cell_history{network, history};
+  GroupHistory group_history{*this};
   OutageHistory outages{storage.quorum};
   bool checks_false_reports = false;  ///< Requires that `outages` has every fault.
   std::list<std::tuple<ModelNode*, const char*, Instant>> pending_operations;
@@ -73,8 +77,6 @@ struct ModelWorld {
   std::map<GlobalId, std::set<NodeId>> visited_nodes;
   /// The node that spawned each process, and the destinations of its committed moves.
   std::map<GlobalId, std::set<NodeId>> transit_nodes;
-  /// Until when other nodes may assume that a node has group members, although it has none.
-  std::map<NodeId, Instant> group_host_deadlines;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::map<History::ProcessPair, Instant> loss_report_times;
   std::set<GlobalId> reported_exits;
@@ -110,6 +112,11 @@ class ModelNode final : private SignalHost, private MigrationHost {
   /// Sends `payload`, whose dependencies become roots at `destination`.
   void share_payload(ModelNode& destination, const Payload& payload);
 
+  /// GroupHistory checks the result.
+  void list_members(LookupScope scope, std::function<void(const LookupResult&)> on_done);
+  /// Whether a member is here, or may be joining, arriving or departing.
+  bool needs_group_record();
+
   // The actions of a runnable process.
 
   /// `kind` is kMessage, kAcknowledgedMessage or kCall. `content` is random by default.
@@ -125,12 +132,12 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void spawn_child(ModelProcess& process, SignalKind kind, NodeId node);
   /// Answers every pending call, and raises every reported loss.
   void receive_messages(ModelProcess& process);
-  void set_membership(ModelProcess& process, const std::string& name, bool is_member,
-                      ProcessGroups::JoinCallback on_done);
+  /// `on_done` gets false if the catalog fails, or if the process has begun to migrate or exited.
+  void join_group(ModelProcess& process, std::function<void(bool)> on_done);
+  void leave_group(ModelProcess& process);
   void exit_process(ModelProcess& process);
 
  private:
-  void extend_host_deadline(const ModelProcess& process, NodeId node, Duration duration);
   bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                       const Dependencies& dependencies) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
@@ -160,9 +167,13 @@ class ModelNode final : private SignalHost, private MigrationHost {
   std::shared_ptr<void> reserve_memory(const Payload& /*snapshot*/) override {
     return std::make_shared<char>();
   }
+  void reserve_groups(const Payload& snapshot,
+                      std::function<void(std::shared_ptr<void>)> on_done) override;
   void restore_process(GlobalId pid, const Payload& snapshot) override;
   void handle_departed_exit(GlobalId /*pid*/) override {}
 
+  /// `on_done` gets null if the catalog fails.
+  void reserve_group(GlobalId pid, std::function<void(GroupReservation)> on_done);
   ModelProcess& add_process(GlobalId pid);
   SendResult send_signal(const RoutedSignal& signal, const Payload& payload = {});
   void accept_payload(ByteView bytes, const Dependencies& dependencies);
@@ -180,8 +191,10 @@ class ModelNode final : private SignalHost, private MigrationHost {
   TaskNode tasks_;
   ModelCells cells_;
   SignalService signal_service_;
+  ProcessGroups groups_{{node_.endpoint, node_.membership, node_.requests, tasks_.catalog},
+                        signal_service_.get_resolver()};
   Migration migration_;
-  ProcessGroups groups_{node_.endpoint, node_.membership, node_.requests, signal_service_};
+  size_t pending_reservation_count_ = 0;
   std::map<GlobalId, ModelProcess> processes_;
   std::optional<HeldSignal> burst_;
   std::vector<HeldSignal> outbox_;

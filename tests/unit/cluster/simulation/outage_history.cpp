@@ -106,10 +106,13 @@ bool OutageHistory::has_storage_outage(NodeId node, Instant start) const {
   return has_write_outage(node, start) || list_denied_machines(node, start).size() > 1;
 }
 
+bool OutageHistory::has_catalog_outage(NodeId node, Instant start) const {
+  return has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start) ||
+         quorum_.last_failure_time >= start;
+}
+
 bool OutageHistory::has_write_outage(NodeId node, Instant start) const {
-  if (has_outage({node}, start) || has_recent_interval(quorum_outages_, node, start) ||
-      quorum_.last_failure_time >= start)
-    return true;
+  if (has_catalog_outage(node, start)) return true;
   const std::set<std::string> machines = list_denied_machines(node, start);
   if (machines.empty()) return false;
   if (machines.size() > (seed_machines_.size() >= 5 ? 2 : 1)) return true;
@@ -138,34 +141,6 @@ bool OutageHistory::is_denied_all_servers(NodeId node, Instant start) const {
   return std::ranges::none_of(list_latest_servers(), [&](const auto& entry) {
     return seed_names_.contains(entry.first) && has_reached_server(node, *entry.second, start);
   });
-}
-
-bool OutageHistory::is_denied_half_of_cluster(NodeId node, Instant start) const {
-  const auto servers = list_latest_servers();
-  std::set<std::string> machines;
-  std::set<std::string> reached_machines;
-  size_t reached_count = 0;
-  for (const auto& [name, server] : servers) {
-    const std::string& machine = server->membership.get_self().machine;
-    machines.insert(machine);
-    if (!has_reached_server(node, *server, start)) continue;
-    reached_machines.insert(machine);
-    ++reached_count;
-  }
-  return 2 * reached_count < servers.size() || 2 * reached_machines.size() <= machines.size();
-}
-
-bool OutageHistory::is_evenly_split(NodeId node, Instant start) const {
-  const auto servers = list_latest_servers();
-  std::set<std::string> machines;
-  std::multiset<std::string> denied_machines;
-  for (const auto& [name, server] : servers) {
-    const std::string& machine = server->membership.get_self().machine;
-    machines.insert(machine);
-    if (!has_reached_server(node, *server, start)) denied_machines.insert(machine);
-  }
-  return servers.size() > 2 && 2 * denied_machines.size() == servers.size() &&
-         2 * std::set(denied_machines.begin(), denied_machines.end()).size() >= machines.size();
 }
 
 bool OutageHistory::is_unreachable_for(NodeId node, NodeId peer, Duration duration) const {

@@ -26,7 +26,10 @@ class OutageHistory {
 
   /// Whether one of `nodes`, or a link between two of them, has been unavailable since `start`.
   bool has_outage(const std::set<NodeId>& nodes, Instant start) const;
-  /// Whether `node` has been stopped or without a quorum since `start`, or has been denied a server
+  /// Whether `node` has been stopped or without a quorum since `start`, or a request to the catalog
+  /// has been lost.
+  bool has_catalog_outage(NodeId node, Instant start) const;
+  /// The same, or whether `node` has been denied a server
   /// or the disk of each of two machines, which can have every copy of a value. The
   /// outage of one machine suffices if no two of the others reach each other.
   bool has_storage_outage(NodeId node, Instant start) const;
@@ -36,11 +39,6 @@ class OutageHistory {
   /// Whether `node` has been denied every server whose address the clients are given, each at some
   /// time since `start`.
   bool is_denied_all_servers(NodeId node, Instant start) const;
-  /// The same for more than half of the servers, or for all servers of half of the machines.
-  bool is_denied_half_of_cluster(NodeId node, Instant start) const;
-  /// The same for exactly half of over two servers, on at least half of the machines. Those servers
-  /// may confirm joins of which the others know nothing.
-  bool is_evenly_split(NodeId node, Instant start) const;
   /// Whether `peer` has been stopped, or cut off from `node`, for all of the last `duration`.
   bool is_unreachable_for(NodeId node, NodeId peer, Duration duration) const;
 

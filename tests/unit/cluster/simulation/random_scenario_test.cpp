@@ -1,6 +1,5 @@
 #include "unit/cluster/simulation/random_scenario.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/safeguards.h"
@@ -27,22 +26,9 @@ TEST_P(FixedSeedTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range<uint64_t>(0, 300, kSeedsPerCase));
 
 TEST(RandomScenarioTest, SeedsThatFoundRareBugsKeepEveryPromise) {
-  for (const uint64_t seed : {771, 208495, 1060677, 1110804}) {
+  for (const uint64_t seed :
+       {771, 208495, 693044, 826318, 828233, 927018, 931304, 957825, 1060677, 1110804}) {
     EXPECT_EQ(run_random_scenario({.seed = seed}).violation, "") << seed;
-  }
-}
-
-// An expected failure. A seed replays only within one wire version.
-TEST(RandomScenarioTest, SeedsWithOpenViolationsKeepEveryPromise) {
-  const std::pair<uint64_t, const char*> failures[] = {
-      {826318, "a put or a drop failed"},
-      {828233, "a reachable process was reported as node-down"},
-      {927018, "a member is not listed"},
-      {931304, "a lookup on a connected node failed"},
-      {957825, "a lookup on a connected node failed"}};
-  for (const auto& [seed, expected_violation] : failures) {
-    const std::string violation = run_random_scenario({.seed = seed}).violation;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), expected_violation);
   }
 }
 

@@ -45,7 +45,7 @@ std::unique_ptr<Workload> make_dataset_workload(Simulation& simulation,
                                                 const FaultInjector& faults);
 /// Submissions that race for a name, queries, cancellations and drops.
 std::unique_ptr<Workload> make_job_workload(Simulation& simulation, const FaultInjector& faults);
-/// Processes that join and leave a group.
+/// Processes that join and leave a group and migrate, and lookups of it.
 std::unique_ptr<Workload> make_group_workload(Simulation& simulation, const FaultInjector& faults);
 
 }  // namespace alate

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/catalog/catalog.h"
+#include "cluster/membership/membership.h"
+#include "cluster/request_service.h"
+
+namespace alate {
+
+/// What the parts of ProcessGroups share. The services must outlive them.
+struct GroupContext {
+  Endpoint& endpoint;
+  Membership& membership;
+  RequestService& requests;
+  Catalog& catalog;
+  uint64_t run_id = 0;  ///< See HostRecord.
+  /// Whether a request to the catalog is known to be futile.
+  std::function<bool()> is_quorum_lost = [] { return false; };
+};
+
+}  // namespace alate
