@@ -20,7 +20,7 @@ The lists of currencies, units and missing-value markers remain, as the syntax o
 | Clean, refused | 25 | 11 | 4 to 22, mean 14.7 |
 | With titles or trailers, misread although a column has numbers or dates | 692 | 0 | 0 |
 | The same, misread with only text | 54 | 44 | 29 to 47 |
-| The same, refused | 3,482 | 4,226 | 4,226 to 4,375 |
+| The same, refused | 3,482 | 4,165 | 4,165 to 4,302 |
 
 The remaining misreads have a full-width title directly above only text, which is also a clean table. Raising would refuse every table of text.
 
@@ -60,6 +60,18 @@ A first line such as `Desk,"FX"` from another program is taken for the mark; tex
 
 They were thought to be quadratic. They were linear, at 0.6 ms per column: each cell of a 100-row sample was compared with 55 words through a locale, for each of five
 samples. 100 rows of 4,000 columns went from 2.6 s to 0.05-0.09 s.
+
+### Cost
+
+For a million rows of five columns (41 MB), three alternating runs on a loaded machine, each the best of three, in seconds:
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| `read-csv` | 0.56, 0.52, 0.50 | 0.57, 0.52, 0.51 |
+| `write-csv` | 1.93, 1.92, 1.91 | 1.87, 2.18, 2.09 |
+
+An earlier set had the writer 11 to 14% slower and the reader 7 to 15%. The directory has grown by about 700 lines, although the old search is deleted:
+the writer's checks, the mark and the space delimiter are new.
 
 ## What else was found
 

@@ -18,6 +18,8 @@ The test compares it with a model that repeats each outcome 100 times and so nee
 - Names of zones are ambiguous (CST is Chicago or Shanghai), so they are not converted. Refusing every mixture would refuse daily New York closes in EST and EDT. Offsets differ by at most
   26 hours, so only closer times in different zones raise.
 
+A million timestamps take 0.90 to 1.16 s, against 0.84 to 0.91 s. Formatting the time with `fmt` took 1.4 s.
+
 ## Joins
 
 `read-csv` reads 7203 as an integer in one file, and as a string in a file that also has IBM. Converting one side would have to guess about `0700`, so the join raises if each key column

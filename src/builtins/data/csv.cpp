@@ -24,7 +24,7 @@ char convert_separator(Value value, std::string_view allowed, std::string_view d
 void apply_option(CsvOptions& options, Symbol& name, Value value) {
   if (name.get_name() == "delimiter") {
     options.delimiter =
-        convert_separator(value, kCsvDelimiters, "a tab, a space or one of , ; | : ^ ~");
+        convert_separator(value, ",;\t |:^~", "a tab, a space or one of , ; | : ^ ~");
   } else if (name.get_name() == "decimal") {
     options.decimal_separator = convert_separator(value, ".,", "#\\. or #\\,");
   } else if (name.get_name() == "header") {

@@ -33,7 +33,7 @@ std::string_view remove_footer(std::string_view text, size_t line_count) {
 
 bool is_separator_line(std::string_view text) {
   return text.starts_with("sep=") && text.size() > 5 && (text[5] == '\r' || text[5] == '\n') &&
-         kCsvDelimiters.find(text[4]) != std::string_view::npos;
+         text.find_first_of("\"\r\n") == 5;
 }
 
 }  // namespace

@@ -8,8 +8,6 @@
 
 namespace alate {
 
-inline constexpr std::string_view kCsvDelimiters = ",;\t |:^~";
-
 /// What to do with totals. A suspected total is a row above the footer with only a total's label.
 enum class TotalRowPolicy : uint8_t {
   kKeep,

@@ -1,6 +1,7 @@
 #include "data/csv/writer.h"
 
 #include <cmath>
+#include <utility>
 
 #include "data/arithmetic.h"
 #include "data/csv/literal_header.h"
@@ -10,7 +11,6 @@
 #include "data/errors.h"
 #include "data/number_text.h"
 #include "data/printer.h"
-#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -45,6 +45,12 @@ void append_cell(std::string& output, Value cell) {
   } else {
     output += std::isnan(number) ? "NaN" : number > 0 ? "inf" : "-inf";
   }
+}
+
+/// Returns the field that the reader gets for `text`, a result of append_cell.
+CsvField remove_quotes(std::string_view text) {
+  if (!text.starts_with('"')) return {.text = text};
+  return {.text = text.substr(1, text.size() - 2), .is_quoted = true};
 }
 
 bool is_empty_cell(Value cell) {
@@ -105,35 +111,35 @@ class ReadBackCheck {
     const CsvLayout layout = detect_csv_layout(sample, {}, {});
     if (layout.is_literal) return !has_literal_prefix(split_header(header)[0]);
     return layout.header.offset == 0 && layout.first_data_row.offset == header.size() &&
-           layout.column_count == columns_.size() && !may_have_footnote() && !repeats_name() &&
+           layout.column_count == columns_.size() && !may_have_footnote() &&
            keeps_text_columns(sample, layout) && !has_totals();
   }
 
  private:
-  bool may_have_footnote() const {
-    if (row_count_ == 0 || columns_.size() < 2) return false;
-    const auto is_filled = [&](VectorRef column) {
-      return !is_empty_cell(column.load_slot(row_count_ - 1));
-    };
-    if (std::ranges::count_if(columns_, is_filled) < 2) return true;
-    return get_cell_text(std::ranges::find_if(columns_, is_filled)->load_slot(row_count_ - 1))
-        .ends_with(':');
+  /// Whether the row has fewer than two cells, or starts with a key such as "Source:".
+  bool may_be_note(size_t row) const {
+    bool has_cell = false;
+    for (const VectorRef column : columns_) {
+      const Value cell = column.load_slot(row);
+      if (is_empty_cell(cell)) continue;
+      if (std::exchange(has_cell, true)) return false;
+      const bool is_key = StringRef::matches(cell)
+                              ? StringRef(cell).get_elements().back() == ':'
+                              : !is_number(cell) && get_cell_text(cell).ends_with(':');
+      if (is_key) break;
+    }
+    return true;
   }
 
-  /// Whether a cell equals the name of its column, as in the header of a second table.
-  bool repeats_name() const {
-    for (size_t index = 0; index < columns_.size() && columns_.size() > 1; ++index) {
-      const std::string& name = names_[index];
-      const auto equals_name = [&](Value cell) {
-        if (!StringRef::matches(cell)) return !is_number(cell) && get_cell_text(cell) == name;
-        const std::span<const char32_t> characters = StringRef(cell).get_elements();
-        return characters.size() <= name.size() && !characters.empty() &&
-               (characters[0] >= 0x80 || characters[0] == static_cast<char32_t>(name[0])) &&
-               encode_utf8(StringRef(cell)) == name;
-      };
-      if (is_numeric_[index] ? (classify_cell(name) & kCellText) == 0
-                             : std::ranges::any_of(columns_[index].get_slots(), equals_name)) {
-        return true;
+  /// Whether a note is last, or is above a row that repeats a name as a second table's header does.
+  bool may_have_footnote() const {
+    for (size_t row = 0; row < row_count_ && columns_.size() > 1; ++row) {
+      if (!may_be_note(row)) continue;
+      if (row + 1 == row_count_) return true;
+      for (size_t index = 0; index < columns_.size(); ++index) {
+        std::string text;
+        append_cell(text, columns_[index].load_slot(row + 1));
+        if (remove_quotes(text).text == names_[index]) return true;
       }
     }
     return false;
@@ -152,10 +158,7 @@ class ReadBackCheck {
       text.clear();
       append_cell(text, cell);
       check_printed_size(text.size());
-      const size_t quote_size = text.starts_with('"');
-      column.observe_cell(
-          {std::string_view(text).substr(quote_size, text.size() - 2 * quote_size), quote_size > 0},
-          header);
+      column.observe_cell(remove_quotes(text), header);
     }
     return column;
   }

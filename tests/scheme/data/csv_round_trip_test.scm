@@ -41,11 +41,19 @@
                               (table->alist (read-csv (open-input-string text)))))
                  (cons text (table->alist table)))))
 
+;; The cause of a mark can be below the reader's samples.
+(for-each (match-lambda
+            ((cell last-cell)
+             (let ((table (make-table `((key ,@(make-list 60000 cell) ,last-cell) (size ,@(make-list 60000 1) 60000)))))
+               (check-true (equal? (read-csv (open-input-string (format-table table))) table)))))
+          '(("IBM" "Total") ("" "7203") ("7203" "x") ("NA" "101,102")))
+
 ;; Only a table that needs the mark gets it, and other programs see it only if quotes cannot make it.
 (for-each (match-lambda ((columns text) (check-equal (format-table (make-table columns)) text)))
           '((((desk "fx" "rates") (pnl 1 2)) "desk,pnl\nfx,1\nrates,2\n")
             (((desk "fx" "Total") (pnl 1 1)) "\"desk\",pnl\nfx,1\nTotal,1\n")
             (((|desk name| "fx" "Total") (pnl 1 1)) "desk name,\"pnl\"\nfx,1\nTotal,1\n")
+            (((|1| 1 0) (|2| 0 2)) "\"1\",\"2\"\n1,0\n0,2\n")
             (((code "123")) "code\n\"123\"\n")
             (((code "101,102")) "\"''code\"\n\"101,102\"\n")))
 (check-equal (table->rows (read-csv (open-input-string "\"desk\",pnl\nfx,1\nGrand Total,1\n")
