@@ -36,7 +36,7 @@
 (define (%warn-of-stale-closures names)
   (for-each (lambda (name)
               (format (current-error-port)
-                      "warning: ~a keeps the previous meaning of this name; define it again~%"
+                      "warning: ~a was compiled with the previous meaning of this name; define it again~%"
                       (or name "an anonymous procedure")))
             names))
 

@@ -73,10 +73,19 @@
                      thunk)))
     ((node thunk) (%spawn-checked-daemon node thunk))))
 
-;;; Starts a process that reaches outdated boxes on other nodes; see remote_box_checks.h.
-(define (%call-checked checks seed thunk)
-  (%install-cell-checks! checks)
+;;; Start a process with the views of its parent; see view_transfer.h.
+(define (%call-with-views views seed thunk)
+  (%install-views! views)
   (if seed (%call-seeded seed thunk) (thunk)))
+
+(define (%apply-with-views views procedure arguments)
+  (%install-views! views)
+  (apply procedure arguments))
+
+;;; Stored code may name these.
+(define (%call-checked checks seed thunk) (%call-with-views '() seed thunk))
+(define (%install-cell-checks! checks) #f)
+(define (%list-outdated-boxes boxes checked-keys caller-pid) '())
 
 (define (%spawn-checked-daemon node thunk)
   (%check-nested-cells "spawn-daemon" thunk)

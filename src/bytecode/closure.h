@@ -46,7 +46,9 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
   static constexpr size_t kBindingsSlot = 1;
   /// For src/codec: a cached snapshot. It starts as #f, and is #f in every copy.
   static constexpr size_t kSnapshotSlot = 2;
-  static constexpr size_t kFirstGlobalSlot = 3;
+  /// The generation of the namespace at its latest update, if its code has a stamp. A copy has it.
+  static constexpr size_t kGenerationSlot = 3;
+  static constexpr size_t kFirstGlobalSlot = 4;
 
   static size_t get_child_slot(const Code& code, size_t child_index) {
     return kFirstGlobalSlot + code.get_definition().global_names.size() + child_index;
@@ -57,19 +59,25 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
 
   const Code& get_code() const { return Code::from_value(load_slot(kCodeSlot)); }
 
+  std::span<const Value> get_globals() const {
+    return {value_.get_address() + 1 + kFirstGlobalSlot,
+            get_code().get_definition().global_names.size()};
+  }
+  int64_t get_generation() const {
+    const Value generation = load_slot(kGenerationSlot);
+    return generation.is_fixnum() ? generation.get_fixnum() : 0;
+  }
+
   std::span<const Value> get_bindings() const {
     const Value bindings = load_slot(kBindingsSlot);
     return bindings.is_false() ? std::span<const Value>() : VectorRef(bindings).get_slots();
   }
-  /// The slot of a binding that is #f until its content is sent. It is then #t, or a symbol that
-  /// describes a shared cell with a copy of the content.
+  /// The slot of a binding that is #f until its content is sent, and then #t.
   static constexpr size_t kBindingSentSlot = 0;
   /// Records that the top-level variables of this environment have left the process.
   void mark_bindings_sent() const {
-    for (const Value binding : get_bindings()) {
-      if (alate::load_slot(binding, kBindingSentSlot).is_false())
-        initialize_slot(binding, kBindingSentSlot, kTrue);  // An immediate needs no write barrier.
-    }
+    // An immediate needs no write barrier.
+    for (const Value binding : get_bindings()) initialize_slot(binding, kBindingSentSlot, kTrue);
   }
 };
 

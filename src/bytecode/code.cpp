@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "bytecode/builtin.h"
+#include "bytecode/procedure_stub.h"
 #include "bytecode/verifier.h"
 #include "value/symbol.h"
 
@@ -10,6 +12,7 @@ namespace alate {
 namespace {
 
 std::atomic<size_t> total_code_bytes = 0;
+std::atomic<bool> has_stamped_code = false;
 
 }  // namespace
 
@@ -21,12 +24,20 @@ Code::Code(CodeDefinition definition, std::vector<uint64_t> liveness)
   constants = definition_.constants.data();
   needs_environment_ = !definition_.global_names.empty() ||
                        std::ranges::any_of(definition_.children, &Code::needs_environment);
+  is_stub_ = is_stub_definition(definition_);
+  if (is_stamped() && !has_stamped_code) has_stamped_code = true;
   total_code_bytes += get_size();
   count_external_allocation(get_size());
   Code::trace();
 }
 
 const Code& Code::create(CodeDefinition definition) {
+  if (const CodeStamp& stamp = definition.stamp;
+      !stamp.namespace_id.is_false() &&
+      (!stamp.namespace_id.is_ref() || stamp.generation < 0 ||
+       stamp.generation > Value::kMaxFixnum ||
+       stamp.binding_indexes.size() != definition.global_names.size()))
+    throw DecodeError("the stamp of the code is malformed");
   std::vector<uint64_t> liveness = verify_code(definition);
   return *new Code(std::move(definition), std::move(liveness));
 }
@@ -44,11 +55,15 @@ Code::~Code() {
 
 size_t Code::get_total_bytes() { return total_code_bytes; }
 
+bool Code::has_had_stamped_code() { return has_stamped_code; }
+
 size_t Code::get_size() const {
   const size_t word_count = liveness_.size() + definition_.instructions.size() +
                             definition_.constants.size() + definition_.global_names.size() +
                             definition_.children.size();
-  return sizeof(Code) + word_count * sizeof(Value) + definition_.lines.size() * sizeof(uint32_t) +
+  const size_t index_count = definition_.lines.size() + definition_.stamp.binding_indexes.size() +
+                             definition_.stamp.name_keys.size();
+  return sizeof(Code) + word_count * sizeof(Value) + index_count * sizeof(uint32_t) +
          definition_.library_calls.size() * sizeof(LibraryCallRange);
 }
 

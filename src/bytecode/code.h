@@ -23,6 +23,16 @@ struct LibraryCallRange {
   std::string procedure_name;  ///< Empty for the program's own instructions.
 };
 
+/// Says whose definitions a lambda uses, if they can change after a closure of it has been stored
+/// in a shared cell; see compiler/top_level/definition_view.h.
+struct CodeStamp {
+  Value namespace_id = kFalse;            ///< A ref, or #f if the code has no stamp.
+  int64_t generation = 0;                 ///< No other lambda of the namespace has the same.
+  std::vector<uint32_t> binding_indexes;  ///< One per global name.
+  /// The built-in and imported names in the lambdas of its top-level form.
+  std::vector<uint32_t> name_keys;
+};
+
 /// Everything that defines the code of one lambda. The compiler and the decoder fill it in.
 struct CodeDefinition {
   uint16_t required_count = 0;
@@ -49,6 +59,9 @@ struct CodeDefinition {
   std::vector<uint32_t> lines;
   /// In order of `start`. Empty in lib/, and omitted from the stored format.
   std::vector<LibraryCallRange> library_calls;
+
+  /// `equal?` and procedure-hash ignore it, and the stored format omits it.
+  CodeStamp stamp;
 };
 
 /// Data that a higher layer derives from a Code and that is deleted with it.
@@ -64,13 +77,14 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
  public:
   static constexpr std::string_view kTypeName = "code";
   static constexpr uint32_t kVariableArity = UINT32_MAX;
-  enum class AttachmentKind : uint8_t { kCodec, kNative, kLoops, kLinkage };
+  enum class AttachmentKind : uint8_t { kCodec, kNative, kLoops, kStub };
 
   /// Throws DecodeError if `definition` fails verification.
   static const Code& create(CodeDefinition definition);
   static const Code& create_for_builtin(const Builtin& builtin);
   /// The memory that all live Code occupies.
   static size_t get_total_bytes();
+  static bool has_had_stamped_code();
 
   ~Code() override;
   void trace() const override;
@@ -93,6 +107,9 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
 
   /// Whether this code or a nested lambda names a top-level variable.
   bool needs_environment() const { return needs_environment_; }
+  bool is_stamped() const { return !definition_.stamp.namespace_id.is_false(); }
+  /// See procedure_stub.h.
+  bool is_stub() const { return is_stub_; }
 
   CodeAttachment* get_attachment(AttachmentKind kind) const {
     return attachments_[static_cast<size_t>(kind)].load(std::memory_order_acquire);
@@ -124,6 +141,7 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
   std::vector<uint64_t> liveness_;
   CodeDefinition definition_;
   bool needs_environment_ = false;
+  bool is_stub_ = false;
   mutable std::atomic<CodeAttachment*> attachments_[4] = {};
 };
 

@@ -5,9 +5,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "codec/promise_copies.h"
-#include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
+#include "codec/segments/stub_insertion.h"
 #include "codec/wire/code_blob.h"
 #include "data/arithmetic.h"
 #include "objects/private_port.h"
@@ -257,8 +257,7 @@ Value GraphCopy::copy_environment(Value object) {
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
   const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
   if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
-  if ((plan_ != nullptr && plan_->is_literal_kept(pointer)) ||
-      (policy_.keeps_private_state && is_bound_copy(pointer))) {
+  if (plan_ != nullptr && plan_->is_literal_kept(pointer)) {
     mark_if_collecting(pointer);
     return pointer;
   }
@@ -281,6 +280,8 @@ Value GraphCopy::copy_environment(Value object) {
                              (reference_filter_ != nullptr && (*reference_filter_)(*segment));
   if (!is_referenced || is_small_number || is_migrated_overlay ||
       (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
+    if (pointer.is_closure() && policy_.resolves_promises && is_active_stub(pointer))
+      return translate(resolve_stub(pointer));
     has_used_tables_ = true;
     has_copied_literal_ |= segment->get_kind() == SegmentKind::kLiteral && !is_number(pointer);
     auto& copies = buffers_.segment_object_copies;
@@ -319,9 +320,18 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
   if (segment.get_kind() == SegmentKind::kTaskCapture && segment.get_first_object().is_closure()) {
     return false;
   }
+  // Only a copy has the new definitions in place of the stubs.
+  if (policy_.resolves_promises && segment.get_kind() == SegmentKind::kCellContent &&
+      Code::has_had_stamped_code() && segment.get_reach().has_stub &&
+      get_stub_resolver().has_redefinitions())
+    return false;
   auto& visit =
       buffers_.segment_visits.try_emplace(&segment, Buffers::SegmentVisit{pointer}).first->second;
   if (visit.is_referenced || visit.has_forced_promise) return visit.is_referenced;
+  // The procedures of a first content share a segment, and one must not bring the cells of another.
+  if (visit.first_pointer.is_closure() && segment.get_kind() == SegmentKind::kCellContent &&
+      segment.get_reach().has_shared_cell)
+    return false;
 
   const bool has_copied_objects = visit.cost != 0;
   const size_t budget =

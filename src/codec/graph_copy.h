@@ -62,7 +62,8 @@ struct alignas(8) CopyPolicy {
   /// Whether each unshared cell and bound environment is replaced by a Marker with its index in
   /// Findings::kept_objects, for a copy that stays in the same heap.
   bool keeps_private_state = false;
-  /// Whether the copy of a read-only promise has the value that the running process computed.
+  /// Whether the copy of a read-only promise has the value that the running process computed, and
+  /// that of a stub is the procedure that it calls in that process.
   bool resolves_promises = false;
 };
 

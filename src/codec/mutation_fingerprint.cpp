@@ -309,7 +309,10 @@ std::vector<Value> list_fingerprint_environments(Value fingerprint) {
   for (Value rest : VectorRef::matches(fingerprint) ? VectorRef(fingerprint).get_slots()
                                                     : std::span<const Value>(&fingerprint, 1)) {
     for (; rest.is_pair(); rest = get_cdr(rest)) {
-      if (EnvironmentRef::matches(get_car(rest))) environments.push_back(get_car(rest));
+      const SegmentInstance* segment = SegmentInstance::find_containing(get_car(rest));
+      if (EnvironmentRef::matches(get_car(rest)) ||
+          (segment != nullptr && Code::has_had_stamped_code() && segment->get_reach().has_stub))
+        environments.push_back(get_car(rest));
     }
   }
   return environments;

@@ -15,7 +15,8 @@ Value compute_mutation_fingerprint(Heap& heap, Value value);
 /// part that has left its copy-on-write segment counts as modified if it was too costly to hash.
 Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint);
 
-/// Returns the environments that `fingerprint` counts by identity.
+/// Returns the environments that `fingerprint` counts by identity, and such objects that may
+/// reach a stub.
 std::vector<Value> list_fingerprint_environments(Value fingerprint);
 
 }  // namespace alate

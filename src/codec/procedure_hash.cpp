@@ -4,6 +4,7 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/graph_copy.h"
+#include "codec/segments/stub_insertion.h"
 #include "codec/value_numbering.h"
 #include "codec/wire/graph_writer.h"
 #include "value/symbol.h"
@@ -50,6 +51,7 @@ class CallGraph {
   };
 
   size_t add_closure(Value closure) {
+    closure = resolve_stub(closure);
     const auto [index, is_new] = indexes_.assign_number(closure);
     if (is_new) vertices_.push_back({.closure = closure});
     return index;

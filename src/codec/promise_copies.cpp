@@ -10,7 +10,7 @@ thread_local std::function<ProcessLocal(Value)> process_local_reader;
 
 ProcessLocal find_promise_copies() {
   static const Value key = intern_permanent_symbol("%promise-copies");
-  return process_local_reader ? process_local_reader(key) : ProcessLocal();
+  return read_process_local(key);
 }
 
 Value find_promise_copy(Value state) {
@@ -25,19 +25,14 @@ void set_process_local_reader(std::function<ProcessLocal(Value key)> reader) {
   process_local_reader = std::move(reader);
 }
 
+ProcessLocal read_process_local(Value key) {
+  return process_local_reader ? process_local_reader(key) : ProcessLocal();
+}
+
 Value resolve_promise_state(Value promise) {
   const Value state = load_slot(promise, 0);
   const Value copy = find_promise_copy(state);
   return copy == kAbsent ? state : load_slot(copy, 0);
-}
-
-bool has_promise_copy(Value state) { return find_promise_copy(state) != kAbsent; }
-
-Value find_forced_state(Value state) {
-  static const Value forced_tag = intern_permanent_symbol("forced");
-  const Value copy = find_promise_copy(state);
-  return copy != kAbsent && get_car(load_slot(copy, 0)) == forced_tag ? load_slot(copy, 0)
-                                                                      : kAbsent;
 }
 
 bool has_forced_promise(const SegmentInstance& segment) {

@@ -19,15 +19,10 @@ struct ProcessLocal {
 /// is no such process or local.
 void set_process_local_reader(std::function<ProcessLocal(Value key)> reader);
 
+ProcessLocal read_process_local(Value key);
+
 /// Returns the state of `promise`, which is in a segment, as the running process sees it.
 Value resolve_promise_state(Value promise);
-
-/// Whether the running process has begun to force a promise with the read-only `state`.
-bool has_promise_copy(Value state);
-
-/// Returns the private state that has the running process's result for the read-only `state`, or
-/// kAbsent if there is no result yet.
-Value find_forced_state(Value state);
 
 /// Whether the running process has forced a promise whose state is in `segment`. Takes time linear
 /// in the number of read-only promises that it has forced.

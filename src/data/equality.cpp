@@ -5,6 +5,7 @@
 
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "bytecode/procedure_stub.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
 #include "value/call_limits.h"
@@ -106,6 +107,11 @@ class GraphComparison {
   }
 
   bool compare_objects(Value left, Value right) {
+    if (left.is_closure()) {
+      left = skip_stub(left);
+      right = skip_stub(right);
+      if (left == right) return true;
+    }
     if (!have_same_shape(left, right)) return false;
     const Header header = get_header(left);
     const ObjectType type = header.get_type();

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "bytecode/closure.h"
+#include "bytecode/procedure_stub.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
 #include "value/call_limits.h"
@@ -75,6 +75,7 @@ uint64_t hash_raw_object(Value object) {
 uint64_t hash_pointer(Value value, int& budget) {
   if (value.is_pair()) return hash_list(value, budget);
   if (value.is_closure()) {
+    value = skip_stub(value);
     return combine_hashes(ClosureRef(value).get_code().get_definition().instructions.size(),
                           hash_slots(value, ClosureRef::kFirstFreeSlot, budget));
   }

@@ -157,53 +157,7 @@ void Heap::remember_slot(Value* slot) {
   lower_soft_limit(1);
 }
 
-void Heap::replace_segment_objects(RootScanner& roots) {
-  struct ExtendedRoots final : RootScanner {
-    ExtendedRoots(RootScanner& base, Value argument) : base(base), argument(argument) {}
-    void scan_roots(Collector& collector) override {
-      base.scan_roots(collector);
-      collector.visit(argument);
-    }
-    RootScanner& base;
-    Value argument;
-  };
-  ExtendedRoots all_roots(roots, planner_argument_);
-  const ReplacementPlanner planner = std::exchange(replacement_planner_, nullptr);
-  const UnlimitedAllocation allocation(*this);
-  Redirections replacements;
-  do {
-    collect(CollectionKind::kMajor, all_roots);
-    boost::unordered_flat_set<Value> pointers;
-    old_->visit_shared_pointers([&](Value pointer) { pointers.insert(pointer); });
-    collector_.replace_roots(roots, [&](Value root) {
-      if (is_shared_pointer(root)) pointers.insert(root);
-      return root;
-    });
-    replacements = planner(all_roots.argument, std::vector(pointers.begin(), pointers.end()));
-  } while (!get_segment_use().segments_to_copy.empty());
-  const auto preserved_keys = std::exchange(preserved_keys_, {});
-  if (replacements.empty()) return;
-  const auto get_replacement = [&](Value value) {
-    const auto entry = is_shared_pointer(value) ? replacements.find(value) : replacements.end();
-    return entry == replacements.end() ? value : entry->second;
-  };
-  // The stores need no write barrier, because a major collection follows.
-  for (Chunk* chunk : {old_->chunks_, old_->large_objects_}) {
-    for (; chunk != nullptr; chunk = chunk->next) {
-      scan_slots(chunk->get_begin(), chunk->get_end(),
-                 [&](Value& slot) { slot = get_replacement(slot); });
-    }
-  }
-  for (const auto& [ephemeron, key] : preserved_keys) initialize_slot(ephemeron, 0, key);
-  collector_.replace_roots(roots, get_replacement);
-  has_forwarded_old_object_ = true;  // Excludes a compaction, which starts with a minor collection.
-  collect(CollectionKind::kMajor, roots);
-}
-
 void Heap::collect(CollectionKind kind, RootScanner& roots) {
-  if (replacement_planner_) [[unlikely]] {
-    return replace_segment_objects(roots);
-  }
   SegmentUse* use = old_->segment_use_.get();
   if (use == nullptr || use->segments_to_copy.empty()) return collect_generations(kind, roots);
   auto segments = std::exchange(use->segments_to_copy, {});

@@ -290,22 +290,6 @@ class Heap {
   /// As forward_object, but a few old objects of a large heap need only a minor collection.
   void redirect_object(Value object, Value replacement);
 
-  /// Gets the heap's pointers into the shared space, and returns private replacements for objects
-  /// in segments. It is called again if it has added to SegmentUse::segments_to_copy.
-  using ReplacementPlanner =
-      std::function<Redirections(Value argument, std::span<const Value> shared_pointers)>;
-  /// Makes the next collection a major one that applies the result of `planner`. The built-in
-  /// procedure must return CallContext::collect_and_retry or collect_and_return.
-  void schedule_replacement(Value argument, ReplacementPlanner planner) {
-    planner_argument_ = argument;
-    replacement_planner_ = std::move(planner);
-  }
-  /// For the last call of a ReplacementPlanner: its result does not apply to the key of
-  /// `ephemeron`.
-  void preserve_key(Value ephemeron) {
-    preserved_keys_.emplace_back(ephemeron, load_slot(ephemeron, 0));
-  }
-
   Registers registers;
 
  private:
@@ -339,7 +323,6 @@ class Heap {
   Value allocate_long_object(ObjectType type, size_t length);
   Value make_boxed_float(double number);
   void collect_generations(CollectionKind kind, RootScanner& roots);
-  void replace_segment_objects(RootScanner& roots);
   void reset_nursery();
 
   // referrer_index.cpp
@@ -376,9 +359,6 @@ class Heap {
   int64_t last_epoch_;
   int64_t young_epoch_ = 0;
   Collector collector_{*this};
-  ReplacementPlanner replacement_planner_;
-  Value planner_argument_ = kFalse;
-  std::vector<std::pair<Value, Value>> preserved_keys_;
 };
 
 }  // namespace alate

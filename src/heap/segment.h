@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -11,14 +9,6 @@
 
 namespace alate {
 
-/// Describes a segment that the first send of a cell has made; see
-/// compiler/top_level/bound_copies.h. Other processes than the owner may read only `owner_pid`.
-struct ContentOrigin {
-  Value owner_pid;
-  boost::unordered_flat_set<Value> bound_copies;
-  boost::unordered_flat_map<Value, Value> detaching_names;
-};
-
 /// An immutable block of consecutive pairs and objects in the shared space. src/codec derives from
 /// it. The objects lie inside the NodeObject's own block (see TrailingBytes), so find_owner maps a
 /// pointer to any of them back to the segment. They point only into the shared space.
@@ -26,7 +16,7 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
  public:
   virtual std::span<const Value> get_words() const = 0;
   /// The first call scans it, and the segments that it reaches.
-  virtual bool may_reach_environment_or_cell() const = 0;
+  virtual bool may_reach_stub_or_cell() const = 0;
 
   /// Called when a process writes to `object`, which is in this segment. A read-only segment throws
   /// its read-only error. If this returns, the writer gets a copy of the whole segment, and
@@ -45,9 +35,6 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
     std::call_once(derived_data_flag_, [this] { derived_data_ = std::make_shared<T>(); });
     return *static_cast<T*>(derived_data_.get());
   }
-
-  /// Null for any other segment. Set before another process can reach the segment.
-  mutable std::unique_ptr<ContentOrigin> content_origin;
 
  private:
   mutable std::once_flag derived_data_flag_;

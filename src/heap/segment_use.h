@@ -28,8 +28,7 @@ struct SegmentUse {
   ObjectIdentities old_identities;
   /// For the held segments that have needed one; see codec/segments/distinct_copies.h.
   boost::unordered_flat_map<const NodeObject*, uint64_t> receipt_ids;
-  uint64_t creator_id = 0;       ///< That of the segments into which the process has moved objects.
-  bool has_shared_cell = false;  ///< Whether the process has shared a cell on this node.
+  uint64_t creator_id = 0;  ///< That of the segments into which the process has moved objects.
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};

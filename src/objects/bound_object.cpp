@@ -53,8 +53,8 @@ class NodeBoundStore final : public BoundStore {
 };
 
 void record_type(ObjectType type) {
-  if (type == ObjectType::kSharedBox && !BoundObject::has_had_shared_box)
-    BoundObject::has_had_shared_box = true;
+  const bool is_cell = type == ObjectType::kSharedBox || type == ObjectType::kSharedVariable;
+  if (is_cell && !BoundObject::has_had_shared_cell) BoundObject::has_had_shared_cell = true;
 }
 
 }  // namespace

@@ -51,12 +51,11 @@ std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
 std::atomic<bool> counts_link_stores = false;
 std::atomic<int64_t> link_store_count = 0;
 
-bool may_reach_environment_or_cell(Value content) {
+bool may_reach_stub_or_cell(Value content) {
   if (!is_shared_pointer(content)) return false;
   const NodeObject& owner = find_owner(content);
-  return is_shared_cell(content) ||
-         (owner.get_type() == ObjectType::kSegment &&
-          static_cast<const Segment&>(owner).may_reach_environment_or_cell());
+  return is_shared_cell(content) || (owner.get_type() == ObjectType::kSegment &&
+                                     static_cast<const Segment&>(owner).may_reach_stub_or_cell());
 }
 
 }  // namespace
@@ -105,7 +104,7 @@ void SharedCell::store_state(CellState state) {
   version_.store(-1, std::memory_order_relaxed);
   content_.store(state.content);  // Ordered before the load of counts_link_stores.
   version_.store(state.version, std::memory_order_release);
-  if (counts_link_stores && may_reach_environment_or_cell(state.content)) ++link_store_count;
+  if (counts_link_stores && may_reach_stub_or_cell(state.content)) ++link_store_count;
 }
 
 int64_t SharedCell::get_link_store_count() {

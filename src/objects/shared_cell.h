@@ -63,7 +63,7 @@ class SharedCell final : public BoundObject {
   /// The process that this thread is running, or last ran.
   static inline thread_local constinit Value running_pid = kFalse;
 
-  /// Increases after a cell of this node gets a content that may reach an environment or a cell.
+  /// Increases after a cell of this node gets a content that may reach a stub or a cell.
   /// Counting starts at the first call.
   static int64_t get_link_store_count();
 

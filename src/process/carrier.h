@@ -2,7 +2,8 @@
 
 #include "heap/heap.h"
 
-// A *carrier* pairs a value with the encoded reads that it depends on; see node/carried_reads.h.
+// A *carrier* pairs a value with the encoded reads that it depends on (node/carried_reads.h), and
+// with the sender's views (builtins/sharing/view_transfer.h).
 
 namespace alate {
 
@@ -11,6 +12,10 @@ Value make_carrier(Heap& heap, Value reads, Value value);
 bool is_carrier(Value value);
 Value get_carried_reads(Value carrier);
 Value get_carried_value(Value carrier);
+
+/// Returns a carrier with the list `views`, and with the value and any reads of `message`.
+Value add_carried_views(Heap& heap, Value message, Value views);
+Value get_carried_views(Value carrier);
 
 /// Returns `value` itself unless it is a carrier.
 inline Value remove_carrier(Value value) {

@@ -226,10 +226,21 @@ def test_redefining_a_builtin_that_a_running_call_uses_raises(alate):
     assert output.endswith("2.0\n")
 
 
-def test_procedure_from_eval_that_keeps_a_redefined_builtin_is_reported(alate):
-    source = "(eval '(define (average xs) (mean xs))) (define (mean xs) 0)"
-    assert alate.run_command("repl", input=source).stderr == (
-        "warning: average keeps the previous meaning of this name; define it again\n")
+def test_procedure_that_eval_defines_uses_a_redefined_builtin(alate):
+    source = "(eval '(define (average xs) (mean xs))) (define (mean xs) 0) (average '(5))"
+    result = alate.run_command("repl", input=source)
+    assert (result.stdout, result.stderr) == ("0\n", "")
+
+
+@pytest.mark.parametrize("definition, name", [
+    ("(define average (eval '(lambda (xs) (mean xs))))", "the procedure"),
+    ("(eval `(define (average xs) (unbox ,(box 0)) (mean xs)))", "average")])
+def test_other_procedure_from_eval_raises_for_a_redefined_builtin(alate, definition, name):
+    source = f"""{definition} (define (mean xs) 0)
+                 (guard (raised (#t (error-object-message raised))) (average '(5)))"""
+    result = alate.run_command("repl", input=source)
+    assert f"{name} was compiled with the previous definition of mean" in result.stdout
+    assert "was compiled with the previous meaning of this name" in result.stderr
 
 
 def test_environment_loads_an_edited_library_again(alate, tmp_path):

@@ -19,17 +19,21 @@ Value get_state_key() {
   return key;
 }
 
-int64_t search_environments(Heap& heap, HashTableRef binding_numbers, Value root) {
+int64_t search_environments(Heap& heap, Value state, Value root) {
+  const HashTableRef binding_numbers(load_slot(state, kBindingNumbers));
+  bool has_stub = false;
   std::vector<Value> bindings;
   visit_with_variable_names(root, [&](Value object, Value) {
     if (is_in_shared_space(object)) {
       const SegmentInstance* segment = SegmentInstance::find_containing(object);
+      has_stub |= segment != nullptr && segment->get_reach().has_stub;
       if (segment == nullptr || segment->get_kind() != SegmentKind::kCopyOnWrite) return false;
     }
     if (EnvironmentRef::matches(object))
       std::ranges::copy(EnvironmentRef(object).get_bindings(), std::back_inserter(bindings));
     return true;
   });
+  if (has_stub) return load_slot(state, kCount).get_fixnum();
   int64_t latest_number = 0;
   for (const Value binding : bindings) {
     if (const Value number = binding_numbers.find_value(heap, binding); number != kAbsent)
@@ -54,26 +58,25 @@ bool records_memo_redefinitions(CallContext& call) {
   return !call.get_process_local(get_state_key()).is_false();
 }
 
-void record_memo_redefinition(CallContext& call, BindingRef binding) {
+void record_memo_redefinition(CallContext& call, std::optional<BindingRef> binding) {
   Heap& heap = call.get_heap();
   const Value state = call.get_process_local(get_state_key());
   const Value number = Value::from_fixnum(load_slot(state, kCount).get_fixnum() + 1);
-  HashTableRef(load_slot(state, kBindingNumbers)).store_value(heap, binding, number);
+  if (binding) HashTableRef(load_slot(state, kBindingNumbers)).store_value(heap, *binding, number);
   heap.store_slot(state, kCount, number);
   heap.store_slot(state, kEnvironmentNumbers, kFalse);
 }
 
-int64_t find_latest_redefinition(CallContext& call, EnvironmentRef environment) {
+int64_t find_latest_redefinition(CallContext& call, Value object) {
   Heap& heap = call.get_heap();
   const Value state = call.get_process_local(get_state_key());
   if (load_slot(state, kEnvironmentNumbers).is_false())
     heap.store_slot(state, kEnvironmentNumbers, HashTableRef::create(heap, KeyEquivalence::kEqv));
   const HashTableRef results(load_slot(state, kEnvironmentNumbers));
-  if (const Value number = results.find_value(heap, environment); number != kAbsent)
+  if (const Value number = results.find_value(heap, object); number != kAbsent)
     return number.get_fixnum();
-  const int64_t number =
-      search_environments(heap, HashTableRef(load_slot(state, kBindingNumbers)), environment);
-  results.store_value(heap, environment, Value::from_fixnum(number));
+  const int64_t number = search_environments(heap, state, object);
+  results.store_value(heap, object, Value::from_fixnum(number));
   return number;
 }
 

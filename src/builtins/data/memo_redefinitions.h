@@ -14,11 +14,12 @@ int64_t obtain_redefinition_count(CallContext& call);
 
 /// Whether the running process has called obtain_redefinition_count.
 bool records_memo_redefinitions(CallContext& call);
-/// Requires records_memo_redefinitions.
-void record_memo_redefinition(CallContext& call, BindingRef binding);
+/// Requires records_memo_redefinitions. Without a `binding`, it affects only stubs.
+void record_memo_redefinition(CallContext& call, std::optional<BindingRef> binding);
 
-/// Returns the number of the latest redefinition of a variable that `environment` reaches, or 0.
+/// Returns the number of the latest redefinition of a variable that `object` reaches, or 0.
+/// A stub counts as reaching every variable.
 /// Requires records_memo_redefinitions.
-int64_t find_latest_redefinition(CallContext& call, EnvironmentRef environment);
+int64_t find_latest_redefinition(CallContext& call, Value object);
 
 }  // namespace alate

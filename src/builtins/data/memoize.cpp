@@ -61,7 +61,7 @@ Value refresh_fingerprint(CallContext& call, Value arguments, Value stored_finge
   const int64_t count = has_count ? load_slot(stored_fingerprint, 1).get_fixnum() : 0;
   const bool has_redefinition = has_count && count != obtain_redefinition_count(call);
   const auto is_outdated = [&](Value environment) {
-    return find_latest_redefinition(call, EnvironmentRef(environment)) > count;
+    return find_latest_redefinition(call, environment) > count;
   };
   if (has_redefinition &&
       std::ranges::any_of(list_fingerprint_environments(fingerprint), is_outdated))

@@ -79,7 +79,7 @@ Value await_evaluation(CallContext& call) {
 Value compile_evaluation(CallContext& call) {
   const auto request = get_main_request();
   if (!request) return call.finish(kUnspecified);
-  if (const std::optional<Value> retry = finish_closure_replacement(call)) return *retry;
+  finish_closure_replacement(call);
   const ProcessTopLevel top_level(call);
   TopLevelScope& scope = top_level.get_namespace().get_main_scope();
   if (request->is_program && !request->forms.empty() && request->forms[0]->has_head("import")) {
@@ -88,8 +88,8 @@ Value compile_evaluation(CallContext& call) {
   CellAccessLog::set_pins(call, kNull);  // An interrupted call has not removed its own.
   top_level.get_namespace().restore_failed_exports(call.get_heap(), top_level.get_bindings());
   const size_t name_count = scope.get_binding_count();
-  const Value program = top_level.compile_forms(*request->arena, request->forms);
   if (request->is_program) top_level.get_namespace().mark_program_complete();
+  const Value program = top_level.compile_forms(*request->arena, request->forms);
   if (scope.get_binding_count() != name_count) {
     get_main_channel()->set_defined_names(scope.list_bound_names());
   }

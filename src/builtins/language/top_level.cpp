@@ -7,15 +7,16 @@
 
 #include "builtins/data/memo_redefinitions.h"
 #include "builtins/ports/client_files.h"
-#include "builtins/sharing/outdated_procedures.h"
-#include "codec/segments/cell_sharing.h"
+#include "builtins/sharing/view_transfer.h"
+#include "codec/promise_copies.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/stub_insertion.h"
 #include "compiler/syntax/datum.h"
 #include "compiler/syntax/reader.h"
 #include "compiler/syntax/source_files.h"
-#include "compiler/top_level/bound_copies.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/closure_replacement.h"
+#include "compiler/top_level/relinking.h"
 #include "data/equality.h"
 #include "data/lists.h"
 #include "heap/unlimited_allocation.h"
@@ -47,12 +48,6 @@ class NamespaceTable {
     const auto [entry, is_new] = namespaces_.try_emplace(make_key(id), id, bindings);
     if (is_new) add_exit_handler([this, id] { erase_namespace(id); });
     return entry->second;
-  }
-
-  Namespace* find_namespace(Value id) {
-    const std::lock_guard lock(mutex_);
-    const auto entry = namespaces_.find(make_key(id));
-    return entry == namespaces_.end() ? nullptr : &entry->second;
   }
 
   void erase_namespace(Value id) {
@@ -106,11 +101,11 @@ Value compile_imports(CallContext& call, Value import_sets) {
 
 Value compile_file(CallContext& call, StringRef path, Value import_sets, Value files) {
   const ProcessTopLevel top_level(call);
+  if (files.is_pair()) top_level.get_namespace().mark_program_complete();  // It is a job.
   const Value program = call_with_source_files(call, [&] {
     return top_level.compile_source({.path = path, .import_sets = import_sets, .files = files});
   });
   if (program == kSignal) return kSignal;
-  if (files.is_pair()) top_level.get_namespace().mark_program_complete();  // It is a job.
   return top_level.retain_program(ProgramOrigin::kLoadedFile, program);
 }
 
@@ -135,25 +130,6 @@ Value get_program_form(CallContext& call, Value program, size_t index) {
   return ProcessTopLevel(call).get_program_form(program, index);
 }
 
-/// The caller must request a collection. `storing_cell` is that of the redefined binding.
-void schedule_detachment(CallContext& call, const DetachRequest& request, Value storing_cell) {
-  Heap& heap = call.get_heap();
-  const ProcessTopLevel top_level(call);
-  heap.schedule_replacement(
-      heap.make_list({top_level.get_bindings(), storing_cell, find_detached_data_table(call)}),
-      [&heap, &names = top_level.get_namespace(), request](Value argument, auto roots) {
-        const std::vector<Value> fields = get_list_elements(argument);
-        const BindingTable bindings(fields[0]);
-        DetachPlan plan = plan_detachment(heap, bindings, roots, request);
-        names.may_have_bound_copy = plan.has_bound_copy;
-        if (request.binding_index)
-          bindings.get_binding(heap, *request.binding_index)
-              .set_attached_cell(heap, plan.has_attached_data ? fields[1] : kFalse);
-        record_detached_data(heap, fields[2], plan.detached_data);
-        return std::move(plan.replacements);
-      });
-}
-
 /// Whether a procedure behaves the same with either value of a variable, also after later writes.
 bool are_interchangeable(Heap& heap, Value previous, Value current) {
   return (is_frozen(current) ||
@@ -165,35 +141,19 @@ Value define_variable(CallContext& call, Value id, size_t index, Value value, bo
   const ProcessTopLevel top_level(call);
   if (id != top_level.get_id()) return kUnspecified;
   Heap& heap = call.get_heap();
-  Namespace& names = top_level.get_namespace();
   const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
   binding.ensure_dependents_writable();
-  const bool is_stored = is_symbol(binding.get_storing_cell());
-  const Value cell = is_stored ? binding.get_storing_cell() : binding.get_attached_cell();
   const Value previous = binding.get_content();
-  const bool needs_detachment = is_symbol(cell) && names.may_have_bound_copy;
-  const bool includes_data =
-      needs_detachment && previous != kUnbound &&
-      (is_assigned || binding.is_always_cell() || !are_interchangeable(heap, previous, value));
   if (previous != kUnbound && records_memo_redefinitions(call) &&
       !are_interchangeable(heap, previous, value))
     record_memo_redefinition(call, binding);
-  record_redefinition(call, index, value);
-  names.define_variable(heap, top_level.get_bindings(), index, value, is_assigned);
-  if (!needs_detachment || (!is_stored && !includes_data)) return kUnspecified;
-  schedule_detachment(call, {id, index, includes_data, names.has_migrated()}, cell);
-  return call.collect_and_return(kUnspecified);
+  top_level.get_namespace().define_variable(heap, top_level.get_bindings(), index, value,
+                                            is_assigned);
+  return kUnspecified;
 }
 
 Value replace_top_level_closures(CallContext& call, Value replacements) {
   const ProcessTopLevel top_level(call);
-  Namespace& names = top_level.get_namespace();
-  if (!std::exchange(names.has_detached_closures, false) && names.may_have_bound_copy) {
-    schedule_detachment(
-        call, {.namespace_id = top_level.get_id(), .has_migrated = names.has_migrated()}, kFalse);
-    names.has_detached_closures = true;
-    return call.collect_and_retry();
-  }
   const CallLimits::Scope no_limits(nullptr);  // An error would leave some of the slots replaced.
   const UnlimitedAllocation allocation(call.get_heap());
   const Value stale_names = replace_closures(
@@ -216,79 +176,51 @@ constexpr Builtin kTopLevelBuiltins[] = {
 
 const BuiltinTopic kTopic("Evaluation", kTopLevelBuiltins);
 
-/// Only a process that may migrate before a later definition needs this record.
-void record_bound_copies(Heap& heap, std::span<const std::pair<Value, Value>> copies) {
-  std::vector<Value> originals;
-  for (const auto& [original, copy] : copies) originals.push_back(original);
-  if (ProcessTopLevel::predict_updates(heap, originals) == EnvironmentUpdates::kBeforeMigration)
-    return;
-  const UnlimitedAllocation allocation(heap);
-  for (const auto& [original, copy] : copies) {
-    for (const Value binding : EnvironmentRef(original).get_bindings())
-      BindingRef(binding).add_bound_copy(heap, EnvironmentRef(original), EnvironmentRef(copy));
-  }
+Value resolve_in_running_process(Value stub) {
+  const auto [heap, known] = read_process_local(KnownDefinitions::get_local_key());
+  return known.is_false() ? skip_stub(stub)
+                          : relink_stub(*heap, KnownDefinitions(known), StubRef(stub));
 }
 
-bool must_keep_closures(Heap& heap, std::span<const Value> environments) {
-  return ProcessTopLevel::predict_updates(heap, environments) == EnvironmentUpdates::kUnknown;
+bool has_redefinitions() {
+  const Value known = read_process_local(KnownDefinitions::get_local_key()).content;
+  return !known.is_false() && KnownDefinitions(known).has_changes();
+}
+
+bool is_outdated_in_running_process(Value stub) {
+  const auto [heap, known] = read_process_local(KnownDefinitions::get_local_key());
+  return !known.is_false() && is_outdated_original(*heap, KnownDefinitions(known), StubRef(stub));
 }
 
 [[gnu::constructor]] void install_compiler_hooks() {
   install_library_resolver();
   set_datum_parser(parse_port_datum);
-  set_redefinition_hooks(must_keep_closures, record_bound_copies);
+  set_stub_resolver(
+      {resolve_in_running_process, has_redefinitions, is_outdated_in_running_process});
 }
 
 }  // namespace
 
 void expand_program_file(Heap& heap, const std::string& path) {
   const auto arena = make_limited_arena(heap);
-  const BindingTable bindings = BindingTable::create(heap);
+  const BindingTable bindings = BindingTable::create(heap, kFalse);
   Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
 }
 
-std::optional<Value> finish_closure_replacement(CallContext& call) {
+void finish_closure_replacement(CallContext& call) {
   const Value replacements = call.get_process_local(get_pending_replacements_key());
-  if (replacements.is_false()) return std::nullopt;
-  const Value result = replace_top_level_closures(call, replacements);
-  if (call.get_process_local(get_pending_replacements_key()).is_false()) return std::nullopt;
-  return result;
+  if (!replacements.is_false()) replace_top_level_closures(call, replacements);
 }
 
 ProcessTopLevel::ProcessTopLevel(CallContext& call) : call_(call), heap_(call.get_heap()) {
   state_ = call.ensure_process_local(get_top_level_key(), [&] {
+    const Value id = make_ref(generate_global_id());
+    const BindingTable bindings = BindingTable::create(heap_, id);
+    obtain_known_definitions(call).set_own_bindings(heap_, bindings);
     return heap_.make_object(ObjectType::kVector,
-                             {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
-                              kFalse, kFalse, kNull, Value::from_fixnum(0)});
+                             {id, bindings, kNull, kFalse, kFalse, kNull, Value::from_fixnum(0)});
   });
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
-}
-
-EnvironmentUpdates ProcessTopLevel::predict_updates(Heap& heap,
-                                                    std::span<const Value> environments) {
-  using enum EnvironmentUpdates;
-  Worker* worker = Worker::find_current();
-  if (worker == nullptr) return kUnknown;
-  const Value state = worker->get_machine().get_process_local(get_top_level_key());
-  if (state.is_false()) return kBeforeMigration;
-  Namespace* names = NamespaceTable::get_instance().find_namespace(load_slot(state, kId));
-  const BindingTable bindings(load_slot(state, kBindings));
-  const UnlimitedAllocation allocation(heap);
-  // The process has not used its top level since it migrated, or it is exiting.
-  if (names == nullptr) {
-    bindings.restore_listings(heap, environments);
-    return kAfterMigration;
-  }
-  names->may_have_bound_copy = true;
-  for (const Value object : environments) names->restore_listings(heap, bindings, object);
-  return worker->get_process().can_migrate() &&
-                 names->may_update_environments(bindings, environments)
-             ? kAfterMigration
-             : kBeforeMigration;
-}
-
-bool ProcessTopLevel::exists(CallContext& call) {
-  return !call.get_process_local(get_top_level_key()).is_false();
 }
 
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
@@ -414,7 +346,7 @@ void ProcessTopLevel::replay_compilations() const {
 }
 
 Value ProcessTopLevel::make_program(const CompiledForms& compiled) const {
-  if (compiled.replacements.is_pair())
+  if (!compiled.replacements.is_false())
     call_.set_process_local(get_pending_replacements_key(), compiled.replacements);
   const VectorRef thunks = compiled.thunks;
   charge_namespace(*namespace_);

@@ -7,13 +7,6 @@ namespace alate {
 
 enum class ProgramOrigin : uint8_t { kEvaluation, kLoadedFile };
 
-/// When a later definition may update some environments.
-enum class EnvironmentUpdates : uint8_t {
-  kBeforeMigration,  ///< Or never.
-  kAfterMigration,
-  kUnknown,  ///< No process is running.
-};
-
 /// The arguments of `eval` or `load`.
 struct ProgramSource {
   Value datum = kFalse;
@@ -30,13 +23,6 @@ void expand_program_file(Heap& heap, const std::string& path);
 class ProcessTopLevel {
  public:
   explicit ProcessTopLevel(CallContext& call);
-
-  /// For the running process. Also completes the lists of bindings of `environments`, unless the
-  /// result is kUnknown.
-  static EnvironmentUpdates predict_updates(Heap& heap, std::span<const Value> environments);
-
-  /// Whether the running process has a top level.
-  static bool exists(CallContext& call);
 
   Namespace& get_namespace() const { return *namespace_; }
   BindingTable get_bindings() const { return BindingTable(load_slot(state_, kBindings)); }
@@ -91,7 +77,6 @@ class ProcessTopLevel {
 };
 
 /// Runs the `%replace-closures!` of the latest compilation, if an interrupt has prevented that.
-/// Returns the value of CallContext::collect_and_retry if the caller must return that.
-std::optional<Value> finish_closure_replacement(CallContext& call);
+void finish_closure_replacement(CallContext& call);
 
 }  // namespace alate

@@ -1,5 +1,5 @@
 #include "builtins/processes/process_support.h"
-#include "builtins/sharing/outdated_procedures.h"
+#include "builtins/sharing/view_transfer.h"
 #include "codec/wire/wire.h"
 #include "node/race_checks/carried_reads.h"
 #include "node/race_checks/cell_access_log.h"
@@ -95,13 +95,13 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 }
 
 [[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
-  if (!await_sent_cells(call, value)) return call.suspend();
+  value = attach_views(call, value);
   return try_send_locally(call, target, value) ? kUnspecified
                                                : send_by_any_route(call, target, value);
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {
-  if (!await_sent_cells(call, message)) return call.suspend();
+  message = attach_views(call, message);
   if (try_send_locally(call, target, message)) return kTrue;
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
@@ -129,7 +129,6 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
                        std::optional<Duration> timeout = std::nullopt) {
   Process& process = get_process(call);
   if (has_sent_request(process)) return await_reply(call, target);
-  if (!await_sent_cells(call, payload, timeout)) return call.suspend();
   if (const auto deadline = process.request ? process.request->deadline : std::nullopt) {
     timeout = *deadline - Clock::now();
     if (*timeout <= Duration::zero()) return await_reply(call, target);
@@ -142,6 +141,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   try {
     Heap& heap = call.get_heap();
     if (kind == SignalKind::kCall) payload = make_call_message(heap, token, payload);
+    payload = attach_views(call, payload);
     status = send_payload(
         call, {.kind = kind, .sender = token.pid, .target = target, .ref = token.ref}, payload);
   } catch (...) {
@@ -171,7 +171,9 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
     const Value reply = await_reply(call, target);
     FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
     if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
-    return reply == kSignal ? kSignal : detach_reads(call, reply);
+    if (reply == kSignal) return kSignal;
+    install_message_views(call, reply);
+    return detach_reads(call, reply);
   }
   const bool has_timeout = timeout && !timeout->is_false();
   const Value result =
@@ -193,11 +195,10 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .ref = get_cdr(from),
                       .may_block = true};
   const Value carrier = is_carrier(value) ? std::exchange(value, get_carried_value(value)) : kFalse;
-  if (!await_sent_cells(call, value) || !acquire_signal_permission(call, signal.target))
-    return call.suspend();
+  if (!acquire_signal_permission(call, signal.target)) return call.suspend();
   TaskReads reads = CellAccessLog::export_reply_reads(call, value);
   if (!carrier.is_false()) merge_carried_reads(carrier, reads);
-  const Value payload = attach_reads(call.get_heap(), value, reads);
+  const Value payload = attach_views(call, attach_reads(call.get_heap(), value, reads));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

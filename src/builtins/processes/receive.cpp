@@ -2,6 +2,7 @@
 // on the process's own clock, or #f for none.
 
 #include "builtins/processes/process_support.h"
+#include "builtins/sharing/view_transfer.h"
 #include "codec/wire/wire.h"
 #include "data/hash_table.h"
 #include "heap/unlimited_allocation.h"
@@ -163,6 +164,7 @@ Value unwrap_entry(CallContext& call, Value entry) {
   const UnlimitedAllocation allocation(call.get_heap());
   const Value carrier = carriers.find_value(call.get_heap(), entry);
   if (carrier == kAbsent) return;
+  install_message_views(call, carrier);
   detach_reads(call, carrier);
   carriers.delete_key(call.get_heap(), entry);
 }

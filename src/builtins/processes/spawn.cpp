@@ -1,7 +1,7 @@
 #include "builtins/data/random.h"
 #include "builtins/ports/port_arguments.h"
 #include "builtins/processes/process_support.h"
-#include "builtins/sharing/outdated_procedures.h"
+#include "builtins/sharing/view_transfer.h"
 #include "bytecode/named_procedure.h"
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
@@ -37,15 +37,15 @@ Value make_start(CallContext& call, Value thunk, Value parameters) {
   return parameters.is_null() ? thunk : call.get_heap().make_list({thunk, parameters});
 }
 
-/// As make_start, with the checks for outdated procedures. Returns kSignal if it has suspended.
-Value make_checked_start(CallContext& call, Value thunk, Value parameters) {
+/// As make_start, with the views of the running process.
+Value make_start_with_views(CallContext& call, Value thunk, Value parameters,
+                            ViewReceiver receiver) {
   const Value start = make_start(call, thunk, parameters);
-  const std::optional<Value> checks = await_spawn_checks(call, start);
-  if (!checks) return call.suspend();
-  if (checks->is_null()) return start;
-  static const Value call_checked = find_named_procedure("%call-checked").value_or(kFalse);
+  const Value views = export_start_views(call, start, receiver);
+  if (views.is_null()) return start;
+  static const Value call_with_views = find_named_procedure("%call-with-views").value_or(kFalse);
   return call.get_heap().make_list(
-      {call_checked, parameters, *checks, peek_child_seed(call), thunk});
+      {call_with_views, parameters, views, peek_child_seed(call), thunk});
 }
 
 /// Adds the parent's end of `watch`. It must precede any signal from `child`.
@@ -93,8 +93,8 @@ Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Sign
   call.get_heap().charge_fuel(kFuelPerSpawn);
   Owner& owner = *get_process(call).owner;
   const Value start =
-      make_checked_start(call, arguments.thunk, call.get_dynamic(DynamicRegister::kParameters));
-  if (start == kSignal) return kSignal;
+      make_start_with_views(call, arguments.thunk, call.get_dynamic(DynamicRegister::kParameters),
+                            ViewReceiver::kProcess);
   if (!arguments.node || arguments.node->is_local())
     return spawn_locally(call, start, owner, watch, arguments.node.has_value());
   return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
@@ -138,8 +138,8 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
 
 Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   if (!acquire_effect_permission()) return call.suspend();
-  const Value start = make_checked_start(call, thunk, list_detached_bindings(call));
-  if (start == kSignal) return kSignal;
+  const Value start = make_start_with_views(call, thunk, list_detached_bindings(call),
+                                            ViewReceiver::kDetachedProcess);
   check_daemon_placement(call.get_heap(), node, start);
   // The scope of a process without a client identifies its --load program.
   const OwnerId& parent = get_current_owner().get_id();

@@ -8,6 +8,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "bytecode/closure.h"
+#include "codec/segments/stub_insertion.h"
 #include "compiler/race_checks/parameter_uses.h"
 #include "heap/unlimited_allocation.h"
 #include "value/symbol.h"
@@ -162,7 +163,7 @@ IndexBuffer list_store_indexes(const CodeDefinition& code, size_t argument_index
 const CodeDefinition* find_common_clause(ClosureRef callee, size_t argument_index, bool is_spread) {
   const CodeDefinition* result = nullptr;
   for (size_t index = 0; index < callee.get_free_count(); ++index) {
-    const Value clause = callee.get_free_variable(index);
+    const Value clause = resolve_stub(callee.get_free_variable(index));
     if (!clause.is_closure()) return nullptr;
     const CodeDefinition& code = ClosureRef(clause).get_code().get_definition();
     if (!code.has_rest && code.required_count < argument_index + (is_spread ? 0 : 1)) continue;
@@ -177,6 +178,7 @@ const CodeDefinition* find_common_clause(ClosureRef callee, size_t argument_inde
 /// Adds only entries that `callee` takes, since another procedure may have the same name.
 void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Value spread_flag,
                       RestArguments parts) {
+  callee = resolve_stub(callee);
   if (!callee.is_closure()) return;
   const bool is_spread = !spread_flag.is_false();
   const CodeDefinition* code = &ClosureRef(callee).get_code().get_definition();

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "bytecode/closure.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/stub_insertion.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
 #include "vm/invoke_builtin.h"
@@ -34,6 +35,7 @@ class GraphDigest {
 
  private:
   void add_reference(Value value) {
+    value = resolve_stub(value);
     if (!value.is_pointer() || is_node_object(value) ||
         (is_shared_pointer(value) && is_frozen(value))) {
       return words_.push_back(value.get_bits());

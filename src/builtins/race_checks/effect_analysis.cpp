@@ -5,6 +5,7 @@
 #include "bytecode/builtin.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "codec/segments/stub_insertion.h"
 #include "compiler/race_checks/checked_stores.h"
 #include "objects/bound_object.h"
 #include "value/call_limits.h"
@@ -36,6 +37,7 @@ class EffectSearch {
 
  private:
   void add_value(Value value) {
+    value = resolve_stub(value);
     if (value.is_pointer() && visited_.insert(value).second) pending_.push_back(value);
   }
 

@@ -1,8 +1,7 @@
 #include "builtins/data/random.h"
 #include "builtins/race_checks/data_snapshot.h"
 #include "builtins/race_checks/effect_analysis.h"
-#include "builtins/sharing/outdated_procedures.h"
-#include "builtins/sharing/outdated_remote_cells.h"
+#include "builtins/sharing/view_transfer.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "heap/unlimited_allocation.h"
@@ -43,13 +42,12 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   if (state.content != kSignal) log.record_read(state.version);
-  return require_current_procedures(call, cell, state);
+  return apply_message_views(call, cell.get_value(), state.content);
 }
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
   if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
-  record_remote_store(call, cell, operation);
   const Value versioned_result = perform_operation(call, cell, operation);
   if (versioned_result == kSignal) return kSignal;
   const Value result = get_car(versioned_result);
@@ -57,7 +55,7 @@ Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation
   const int64_t version = get_cdr(versioned_result).get_fixnum();
   log.record_write(version);
   if (operation.kind == kSwap || operation.kind == kAdd) log.record_result(version);
-  return result;
+  return apply_message_views(call, cell.get_value(), result);
 }
 
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
@@ -247,9 +245,13 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   CellAccessLog::prepare_import(call);
   CellAccessLog log(call, get_shared_cell(box));
   static const Value kEntryPoint = find_named_procedure("%report-box-update").value();
-  const Value arguments =
+  static const Value kViewEntryPoint = find_named_procedure("%apply-with-views").value();
+  Value arguments =
       call.get_heap().make_list({update, box, procedure, save_default_generator(call)});
-  const Value report = update_remote_box(call, get_shared_cell(box), kEntryPoint, arguments);
+  const Value views = has_started_request() ? kNull : export_start_views(call, arguments);
+  if (!views.is_null()) arguments = call.get_heap().make_list({views, kEntryPoint, arguments});
+  const Value report = update_remote_box(
+      call, get_shared_cell(box), views.is_null() ? kEntryPoint : kViewEntryPoint, arguments);
   if (report == kSignal) return kSignal;
   if (report == kAbsent) return update;
   const auto fields =
@@ -264,7 +266,7 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   }
   const UnlimitedAllocation allocation(call.get_heap());  // The update has been applied.
   detach_reads(call, report);
-  return version.is_fixnum() ? value : call.raise(value);
+  return version.is_fixnum() ? apply_message_views(call, box, value) : call.raise(value);
 }
 
 /// Ends the process that runs a remote update. `box` is #f if it has raised `value`.
@@ -301,7 +303,7 @@ Value begin_update(CallContext& call, CellRef box) {
 }
 
 Value get_updated_content(CallContext& call, CellRef box) {
-  return require_current_procedures(call, get_shared_cell(box), get_home_cell(box).get_state());
+  return apply_message_views(call, box, get_home_cell(box).get_content());
 }
 
 Value commit_update(CallContext& call, CellRef box, Value content) {

@@ -1,7 +1,6 @@
 // The primitives under lib/jobs.scm.
 #include <algorithm>
 
-#include "builtins/sharing/outdated_procedures.h"
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
@@ -54,7 +53,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   const JobRecord job{.name = format_datum_name(name),
                       .user = get_current_owner().get_id().user,
                       .is_idempotent = is_idempotent};
-  if (!await_sent_cells(call, thunk) || !acquire_effect_permission()) return call.suspend();
+  if (!acquire_effect_permission()) return call.suspend();
   Payload payload;
   if (!has_started_request()) {
     payload = encode_task_procedure(call, thunk, list_detached_bindings(call), /*is_stored=*/true);

@@ -2,7 +2,7 @@
 #include <vector>
 
 #include "builtins/data/random.h"
-#include "builtins/sharing/outdated_remote_cells.h"
+#include "builtins/sharing/view_transfer.h"
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
@@ -43,7 +43,7 @@ Value get_task_arguments(CallContext& call) {
     Value arguments = argument.bytes.empty() ? kNull : decode_value(heap, argument);
     if (VectorRef::matches(arguments) && VectorRef(arguments).get_length() == 1) {
       const auto fields = convert_argument<PairRef>(load_slot(arguments, 0));
-      install_task_checks(call, fields.get_car());
+      install_start_views(call, fields.get_car());
       arguments = fields.get_cdr();
     }
     if (!VectorRef::matches(arguments) || VectorRef(arguments).get_length() != 2) return arguments;

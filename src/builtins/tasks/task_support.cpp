@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "builtins/sharing/outdated_procedures.h"
-#include "builtins/sharing/outdated_remote_cells.h"
+#include "builtins/sharing/view_transfer.h"
 #include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
@@ -14,7 +13,7 @@
 namespace alate {
 namespace {
 
-Value get_checks_tag() { return intern_permanent_symbol("%task-checks"); }
+Value get_views_tag() { return intern_permanent_symbol("%views"); }
 
 constexpr size_t kMaxNameElementCount = 1000;
 
@@ -86,15 +85,14 @@ NodeId resolve_node_name(NodeNameRef name) {
 Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
                               bool is_stored) {
   Heap& heap = call.get_heap();
-  const Value sent_values = heap.make_pair(procedure, parameters);
-  if (is_stored) check_sent_cells(call, sent_values);
-  const Value checks =
-      is_stored ? kFalse : add_inherited_checks(call, check_task_cells(call, sent_values));
+  const Value views =
+      export_start_views(call, heap.make_pair(procedure, parameters),
+                         is_stored ? ViewReceiver::kDetachedProcess : ViewReceiver::kProcess);
   const Value frozen = freeze_task_procedure(heap, procedure);
   return encode_value(heap,
-                      checks.is_false()
-                          ? heap.make_list({frozen, parameters})
-                          : heap.make_list({frozen, parameters, get_checks_tag(), checks}),
+                      views.is_null() ? heap.make_list({frozen, parameters})
+                                      : heap.make_list({frozen, parameters, get_views_tag(),
+                                                        freeze_views(heap, views)}),
                       {.keeps_read_only = true});
 }
 
@@ -104,7 +102,7 @@ Value install_task_procedure(CallContext& call, const Payload& payload) {
   // The thunk of a stored job may have further fields, which are unused.
   if (fields.size() < 2) throw_type_error("a task's procedure and context", start);
   call.set_dynamic(DynamicRegister::kParameters, fields[1]);
-  if (fields.size() == 4 && fields[2] == get_checks_tag()) install_task_checks(call, fields[3]);
+  if (fields.size() == 4 && fields[2] == get_views_tag()) install_start_views(call, fields[3]);
   return fields[0];
 }
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "builtins/data/random.h"
-#include "builtins/sharing/outdated_procedures.h"
+#include "builtins/sharing/view_transfer.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
 #include "codec/segments/large_graph.h"
@@ -163,15 +163,15 @@ void share_arguments(Heap& heap, Value elements) {
 }
 
 /// The task of a seeded process gets #(seed arguments) in place of the list. Either may be the
-/// cdr of #((checks . arguments)); see check_task_cells.
+/// cdr of #((views . arguments)); see export_cell_views.
 void add_task(CallContext& call, TaskHandle& handle, Value arguments,
               std::optional<Value> dataset_name) {
   Heap& heap = call.get_heap();
   if (const Value seed = peek_child_seed(call); !seed.is_false())
     arguments = heap.make_object(ObjectType::kVector, {seed, arguments});
   try {
-    if (const Value checks = check_task_cells(call, arguments); !checks.is_false())
-      arguments = heap.make_vector(1, heap.make_pair(checks, arguments));
+    if (const Value views = export_cell_views(call, arguments); !views.is_null())
+      arguments = heap.make_vector(1, heap.make_pair(views, arguments));
     handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
                            dataset_name ? format_datum_name(*dataset_name) : "");
   } catch (const SchemeError&) {

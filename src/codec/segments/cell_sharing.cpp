@@ -5,9 +5,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "bytecode/closure.h"
+#include "bytecode/procedure_stub.h"
 #include "codec/graph_copy.h"
 #include "codec/segments/large_graph.h"
+#include "codec/segments/snapshot.h"
+#include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
 #include "objects/private_port.h"
 #include "objects/private_weak_table.h"
@@ -20,9 +22,6 @@ namespace {
 constexpr size_t kMaxNamedCellCount = 4;
 constexpr size_t kMaxNameSearchSlotCount = 4096;
 
-RedefinitionTest may_be_redefined = [](Heap&, std::span<const Value>) { return true; };
-BoundCopyRecorder record_bound_copies = [](Heap&, std::span<const std::pair<Value, Value>>) {};
-
 /// What becomes read-only when `cell` is shared.
 std::vector<Value> list_contents(Value cell) {
   if (PrivateWeakTable::matches(cell)) return PrivateWeakTable(cell).list_values();
@@ -31,7 +30,6 @@ std::vector<Value> list_contents(Value cell) {
 }
 
 BoundObject& create_shared_object(Heap& heap, Value cell, std::string_view box_name) {
-  heap.get_segment_use().has_shared_cell |= is_private_cell(cell);
   if (is_private_cell(cell)) return SharedCell::create_from(cell, box_name);
   if (PrivatePort::matches(cell)) return PrivatePort(cell).obtain_port(heap);
   return *new WeakTable(PrivateWeakTable(cell).get_creator_pid());
@@ -82,12 +80,10 @@ std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMa
   return fmt::format("{}", fmt::join(names, " or "));
 }
 
-/// Whether the owner's other references to `object` are redirected to its read-only copy. Closures
-/// that read top-level variables are only if list_final_definitions allows it.
-bool is_redirected(Value object, bool redirects_closures) {
-  if (object.is_closure() && redirects_closures) return true;
-  const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : object;
-  return is_in_shared_space(environment) || !EnvironmentRef::matches(environment);
+/// Whether the owner's other references to the private `object` are redirected to its read-only
+/// copy. A stamped closure must follow later definitions, so it stays unless it has a stub.
+bool is_redirected(Value object) {
+  return !EnvironmentRef::matches(object) && !is_stamped_closure(object);
 }
 
 std::vector<Value> list_source_objects(const GraphCopy& copy) {
@@ -97,16 +93,8 @@ std::vector<Value> list_source_objects(const GraphCopy& copy) {
   return objects;
 }
 
-void mark_bindings(Heap& heap, std::span<const Value> objects, std::string_view subject) {
-  for (const Value object : objects) {
-    if (!EnvironmentRef::matches(object)) continue;
-    for (const Value binding : EnvironmentRef(object).get_bindings())
-      heap.store_slot(binding, EnvironmentRef::kBindingSentSlot, intern_symbol(subject));
-  }
-}
-
 /// The roots of the segments that precede the rest of a content.
-struct FinalDefinitions {
+struct Definitions {
   std::vector<Value> data;        ///< Reaches no closure. Empty unless the definitions are large.
   std::vector<Value> procedures;  ///< Private environments, and closures without free variables.
 };
@@ -142,36 +130,25 @@ std::vector<Value> list_plain_data(std::span<const Value> procedures,
   return data;
 }
 
-/// Whether `definitions` take kMinReferencedSize without their data. A later send of one procedure
-/// could carry all of such a segment, with the cells of others.
-bool has_large_procedures(const FinalDefinitions& definitions,
-                          const GraphCopy::CellMap& shared_cells) {
-  GraphCopy copy({});
-  copy.set_cell_map(shared_cells);
-  for (const Value object : definitions.data) copy.add_root(object);
-  copy.set_size_limit(copy.get_size() + kMinReferencedSize - 1);
-  for (const Value object : definitions.procedures) copy.add_root(object);
-  return copy.has_exceeded_limit();
-}
-
-/// Returns the definitions that `contents` reach, unless the RedefinitionTest or
-/// has_large_procedures holds.
-FinalDefinitions list_final_definitions(Heap& heap, std::span<const Value> contents,
-                                        const GraphCopy::CellMap& shared_cells) {
+/// Returns the definitions that `contents` reach.
+Definitions list_definitions(Heap& heap, std::span<const Value> contents,
+                             const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   for (const Value content : contents) copy.add_root(content);
+  Definitions definitions{.procedures = list_source_objects(copy)};
+  copy.restore_source();
+  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
   if (!copy.has_copied_environment()) return {};
-  FinalDefinitions definitions{.procedures = list_source_objects(copy)};
+  const bool is_large = copy.get_size() >= kMinReferencedSize;
   copy.clear();
   std::erase_if(definitions.procedures, [](Value object) {
-    return object.is_closure() ? ClosureRef(object).get_free_count() != 0
+    const Value target = skip_stub(object);
+    return target.is_closure() ? ClosureRef(target).get_free_count() != 0
                                : !EnvironmentRef::matches(object);
   });
-  if (may_be_redefined(heap, definitions.procedures)) return {};
-  if (!has_large_procedures(definitions, shared_cells)) return definitions;
-  definitions.data = list_plain_data(definitions.procedures, shared_cells);
-  return has_large_procedures(definitions, shared_cells) ? FinalDefinitions() : definitions;
+  if (is_large) definitions.data = list_plain_data(definitions.procedures, shared_cells);
+  return definitions;
 }
 
 /// A flat graph in consecutive segments. None points to a later one, so the owner's top-level
@@ -212,8 +189,6 @@ class ContentSegments {
                                                std::string_view subject) {
     auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent, subject);
     segment.has_identity = true;
-    segment.content_origin = std::make_unique<ContentOrigin>();
-    segment.content_origin->owner_pid = SharedCell::running_pid;
     return segment;
   }
 
@@ -222,30 +197,6 @@ class ContentSegments {
 
 }  // namespace
 
-ContentOrigin* find_own_origin(Value object) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(object);
-  ContentOrigin* origin = segment != nullptr ? segment->content_origin.get() : nullptr;
-  return origin != nullptr && origin->owner_pid == SharedCell::running_pid ? origin : nullptr;
-}
-
-bool is_bound_copy(Value object) {
-  const ContentOrigin* origin = EnvironmentRef::matches(object) ? find_own_origin(object) : nullptr;
-  return origin != nullptr && origin->bound_copies.contains(object);
-}
-
-void set_redefinition_hooks(RedefinitionTest test, BoundCopyRecorder recorder) {
-  may_be_redefined = test;
-  record_bound_copies = recorder;
-}
-
-void mark_stored_bindings(Heap& heap, Value content, std::string_view subject) {
-  GraphCopy copy({});
-  copy.add_root(content);
-  const std::vector<Value> objects = list_source_objects(copy);
-  copy.restore_source();
-  mark_bindings(heap, objects, subject);
-}
-
 void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   const GraphCopy::CellMap shared_cells = create_shared_cells(heap, cells, root);
   std::vector<Value> contents;
@@ -253,7 +204,13 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
   }
 
-  const FinalDefinitions definitions = list_final_definitions(heap, contents, shared_cells);
+  const StubReplacements stubs = Code::has_had_stamped_code()
+                                     ? plan_stubs(heap, contents, ContentOrigin::kFirstSend)
+                                     : StubReplacements();
+  std::vector<Value> roots = contents;
+  for (Value& root_object : roots) root_object = apply_replacement(stubs, root_object);
+
+  const Definitions definitions = list_definitions(heap, roots, shared_cells);
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
   for (const Value object : definitions.data) copy.add_root(object);
@@ -261,38 +218,35 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   for (const Value object : definitions.procedures) copy.add_root(object);
   const size_t procedure_end_index = copy.get_words().size();
   GraphCopy::CellMap replacements = shared_cells;
-  for (const Value content : contents) replacements[content] = copy.add_root(content);
-  const std::vector<Value> objects = list_source_objects(copy);
-  std::vector<Value> offsets;
-  offsets.reserve(objects.size());
-  for (const Value object : objects) {
-    offsets.push_back(Value::from_bits(GraphCopy::get_copy_offset(object.get_address())));
+  for (const Value content : contents)
+    replacements[content] = copy.add_root(apply_replacement(stubs, content));
+  // Each private object, and the offset of its counterpart in the content.
+  std::vector<std::pair<Value, Value>> moves;
+  const auto add_move = [&](Value object, Value source) {
+    moves.emplace_back(object, Value::from_bits(GraphCopy::get_copy_offset(source.get_address())));
+  };
+  for (const Value object : list_source_objects(copy)) {
+    if (!stubs.contains(object)) add_move(object, object);
   }
+  for (const auto& [object, replacement] : stubs) add_move(object, replacement);
   copy.restore_source();
-  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
+  std::erase_if(moves, [&](const auto& move) {
+    return is_in_shared_space(move.first) || !is_redirected(apply_replacement(stubs, move.first));
+  });
 
   const std::string subject = describe_cells(cells, shared_cells);
   const size_t end_indexes[] = {data_end_index, procedure_end_index, copy.get_words().size()};
   const ContentSegments segments(copy.get_words(), end_indexes, subject);
-  mark_bindings(heap, objects, subject);
   for (auto& [original, replacement] : replacements)
     replacement = segments.resolve_value(replacement);
   for (const Value cell : cells) initialize_shared_object(cell, replacements);
+  // A snapshot may have a closure that now has a stub, and whose definitions no longer invalidate
+  // it.
+  if (!stubs.empty()) ++snapshot_epoch;
   // A redirection overwrites its object, so none is made until all objects have been examined.
-  std::vector<std::pair<Value, Value>> moves(shared_cells.begin(), shared_cells.end());
-  std::vector<std::pair<Value, Value>> bound_copies;
-  for (size_t index = 0; index < objects.size(); ++index) {
-    const Value object = objects[index];
-    const Value replacement = segments.resolve_value(offsets[index]);
-    if (is_redirected(object, !definitions.procedures.empty()))
-      moves.emplace_back(object, replacement);
-    if (EnvironmentRef::matches(object) && !EnvironmentRef(object).get_bindings().empty())
-      bound_copies.emplace_back(object, replacement);
-  }
-  for (const auto& [object, replacement] : bound_copies)
-    find_own_origin(replacement)->bound_copies.insert(replacement);
-  if (!bound_copies.empty()) record_bound_copies(heap, bound_copies);
-  for (const auto& [object, replacement] : moves) heap.redirect_object(object, replacement);
+  for (const auto& [cell, shared_cell] : shared_cells) heap.redirect_object(cell, shared_cell);
+  for (const auto& [object, offset] : moves)
+    heap.redirect_object(object, segments.resolve_value(offset));
   throw CollectionRequest{.has_shared_cells = true};
 }
 

@@ -3,13 +3,14 @@
 #include <boost/container/flat_set.hpp>
 
 #include "base/mix_bits.h"
+#include "bytecode/procedure_stub.h"
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
-#include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/distinct_copies.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
+#include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
 #include "codec/wire/reply_segments.h"
 #include "data/arithmetic.h"
@@ -28,7 +29,7 @@ CopyPolicy make_freeze_policy(SegmentKind kind) {
   using enum SegmentKind;
   CopyPolicy policy =
       make_send_policy({.keeps_read_only = kind == kLiteral || kind == kCellContent});
-  // A snapshot in a shared cell can become outdated, which a frozen procedure must not.
+  // A snapshot in a shared cell gets a stub, which a frozen procedure must not.
   if (kind == kFrozen) policy.uses_snapshots = false;
   return policy;
 }
@@ -161,14 +162,15 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
                        bool is_update = false) {
   GraphCopy::SourceLog source_log;
   if (min_distinct_size != SIZE_MAX) copy.set_source_log(&source_log);
-  const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
+  const Value root = kind == SegmentKind::kCellContent
+                         ? flatten_content(heap, copy, value)
+                         : flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
   copy.set_source_log(nullptr);
   std::vector<SourceIdentity> identities;
   if (copy.get_size() >= min_distinct_size)
     identities = list_source_identities(heap, copy, source_log);
   heap.charge_fuel(copy.get_words().size());
   FlatGraph graph{root, copy.get_words()};
-  const bool stores_closure = kind == SegmentKind::kCellContent && contains_closure(graph);
   uint32_t cell_segment_count = copy.get_cell_segment_count();
   std::vector<Value> storage;
   if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, identities, storage);
@@ -195,10 +197,6 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
       id += mix_bits(identity.hash + identity.offset);
     assign_source_identity(*const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen)),
                            id);
-  }
-  if (stores_closure) {
-    copy.clear();
-    mark_stored_bindings(heap, value, subject);
   }
   return frozen;
 }
@@ -231,12 +229,12 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
   GraphCopy copy(make_freeze_policy(kind));
-  // A procedure that was received as a snapshot could otherwise still become outdated in a cell.
+  if (kind == SegmentKind::kFrozen) value = resolve_stub(value);
+  // A procedure that was received as a snapshot would otherwise still get a stub in a cell.
   const SegmentInstance* source = SegmentInstance::find_containing(value);
   const SegmentFilter is_source = [source](const auto& segment) { return &segment == source; };
   if (kind == SegmentKind::kFrozen && source != nullptr &&
-      source->get_kind() == SegmentKind::kSnapshot && value.is_closure() &&
-      !ClosureRef(value).get_environment().is_false())
+      source->get_kind() == SegmentKind::kSnapshot && is_stamped_closure(value))
     copy.set_copy_filter(&is_source);
   return freeze_with_copy(heap, copy, value, kind, subject);
 }

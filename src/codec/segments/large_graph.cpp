@@ -92,6 +92,15 @@ std::vector<Value> find_large_parts(Value value, size_t min_size, CopyPolicy pol
   return parts;
 }
 
+bool refers_to_stub(std::span<const Value> flat_words) {
+  bool is_found = false;
+  scan_slots(flat_words, [&](Value slot) {
+    const SegmentInstance* segment = is_found ? nullptr : SegmentInstance::find_containing(slot);
+    is_found |= segment != nullptr && segment->get_reach().has_stub;
+  });
+  return is_found;
+}
+
 /// Whether the objects in `copy` can live in a copy-on-write segment. May throw a request that
 /// removes an obstacle.
 bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
@@ -103,6 +112,9 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
   // A receiver gets mutable copies of what these objects reach in other segments. A ClosedSegment
   // would duplicate a large one, which a send otherwise shares.
   if (copy.get_referenced_kinds().contains(kDataset) || copy.refers_to_large_content())
+    return false;
+  // It would also keep the definitions that a stub calls now.
+  if (copy.get_referenced_kinds().contains(kCellContent) && refers_to_stub(copy.get_words()))
     return false;
   // A write redirects only the pointers in the writer's heap, so no segment may point into a
   // copy-on-write one. Such a segment is merged with these objects, unless it is far larger.

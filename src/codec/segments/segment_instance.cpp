@@ -1,4 +1,5 @@
 #include "codec/segments/segment_instance.h"
+#include "bytecode/procedure_stub.h"
 
 #include <xxhash.h>
 
@@ -187,15 +188,17 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
     const size_t pending_count = pending.size();
     Reach reach = segment.reach_;
     if (!reach.is_known) {
+      // No slot need point to the root.
+      reach.has_stub |= segment.get_size() != 0 && StubRef::matches(segment.get_first_object());
       scan_slots(segment.get_words(), [&](Value slot) {
         if (!slot.is_pointer()) return;
-        reach.has_environment |= EnvironmentRef::matches(slot);
+        reach.has_stub |= StubRef::matches(slot);
         reach.has_shared_cell |= is_shared_cell(slot);
         reach.has_closure |= slot.is_closure();
         const SegmentInstance* other = find_containing(slot);
         if (other == nullptr || other == &segment) return;
         const Reach other_reach = other->primary_->reach_;
-        reach.has_environment |= other_reach.has_environment;
+        reach.has_stub |= other_reach.has_stub;
         reach.has_shared_cell |= other_reach.has_shared_cell;
         reach.has_closure |= other_reach.has_closure;
         if (!other_reach.is_known && other->primary_ != pending.back())

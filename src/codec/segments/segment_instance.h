@@ -76,15 +76,15 @@ class alignas(16) SegmentInstance final : public Segment {
   bool has_closure() const;
   struct alignas(4) Reach {
     bool is_known = false;
-    bool has_environment = false;
+    bool has_stub = false;
     bool has_shared_cell = false;
     bool has_closure = false;
   };
   /// What it may reach, also through other segments. The first call scans them.
   Reach get_reach() const;
-  bool may_reach_environment_or_cell() const override {
+  bool may_reach_stub_or_cell() const override {
     const Reach reach = get_reach();
-    return reach.has_environment || reach.has_shared_cell;
+    return reach.has_stub || reach.has_shared_cell;
   }
   /// The shared cells that it points to, and the objects of other segments that may reach one. The
   /// first call scans it. Not for a writable instance.

@@ -1,3 +1,4 @@
+#include <boost/range/adaptor/reversed.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -30,6 +31,29 @@ bool may_run_definitions(const Expression& expression) {
   constexpr std::string_view kNames[] = {"eval", "load", "environment", "call/cc",
                                          "call-with-current-continuation"};
   return expression.kind == kBuiltin && std::ranges::count(kNames, expression.builtin->name) > 0;
+}
+
+/// Returns the forms that refer to a variable whose definition may run after one of their closures
+/// has been stored, given that no later compilation follows.
+std::unordered_set<const Expression*> list_forms_with_late_variables(
+    const std::vector<Expression*>& forms) {
+  std::unordered_set<const Expression*> result;
+  std::unordered_set<const GlobalVariable*> late_variables;
+  std::vector<const GlobalVariable*> next_variables;  // Defined before the next call.
+  for (Expression* form : boost::adaptors::reverse(forms)) {
+    const bool is_definition = form->kind == kGlobalDefinition;
+    if (is_definition) next_variables.push_back(form->global);
+    if (!is_definition ||
+        (!form->operands[0]->is_lambda() && form->operands[0]->kind != kLiteral)) {
+      late_variables.insert(next_variables.begin(), next_variables.end());
+      next_variables.clear();
+    }
+    if (contains_expression(*form, [&](const Expression& part) {
+          return part.kind != kGlobalDefinition && late_variables.contains(part.global);
+        }))
+      result.insert(form);
+  }
+  return result;
 }
 
 }  // namespace
@@ -77,6 +101,9 @@ class Namespace::Linker {
       if (names_.replay_ && form->kind == kGlobalDefinition)
         names_.pending_summaries_.record_definition(form->global);
     }
+    list_replaced_names(context);
+    if (names_.is_program_complete_ && !names_.has_dynamic_definitions_)
+      stamped_forms_ = list_forms_with_late_variables(forms);
     const Value replacements =
         recompile_dependents(context.get_replaced_variables(), state.programs);
     std::vector<Value> thunks;
@@ -105,9 +132,66 @@ class Namespace::Linker {
 
   void commit_changes(TopLevelContext& context) {
     context.commit_bindings();
+    for (const DefinitionKey key : replaced_names_)
+      bindings_.get_view().record_change(heap_, key, replacement_generation_);
     names_.stale_expansion_variables_.clear();
     if (!std::exchange(names_.pending_summaries_.may_defer_changes, false))
       names_.pending_summaries_.changes = {};
+  }
+
+  /// Returns nothing for a variable that no code refers to yet.
+  static std::optional<DefinitionKey> find_name_key(Denotation denotation) {
+    if (const auto* builtin = get_denoted<BuiltinDefinition>(denotation))
+      return DefinitionKey::from_builtin_name(builtin->name);
+    const auto* variable = get_denoted<GlobalVariable>(denotation);
+    if (variable == nullptr || !variable->binding_index) return std::nullopt;
+    return DefinitionKey::from_variable_name(*variable->binding_index);
+  }
+
+  /// Sets `replaced_names_` to those that stamped code may use.
+  void list_replaced_names(const TopLevelContext& context) {
+    if (names_.replay_ || &context.get_expander().get_scope() != &names_.main_scope_) return;
+    replacement_generation_ = bindings_.advance_generation(heap_);
+    // A variable that is an alias follows its source, and is replaced only together with that.
+    const auto get_source = [this](Denotation denotation) {
+      auto* variable = get_denoted<GlobalVariable>(denotation);
+      GlobalVariable* source = variable ? find_alias_source(*variable) : nullptr;
+      return source != nullptr ? Denotation(source) : denotation;
+    };
+    const std::vector<Denotation>& replaced = context.get_replaced_variables();
+    std::set<Denotation> candidates(replaced.begin(), replaced.end());
+    for (const auto& [variable, alias] : names_.libraries_.aliases) {
+      if (!replaced.empty() && !is_named(*variable)) candidates.insert(variable);
+    }
+    for (const Denotation denotation : candidates) {
+      if (std::ranges::count(replaced, get_source(denotation)) == 0) continue;
+      const std::optional<DefinitionKey> key = find_name_key(denotation);
+      if (key && (names_.has_migrated_ || names_.used_name_keys_.contains(key->get_name_key())))
+        replaced_names_.push_back(*key);
+    }
+  }
+
+  /// Returns CodeStamp::name_keys.
+  std::vector<uint32_t> list_name_keys(Expression& form) {
+    std::set<uint32_t> keys;
+    for (std::vector<Expression*> pending = {&form}; !pending.empty();) {
+      Expression& expression = *pending.back();
+      pending.pop_back();
+      if (!expression.is_lambda()) {
+        pending.insert(pending.end(), expression.operands.begin(), expression.operands.end());
+        continue;
+      }
+      visit_expressions(expression, [&](const Expression& part) {
+        if (part.name_scope != &names_.main_scope_) return;
+        if (part.builtin)
+          keys.insert(DefinitionKey::from_builtin_name(part.builtin->name).get_name_key());
+        if (part.global)
+          keys.insert(
+              DefinitionKey::from_variable_name(get_binding_index(*part.global)).get_name_key());
+      });
+    }
+    names_.used_name_keys_.insert(keys.begin(), keys.end());
+    return {keys.begin(), keys.end()};
   }
 
   bool has_value(GlobalVariable& variable) {
@@ -137,12 +221,13 @@ class Namespace::Linker {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
     Value replacements = kNull;
-    for (FormSource* original : names_.redefinitions_.list_dependents(
-             bindings_, programs, reexpanded, names_.pending_summaries_)) {
+    for (const auto [original, has_closure] : names_.redefinitions_.list_dependents(
+             bindings_, programs, reexpanded, names_.pending_summaries_,
+             !replaced_names_.empty())) {
       FormSource* source = &updated_sources_.emplace_back(original, *original).second;
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
-      const bool is_optional = !source->uses_any(replaced);
+      const bool is_optional = !has_closure || !source->uses_any(replaced);
       if (!source->expand_form && is_optional) continue;
       if (source->expand_form) {
         const bool has_replaced_name = source->uses_any(reexpanded);
@@ -167,7 +252,8 @@ class Namespace::Linker {
       }
       replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
     }
-    if (replacements.is_null()) return replacements;
+    // The replacement also finds the closures from `eval` that use a replaced name.
+    if (replacements.is_null() && replaced_names_.empty()) return kFalse;
     const ExpressionBuilder builder(arena_, {});
     Expression* stale_names =
         builder.make_builtin_call("%replace-closures!", {builder.make_constant(replacements)});
@@ -224,14 +310,11 @@ class Namespace::Linker {
     if (!is_constant(binding) || binding.is_sent()) return;
     if (!has_source_content) {
       redefine_aliases(variable);
-      binding.set_content(heap_, make_variable_cell(heap_, variable.name, binding.get_content()));
+      bindings_.set_content(heap_, binding,
+                            make_variable_cell(heap_, variable.name, binding.get_content()));
     } else if (get_binding(*source).is_cell()) {
-      binding.set_content(heap_, get_binding(*source).get_content());
+      bindings_.set_content(heap_, binding, get_binding(*source).get_content());
     }
-    // Only a definition makes the bound copies use the cell.
-    if (binding.is_cell() && !binding.get_attached_cell().is_false())
-      initial_forms_.push_back(
-          make_alias_definition(ExpressionBuilder(arena_, {}), variable, &variable));
   }
 
   bool is_externally_assigned(const GlobalVariable& variable) const {
@@ -288,7 +371,6 @@ class Namespace::Linker {
     const ExpressionBuilder builder(arena_, expression.position);
     GlobalVariable* global = expression.global;
     if (expression.kind == kGlobalDefinition) {
-      names_.pending_definitions_.insert(get_binding_index(*global));
       get_binding(*global).record_defining_serial(heap_, bindings_.get_serial());
       const Value is_assigned = Value::from_boolean(assigned_variables_.contains(global));
       expression = *builder.make_builtin_call(
@@ -310,8 +392,31 @@ class Namespace::Linker {
     }
   }
 
+  std::vector<uint32_t> list_binding_indexes(const std::vector<GlobalVariable*>& globals) {
+    std::vector<uint32_t> indexes;
+    indexes.reserve(globals.size());
+    for (GlobalVariable* global : globals) indexes.push_back(get_binding_index(*global));
+    return indexes;
+  }
+
+  /// Returns null if nothing that `form` uses can change.
+  StampFactory make_stamp_factory(Expression& form) {
+    if (stamped_forms_ && !stamped_forms_->contains(&form)) return nullptr;
+    std::vector<uint32_t> name_keys =
+        stamped_forms_ ? std::vector<uint32_t>() : list_name_keys(form);
+    const bool has_global = contains_expression(form, [](const Expression& part) {
+      return part.global != nullptr && part.kind != kGlobalDefinition;
+    });
+    if (name_keys.empty() && !has_global) return nullptr;
+    return [this, name_keys = std::move(name_keys)](const std::vector<GlobalVariable*>& globals) {
+      return CodeStamp{names_.id_, bindings_.advance_generation(heap_),
+                       list_binding_indexes(globals), name_keys};
+    };
+  }
+
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
+    const StampFactory make_stamp = make_stamp_factory(*form);
     lower_expression(*form);
     if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.
@@ -321,7 +426,8 @@ class Namespace::Linker {
     const Expression* lambda =
         optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
                             names_.pending_summaries_.setter_values);
-    const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code);
+    const CompiledLambda compiled =
+        generate_code(*lambda, CodeOrigin::kProgram, previous_code, make_stamp);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
@@ -336,12 +442,7 @@ class Namespace::Linker {
         heap_.allocate_object(ObjectType::kEnvironment, EnvironmentRef::get_slot_count(code)));
     std::fill_n(environment.get_value().get_address() + 1, environment.get_length(), kFalse);
     initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
-    auto linkage = std::make_unique<CodeLinkage>();
-    linkage->namespace_id = names_.id_;
-    for (GlobalVariable* global : lambda.globals)
-      linkage->binding_indexes.push_back(get_binding_index(*global));
-    bindings_.bind_environment(heap_, environment, linkage->binding_indexes);
-    code.attach(Code::AttachmentKind::kLinkage, std::move(linkage));
+    bindings_.bind_environment(heap_, environment, list_binding_indexes(lambda.globals));
     for (size_t index = 0; index < lambda.children.size(); ++index) {
       initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
                       make_environment(lambda.children[index]));
@@ -355,6 +456,10 @@ class Namespace::Linker {
   Arena& arena_;
   std::unordered_set<const GlobalVariable*> assigned_variables_;
   std::vector<Expression*> initial_forms_;
+  /// Empty if later compilations may follow, so that every form needs a stamp.
+  std::optional<std::unordered_set<const Expression*>> stamped_forms_;
+  std::vector<DefinitionKey> replaced_names_;
+  int64_t replacement_generation_ = 0;
   std::vector<std::pair<Value, Value>> replaced_codes_;
   /// The tracker gets these only once the compilation can no longer be interrupted.
   std::vector<std::pair<FormSource*, FormSource>> updated_sources_;

@@ -93,6 +93,7 @@ Expression* expand_assignment(const Expander& expander, const Syntax& form) {
     variable->is_assigned = true;
   } else if (auto* global = get_denoted<GlobalVariable>(target)) {
     assignment->kind = ExpressionKind::kGlobalAssignment;
+    assignment->name_scope = resolve_identifier(*form.items[1], expander.get_scope()).scope;
     assignment->global = global;
     record_assignment(expander.get_scope(), *global);
   } else {

@@ -93,11 +93,14 @@ Expression* Expander::expand_reference(const Syntax& identifier) const {
   ExpressionBuilder builder = get_builder(identifier);
   Denotation denotation = resolve_variable(identifier);
   if (auto* variable = get_denoted<Variable>(denotation)) return builder.make_reference(variable);
+  Expression* reference = nullptr;
   if (auto* builtin = get_denoted<BuiltinDefinition>(denotation)) {
-    return builder.make_builtin(*builtin);
+    reference = builder.make_builtin(*builtin);
+  } else {
+    reference = builder.make_expression(ExpressionKind::kGlobalReference);
+    reference->global = std::get<GlobalVariable*>(denotation);
   }
-  Expression* reference = builder.make_expression(ExpressionKind::kGlobalReference);
-  reference->global = std::get<GlobalVariable*>(denotation);
+  reference->name_scope = resolve_identifier(identifier, *scope_).scope;
   return reference;
 }
 

@@ -79,6 +79,9 @@ struct Expression {
   Variable* variable = nullptr;
   GlobalVariable* global = nullptr;
   BuiltinDefinition* builtin = nullptr;
+  /// For `global` and `builtin`: the scope in which the source's identifier has that meaning, if
+  /// any.
+  const Scope* name_scope = nullptr;
   const Syntax* datum = nullptr;
   std::string_view name;
   /// For a part of an inlined procedure of lib/, the name of the outermost one.

@@ -58,6 +58,9 @@ class Arena : public std::enable_shared_from_this<Arena> {
     return std::min(memory_quota_, kBaseBytes + kBytesPerSourceDatum * source_datum_count_);
   }
   void count_source_datum() { ++source_datum_count_; }
+  /// Whether its syntax has an object from a datum, and so is valid only until the next safepoint.
+  bool has_object() const { return has_object_; }
+  void record_object() { has_object_ = true; }
   void set_memory_quota(size_t byte_count) { memory_quota_ = byte_count; }
 
  private:
@@ -72,6 +75,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   size_t allocated_bytes_ = 0;
   size_t source_datum_count_ = 0;
   size_t memory_quota_ = SIZE_MAX;
+  bool has_object_ = false;
 };
 
 }  // namespace alate

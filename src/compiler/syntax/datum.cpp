@@ -144,6 +144,7 @@ class SyntaxBuilder {
       return make_text(SyntaxKind::kString, encode_utf8(StringRef(datum)));
     if (datum.is_pointer() && is_number(datum))
       return make_text(SyntaxKind::kNumber, format_number(datum));
+    if (datum.is_pointer()) arena_.record_object();
     return {.kind = SyntaxKind::kValue, .value = datum};
   }
 

@@ -1,7 +1,5 @@
 #include "compiler/top_level/binding_table.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "codec/segments/snapshot.h"
 #include "data/lists.h"
 #include "value/symbol.h"
@@ -25,13 +23,6 @@ void BindingRef::restore_listing(Heap& heap, EnvironmentRef environment) const {
                   heap.make_object(ObjectType::kVector, bindings));
 }
 
-bool has_incomplete_listing(Value object) {
-  if (!EnvironmentRef::matches(object) || is_in_shared_space(object)) return false;
-  const EnvironmentRef environment(object);
-  return environment.get_code().get_definition().global_names.size() >
-         environment.get_bindings().size();
-}
-
 Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
   return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
 }
@@ -41,51 +32,13 @@ void BindingRef::ensure_dependents_writable() const {
   for (const Value environment : list_dependents()) Heap::ensure_writable(environment);
 }
 
-void BindingRef::set_content(Heap& heap, Value content) const {
-  ensure_dependents_writable();
-  heap.store_slot(*this, kContent, content);
-  heap.store_slot(*this, kIsSent, kFalse);
-  for (const Value dependent : ListElements(load_slot(kDependents))) {
-    const Value environment = alate::load_slot(dependent, 0);
-    if (environment == kAbsent) continue;
-    invalidate_snapshots(EnvironmentRef(environment));
-    restore_listing(heap, EnvironmentRef(environment));
-    heap.store_slot(environment, alate::load_slot(dependent, 1).get_fixnum(), content);
-  }
-}
-
-void BindingRef::add_environment(Heap& heap, Slot list_slot, Value environment,
-                                 Value slot_index) const {
+void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const {
   const int64_t countdown = load_slot(kPruneCountdown).get_fixnum() - 1;
   heap.store_slot(*this, kPruneCountdown, Value::from_fixnum(countdown));
   if (countdown <= 0) prune_dependents(heap);
-  const Value entry = heap.make_object(ObjectType::kEphemeron, {environment, slot_index});
-  heap.store_slot(*this, list_slot, heap.make_pair(entry, load_slot(list_slot)));
-}
-
-void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const {
-  add_environment(heap, kDependents, environment,
-                  Value::from_fixnum(static_cast<int64_t>(slot_index)));
-}
-
-void BindingRef::add_bound_copy(Heap& heap, EnvironmentRef original, EnvironmentRef copy) const {
-  for (const Value dependent : ListElements(load_slot(kDependents))) {
-    if (alate::load_slot(dependent, 0) == original.get_value())
-      return add_environment(heap, kBoundCopies, copy, alate::load_slot(dependent, 1));
-  }
-}
-
-std::vector<std::pair<Value, size_t>> BindingRef::list_bound_copies() const {
-  std::vector<std::pair<Value, size_t>> copies;
-  for (const Value entry : ListElements(load_slot(kBoundCopies))) {
-    if (const Value copy = alate::load_slot(entry, 0); copy != kAbsent)
-      copies.emplace_back(copy, alate::load_slot(entry, 1).get_fixnum());
-  }
-  return copies;
-}
-
-void BindingRef::preserve_bound_copies(Heap& heap) const {
-  for (const Value entry : ListElements(load_slot(kBoundCopies))) heap.preserve_key(entry);
+  const Value entry = heap.make_object(
+      ObjectType::kEphemeron, {environment, Value::from_fixnum(static_cast<int64_t>(slot_index))});
+  heap.store_slot(*this, kDependents, heap.make_pair(entry, load_slot(kDependents)));
 }
 
 std::vector<Value> BindingRef::list_dependents() const {
@@ -98,60 +51,96 @@ std::vector<Value> BindingRef::list_dependents() const {
 }
 
 void BindingRef::prune_dependents(Heap& heap) const {
-  int64_t countdown = kMinPruneInterval;
-  for (const Slot list_slot : {kDependents, kBoundCopies}) {
-    std::vector<Value> entries = get_list_elements(load_slot(list_slot));
-    std::erase_if(entries, [](Value entry) { return alate::load_slot(entry, 0) == kAbsent; });
-    heap.store_slot(*this, list_slot, heap.make_list(entries));
-    countdown += std::ssize(entries);
-  }
-  heap.store_slot(*this, kPruneCountdown, Value::from_fixnum(countdown));
+  std::vector<Value> entries = get_list_elements(load_slot(kDependents));
+  std::erase_if(entries, [](Value entry) { return alate::load_slot(entry, 0) == kAbsent; });
+  heap.store_slot(*this, kDependents, heap.make_list(entries));
+  heap.store_slot(*this, kPruneCountdown,
+                  Value::from_fixnum(kMinPruneInterval + std::ssize(entries)));
+}
+
+BindingTable BindingTable::create(Heap& heap, Value namespace_id) {
+  const Value zero = Value::from_fixnum(0);
+  return BindingTable(heap.make_object(
+      ObjectType::kVector,
+      {heap.make_vector(0, kFalse), zero, zero, ViewRef::create(heap, namespace_id)}));
+}
+
+int64_t BindingTable::increment_slot(Heap& heap, Slot slot) const {
+  const int64_t number = load_slot(value_, slot).get_fixnum() + 1;
+  heap.store_slot(value_, slot, Value::from_fixnum(number));
+  return number;
 }
 
 BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
-  VectorRef bindings(get_car(value_));
+  VectorRef bindings(load_slot(value_, kBindings));
   if (index >= bindings.get_length()) {
     const VectorRef grown = heap.make_vector(2 * index + 8, kFalse);
     for (size_t slot = 0; slot < bindings.get_length(); ++slot) {
       initialize_slot(grown, slot, bindings.load_slot(slot));
     }
-    heap.store_car(value_, bindings = grown);
+    heap.store_slot(value_, kBindings, bindings = grown);
   }
   if (bindings.load_slot(index).is_false()) {
     const Value binding =
         heap.make_object(ObjectType::kVector,
                          {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval),
-                          kFalse, kFalse, kFalse, kNull});
+                          kFalse, kFalse, kFalse, Value::from_fixnum(static_cast<int64_t>(index))});
     heap.store_slot(bindings, index, binding);
   }
   return BindingRef(bindings.load_slot(index));
 }
 
-void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
-                                    std::span<const size_t> indexes) const {
-  const VectorRef bindings = heap.make_vector(indexes.size(), kFalse);
-  initialize_slot(environment, EnvironmentRef::kBindingsSlot, bindings);
-  for (size_t index = 0; index < indexes.size(); ++index) {
-    const BindingRef binding = get_binding(heap, indexes[index]);
-    initialize_slot(bindings, index, binding);
-    initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
-    binding.add_dependent(heap, environment, EnvironmentRef::kFirstGlobalSlot + index);
+std::optional<BindingRef> BindingTable::find_binding(size_t index) const {
+  const std::span<const Value> bindings = get_elements();
+  if (index >= bindings.size() || bindings[index].is_false()) return std::nullopt;
+  return BindingRef(bindings[index]);
+}
+
+void BindingTable::set_content(Heap& heap, BindingRef binding, Value content,
+                               bool is_equivalent) const {
+  binding.ensure_dependents_writable();
+  const int64_t generation = advance_generation(heap);
+  if (binding.was_ever_sent()) {
+    heap.store_slot(binding, BindingRef::kWasSent, kTrue);
+    const size_t index = binding.load_slot(BindingRef::kIndex).get_fixnum();
+    if (!is_equivalent && content != binding.get_content())
+      get_view().record_change(heap, DefinitionKey::from_binding(index), generation);
+  }
+  heap.store_slot(binding, BindingRef::kContent, content);
+  heap.store_slot(binding, BindingRef::kIsSent, kFalse);
+  for (const Value dependent : ListElements(binding.load_slot(BindingRef::kDependents))) {
+    const Value environment = load_slot(dependent, 0);
+    if (environment == kAbsent) continue;
+    invalidate_snapshots(EnvironmentRef(environment));
+    binding.restore_listing(heap, EnvironmentRef(environment));
+    heap.store_slot(environment, load_slot(dependent, 1).get_fixnum(), content);
+    if (EnvironmentRef(environment).get_code().is_stamped())
+      heap.store_slot(environment, EnvironmentRef::kGenerationSlot, Value::from_fixnum(generation));
   }
 }
 
-void BindingTable::restore_listings(Heap& heap, std::span<const Value> objects) const {
-  boost::unordered_flat_set<Value> candidates;
-  for (const Value object : objects) {
-    if (has_incomplete_listing(object)) candidates.insert(object);
+void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
+                                    std::span<const uint32_t> indexes) const {
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index,
+                    get_binding(heap, indexes[index]).get_content());
   }
-  if (candidates.empty()) return;
-  for (const Value binding : get_elements()) {
-    if (binding.is_false()) continue;
-    for (const Value dependent : BindingRef(binding).list_dependents()) {
-      if (candidates.contains(dependent))
-        BindingRef(binding).restore_listing(heap, EnvironmentRef(dependent));
-    }
+  add_dependent(heap, environment, indexes);
+}
+
+void BindingTable::add_dependent(Heap& heap, EnvironmentRef environment,
+                                 std::span<const uint32_t> indexes) const {
+  std::vector<Value> bindings;
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    const std::optional<BindingRef> binding = find_binding(indexes[index]);
+    if (!binding) continue;
+    bindings.push_back(*binding);
+    binding->add_dependent(heap, environment, EnvironmentRef::kFirstGlobalSlot + index);
   }
+  initialize_slot(environment, EnvironmentRef::kBindingsSlot,
+                  heap.make_object(ObjectType::kVector, bindings));
+  initialize_slot(environment, EnvironmentRef::kGenerationSlot,
+                  environment.get_code().is_stamped() ? load_slot(value_, kGeneration) : kFalse);
 }
 
 }  // namespace alate

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <optional>
+
 #include "bytecode/closure.h"
+#include "compiler/top_level/definition_view.h"
 #include "heap/heap.h"
 
 namespace alate {
 
 /// The run-time state of a top-level variable, in the heap of the process that defines it. Code
-/// never reads a binding: each environment has a copy of the content, which set_content updates.
+/// never reads a binding: each environment has a copy of the content, which
+/// BindingTable::set_content updates.
 class BindingRef : public VectorRef {
  public:
   using VectorRef::VectorRef;
@@ -19,18 +23,8 @@ class BindingRef : public VectorRef {
   void set_always_cell(Heap& heap) const { heap.store_slot(*this, kIsAlwaysCell, kTrue); }
   /// Whether another process may hold a copy of the current content.
   bool is_sent() const { return !load_slot(kIsSent).is_false(); }
-
-  /// A symbol that describes a shared cell in which the current content was stored, or else a
-  /// boolean.
-  Value get_storing_cell() const { return load_slot(kIsSent); }
-  void set_storing_cell(Heap& heap, Value cell) const { heap.store_slot(*this, kIsSent, cell); }
-
-  /// The storing cell of an earlier, equal content that the process's data still has in a bound
-  /// copy, or #f.
-  Value get_attached_cell() const { return load_slot(kAttachedCell); }
-  void set_attached_cell(Heap& heap, Value cell) const {
-    heap.store_slot(*this, kAttachedCell, cell);
-  }
+  /// The same for this or any earlier content.
+  bool was_ever_sent() const { return is_sent() || !load_slot(kWasSent).is_false(); }
 
   /// The symbol that names the variable in the main scope, or #f.
   Value get_name() const { return load_slot(kName); }
@@ -43,21 +37,8 @@ class BindingRef : public VectorRef {
       heap.store_slot(*this, kDefiningSerial, Value::from_fixnum(serial));
   }
 
-  /// May throw a request to retry, after which set_content does not.
+  /// May throw a request to retry, after which BindingTable::set_content does not.
   void ensure_dependents_writable() const;
-  /// Makes a new binding, which existing environments use from now on.
-  void set_content(Heap& heap, Value content) const;
-  /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
-  void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
-  /// Adds this binding to the list of a dependent, which loses that list in a segment.
-  void restore_listing(Heap& heap, EnvironmentRef environment) const;
-  /// Records, so that a migration keeps it, that `copy` is a bound copy of the dependent
-  /// `original`. Does not keep it alive.
-  void add_bound_copy(Heap& heap, EnvironmentRef original, EnvironmentRef copy) const;
-  /// Returns each such copy, and the index of the slot that mirrors this binding.
-  std::vector<std::pair<Value, size_t>> list_bound_copies() const;
-  /// Applies Heap::preserve_key to each such copy.
-  void preserve_bound_copies(Heap& heap) const;
   /// The environments that follow the content.
   std::vector<Value> list_dependents() const;
 
@@ -72,27 +53,16 @@ class BindingRef : public VectorRef {
     kPruneCountdown,  ///< The additions until collected dependents are next removed.
     kIsAlwaysCell,
     kDefiningSerial,
-    kAttachedCell,
-    kBoundCopies,  ///< As kDependents.
+    kWasSent,
+    kIndex,
   };
 
-  void add_environment(Heap& heap, Slot list_slot, Value environment, Value slot_index) const;
+  /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
+  void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
+  /// Adds this binding to the list of a dependent, which loses that list in a segment.
+  void restore_listing(Heap& heap, EnvironmentRef environment) const;
   void prune_dependents(Heap& heap) const;
 };
-
-/// The bindings that the environments of a Code mirror, also in copies that do not list them. Only
-/// the node that compiled the code has it.
-struct CodeLinkage final : CodeAttachment {
-  static const CodeLinkage* find_attached(const Code& code) {
-    return static_cast<const CodeLinkage*>(code.get_attachment(Code::AttachmentKind::kLinkage));
-  }
-
-  Value namespace_id;
-  std::vector<size_t> binding_indexes;  ///< One per global name.
-};
-
-/// Whether `object` is a private environment that lists fewer bindings than its code has globals.
-bool has_incomplete_listing(Value object);
 
 /// Returns the cell of an assigned variable that has not been sent.
 Value make_variable_cell(Heap& heap, std::string_view name, Value content);
@@ -102,26 +72,41 @@ class BindingTable : public ValueRef {
  public:
   using ValueRef::ValueRef;
 
-  static BindingTable create(Heap& heap) {
-    return BindingTable(heap.make_pair(heap.make_vector(0, kFalse), Value::from_fixnum(0)));
-  }
+  static BindingTable create(Heap& heap, Value namespace_id);
 
   /// The serial number of the latest compilation.
-  int64_t get_serial() const { return get_cdr(value_).get_fixnum(); }
-  void increment_serial(Heap& heap) const {
-    heap.store_cdr(value_, Value::from_fixnum(get_serial() + 1));
-  }
+  int64_t get_serial() const { return load_slot(value_, kSerial).get_fixnum(); }
+  void increment_serial(Heap& heap) const { increment_slot(heap, kSerial); }
+
+  /// Returns a generation that exceeds all earlier ones.
+  int64_t advance_generation(Heap& heap) const { return increment_slot(heap, kGeneration); }
+  /// Has the changes of the bindings that have been sent.
+  ViewRef get_view() const { return ViewRef(load_slot(value_, kView)); }
 
   /// Each element is a binding, or #f for an unused index.
-  std::span<const Value> get_elements() const { return VectorRef(get_car(value_)).get_slots(); }
+  std::span<const Value> get_elements() const {
+    return VectorRef(load_slot(value_, kBindings)).get_slots();
+  }
   /// A new binding is unbound.
   BindingRef get_binding(Heap& heap, size_t index) const;
-  /// Makes the globals of the new `environment` follow the bindings at `indexes`.
+  std::optional<BindingRef> find_binding(size_t index) const;
+
+  /// Makes a new binding, which existing environments use from now on. The view records that,
+  /// unless a copy of the previous content `is_equivalent`.
+  void set_content(Heap& heap, BindingRef binding, Value content, bool is_equivalent = false) const;
+
+  /// Gives the globals of the new `environment` the contents of the bindings at `indexes`, and
+  /// calls add_dependent.
   void bind_environment(Heap& heap, EnvironmentRef environment,
-                        std::span<const size_t> indexes) const;
-  /// Applies BindingRef::restore_listing to each private dependent among `objects`. Needs no
-  /// CodeLinkage, but visits the dependents of every binding.
-  void restore_listings(Heap& heap, std::span<const Value> objects) const;
+                        std::span<const uint32_t> indexes) const;
+  /// Makes the globals of the new `environment` follow later contents of the bindings at `indexes`.
+  void add_dependent(Heap& heap, EnvironmentRef environment,
+                     std::span<const uint32_t> indexes) const;
+
+ private:
+  enum Slot : uint8_t { kBindings, kSerial, kGeneration, kView };
+
+  int64_t increment_slot(Heap& heap, Slot slot) const;
 };
 
 }  // namespace alate

@@ -3,10 +3,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "codec/flat_graph.h"
-#include "codec/segments/cell_sharing.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "codec/wire/code_blob.h"
+#include "compiler/top_level/relinking.h"
 #include "data/hash_table.h"
 #include "data/lists.h"
 #include "objects/ephemeron_table.h"
@@ -27,11 +27,7 @@ bool is_writable(Value object) {
   return segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite;
 }
 
-/// The process's own read-only closures are detached before any of them is replaced.
 bool is_searched(Value object) {
-  if (object.is_closure() && is_bound_copy(ClosureRef(object).get_environment()) &&
-      find_own_origin(object) != nullptr)
-    return true;
   return is_writable(object) && !EnvironmentRef::matches(object) &&
          !has_type(object, ObjectType::kFrames);
 }
@@ -97,6 +93,11 @@ class ClosureReplacer {
     Value environment = kFalse;
   };
 
+  void match_form(const Code& old_code, Lambda thunk) {
+    form_codes_.insert(&old_code);
+    match_lambdas(old_code, thunk);
+  }
+
   void match_lambdas(const Code& old_code, Lambda new_lambda) {
     new_lambdas_[&old_code] = new_lambda;
     const Code* copy = has_migrated_ ? find_older_copy(old_code) : nullptr;
@@ -108,7 +109,7 @@ class ClosureReplacer {
 
   Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
     auto [slots, tables] = find_closure_uses(bindings, programs);
-    for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
+    for (const ClosureSlot& slot : slots) add_replacement(bindings.get_view(), slot.closure);
     std::erase_if(tables, [&](HashTableRef table) { return !reaches_replaced_closure(table); });
     std::vector<BindingRef> replaced_bindings;
     for (const Value binding : bindings.get_elements()) {
@@ -127,12 +128,15 @@ class ClosureReplacer {
       if (new_closures_.contains(slot.closure)) Heap::ensure_writable(slot.object);
     }
     for (const BindingRef binding : replaced_bindings)
-      binding.set_content(heap_, new_closures_.at(binding.get_content()));
+      bindings.set_content(heap_, binding, new_closures_.at(binding.get_content()));
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
     }
-    for (const auto& [old_closure, new_closure] : new_closures_)
-      copy_free_variables(ClosureRef(old_closure), ClosureRef(new_closure));
+    for (const auto& [old_closure, new_closure] : new_closures_) {
+      if (!StubRef::matches(new_closure))
+        copy_free_variables(heap_, ClosureRef(old_closure), ClosureRef(new_closure));
+    }
+    record_new_lambdas(bindings);
     for (const HashTableRef table : tables) table.rehash_keys(heap_);
     return heap_.make_list(stale_names_);
   }
@@ -152,18 +156,42 @@ class ClosureReplacer {
                             EnvironmentRef::get_child_slot(*parent.code, *new_index))};
   }
 
-  void add_replacement(ClosureRef closure) {
-    const auto found = new_lambdas_.find(&closure.get_code());
-    if (found == new_lambdas_.end() || new_closures_.contains(closure)) return;
-    const auto [code, environment] = found->second;
-    if (!code) {
-      const Value name = closure.get_code().get_definition().name;
-      if (std::ranges::count(stale_names_, name) == 0) stale_names_.push_back(name);
+  Value make_closure(Lambda lambda) {
+    std::vector<Value> slots{lambda.code->get_value(), lambda.environment};
+    slots.resize(ClosureRef::kFirstFreeSlot + lambda.code->get_definition().free_count, kFalse);
+    return heap_.make_object(ObjectType::kClosure, slots);
+  }
+
+  void add_replacement(ViewRef view, ClosureRef closure) {
+    if (new_closures_.contains(closure)) return;
+    const Code& code = closure.get_code();
+    const auto found = new_lambdas_.find(&code);
+    if (found != new_lambdas_.end() && found->second.code != nullptr) {
+      new_closures_[closure] = make_closure(found->second);
       return;
     }
-    std::vector<Value> slots{code->get_value(), environment};
-    slots.resize(ClosureRef::kFirstFreeSlot + closure.get_free_count(), kFalse);
-    new_closures_[closure] = heap_.make_object(ObjectType::kClosure, slots);
+    const CodeStamp& stamp = code.get_definition().stamp;
+    const auto name =
+        stamp.namespace_id == view.get_namespace_id() && is_writable(closure) &&
+                (closure.get_environment().is_false() || is_writable(closure.get_environment()))
+            ? find_replaced_name(heap_, view, code)
+            : std::nullopt;
+    if (!name && found == new_lambdas_.end()) return;
+    if (name) new_closures_[closure] = make_stale_procedure(heap_, code, name);
+    if (std::ranges::count(stale_names_, code.get_definition().name) == 0)
+      stale_names_.push_back(code.get_definition().name);
+  }
+
+  /// For the closures in shared cells.
+  void record_new_lambdas(BindingTable bindings) {
+    for (const auto& [code, lambda] : new_lambdas_) {
+      const CodeStamp& stamp = code->get_definition().stamp;
+      if (lambda.code == nullptr || stamp.namespace_id != bindings.get_view().get_namespace_id() ||
+          form_codes_.contains(code))
+        continue;
+      bindings.get_view().record_new_lambda(heap_, stamp.generation, make_closure(lambda),
+                                            bindings.advance_generation(heap_));
+    }
   }
 
   bool reaches_replaced_closure(HashTableRef table) const {
@@ -187,22 +215,11 @@ class ClosureReplacer {
     slot.index == 0 ? heap_.store_car(slot.object, closure) : heap_.store_cdr(slot.object, closure);
   }
 
-  void copy_free_variables(ClosureRef source, ClosureRef target) {
-    const std::vector<Value>& names = source.get_code().get_definition().free_names;
-    const std::vector<Value>& new_names = target.get_code().get_definition().free_names;
-    for (size_t index = 0; index < source.get_free_count(); ++index) {
-      const auto has_name = [&](Value name) { return name == names[index]; };
-      const size_t new_index =
-          names == new_names ? index : find_counterpart(names, index, new_names, has_name).value();
-      heap_.store_slot(target, ClosureRef::kFirstFreeSlot + new_index,
-                       source.get_free_variable(index));
-    }
-  }
-
   Heap& heap_;
   bool has_migrated_;
   boost::unordered_flat_map<const Code*, Lambda> new_lambdas_;
   boost::unordered_flat_map<Value, Value> new_closures_;
+  std::set<const Code*> form_codes_;
   std::vector<Value> stale_names_;
 };
 
@@ -211,7 +228,7 @@ class ClosureReplacer {
 std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) {
   std::set<const Code*> codes;
   for (const ClosureSlot& slot : find_closure_uses(bindings, programs).slots)
-    codes.insert(&slot.closure.get_code());
+    codes.insert(&ClosureRef(skip_stub(slot.closure)).get_code());
   return codes;
 }
 
@@ -228,7 +245,7 @@ Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value 
     ClosureReplacer::Lambda lambda;
     if (const Value thunk = get_cdr(replacement); thunk.is_closure())
       lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
-    replacer.match_lambdas(Code::from_value(get_car(replacement)), lambda);
+    replacer.match_form(Code::from_value(get_car(replacement)), lambda);
   }
   return replacer.replace_closures(bindings, programs, weak_entries);
 }

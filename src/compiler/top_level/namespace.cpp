@@ -1,10 +1,13 @@
 #include "compiler/top_level/namespace.h"
 
 #include <boost/range/adaptor/reversed.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
+#include "bytecode/procedure_stub.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/stub_insertion.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/top_level_context.h"
+#include "data/equality.h"
 #include "value/generated_symbol.h"
 #include "value/symbol.h"
 
@@ -58,6 +61,37 @@ bool restore_names(TopLevelScope& scope, const LibraryRegistry& registry,
   return has_name;
 }
 
+bool have_same_variables(const Code& left, const Code& right) {
+  const CodeDefinition& first = left.get_definition();
+  const CodeDefinition& second = right.get_definition();
+  const auto get_variables = [](const CodeStamp& stamp) {
+    return std::tie(stamp.namespace_id, stamp.binding_indexes, stamp.name_keys);
+  };
+  return get_variables(first.stamp) == get_variables(second.stamp) &&
+         std::ranges::equal(first.children, second.children, [](const Code* a, const Code* b) {
+           return have_same_variables(*a, *b);
+         });
+}
+
+/// Whether a relinked copy of `previous` behaves like `current`, also after later definitions.
+bool is_equivalent_definition(Heap& heap, Value previous, Value current) {
+  if (!current.is_closure())
+    return is_frozen(previous) && is_frozen(current) && is_equal(heap, previous, current);
+  const ClosureRef new_closure(current);
+  const Value environment = new_closure.get_environment();
+  const Value old_closure = skip_stub(previous);
+  if (is_in_shared_space(current) || !old_closure.is_closure() ||
+      new_closure.get_free_count() != 0 ||
+      (is_stamped_closure(old_closure) && !follows_definitions(old_closure)))
+    return false;
+  const bool is_bound =
+      environment.is_false() || (new_closure.get_code().is_stamped() &&
+                                 !load_slot(environment, EnvironmentRef::kBindingsSlot).is_false());
+  const Code& old_code = ClosureRef(old_closure).get_code();
+  return is_bound && have_same_variables(old_code, new_closure.get_code()) &&
+         is_equal(old_code.get_value(), new_closure.get_code().get_value());
+}
+
 }  // namespace
 
 Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
@@ -72,7 +106,6 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
     variables_.push_back(variable);
   }
   has_migrated_ = !variables_.empty();
-  may_have_bound_copy = has_migrated_;
 }
 
 void Namespace::bind_variable_names(BindingTable bindings, int64_t serial) {
@@ -117,7 +150,6 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
                                        const Syntax* import_sets, std::optional<Replay> replay) {
   replay_ = replay;
   has_dynamic_definitions_ |= !variables_.empty();
-  pending_definitions_.clear();
   bindings.increment_serial(heap);
   if (replay) bind_variable_names(bindings, replay->serial);
   const size_t old_scope_count = libraries_.scopes.size();
@@ -177,42 +209,10 @@ void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t bindin
   // The content of another binding may already be a cell, which both then share.
   if ((is_assigned || binding.is_always_cell()) && !is_variable_cell(value) && value != kUnbound)
     value = make_variable_cell(heap, variable ? variable->name : "", value);
-  binding.set_content(heap, value);
-  pending_definitions_.extract(binding_index);
+  bindings.set_content(
+      heap, binding, value,
+      binding.was_ever_sent() && is_equivalent_definition(heap, binding.get_content(), value));
   pending_summaries_.record_definition(variable);
-}
-
-bool Namespace::may_update_environments(BindingTable bindings,
-                                        std::span<const Value> environments) const {
-  if (!is_program_complete_ || has_dynamic_definitions_) return true;
-  const boost::unordered_flat_set<Value> candidates(environments.begin(), environments.end());
-  return std::ranges::any_of(pending_definitions_, [&](size_t index) {
-    return std::ranges::any_of(BindingRef(bindings.get_elements()[index]).list_dependents(),
-                               [&](Value dependent) { return candidates.contains(dependent); });
-  });
-}
-
-void Namespace::restore_listings(Heap& heap, BindingTable bindings, Value object) const {
-  if (!has_incomplete_listing(object)) return;
-  const EnvironmentRef environment(object);
-  const Code& code = environment.get_code();
-  const auto restore_listing = [&](Value binding) {
-    if (!binding.is_false() &&
-        std::ranges::count(BindingRef(binding).list_dependents(), object) != 0)
-      BindingRef(binding).restore_listing(heap, environment);
-  };
-  const CodeLinkage* linkage = CodeLinkage::find_attached(code);
-  if (linkage != nullptr && linkage->namespace_id == id_) {
-    for (const size_t index : linkage->binding_indexes)
-      restore_listing(bindings.get_elements()[index]);
-  } else if (has_migrated_) {
-    bindings.restore_listings(heap, {&object, 1});
-  }
-}
-
-std::string_view Namespace::get_variable_name(size_t binding_index) const {
-  const GlobalVariable* variable = variables_.at(binding_index);
-  return variable != nullptr ? std::string_view(variable->name) : "a library's variable";
 }
 
 void Namespace::restore_failed_exports(Heap& heap, BindingTable bindings) {

@@ -19,8 +19,8 @@ struct CompiledForms {
   std::vector<Value> tracked_codes;
   /// The old and the new code of each earlier form that has been compiled again.
   std::vector<std::pair<Value, Value>> replaced_codes;
-  /// The argument of `%replace-closures!` in one of the first thunks, or else the empty list.
-  Value replacements = kNull;
+  /// The argument of `%replace-closures!` in one of the first thunks, or else #f.
+  Value replacements = kFalse;
 };
 
 /// What the original of a repeated compilation returned.
@@ -54,10 +54,6 @@ class Namespace {
   size_t get_retained_bytes() const { return retained_bytes_; }
 
   bool has_migrated() const { return has_migrated_; }
-  /// Whether `code`, which has no CodeLinkage to this namespace, may still have been compiled here.
-  bool may_have_lost_linkage(const Code& code) const {
-    return has_migrated_ || redefinitions_.has_discarded_code(code);
-  }
   bool needs_replay() const { return needs_replay_; }
   void finish_replay(BindingTable bindings);
 
@@ -66,23 +62,13 @@ class Namespace {
   void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
                        bool is_assigned);
 
-  /// Declares that the latest compilation was of the process's whole program.
+  /// Declares that the next compilation is of the process's whole program.
   void mark_program_complete() { is_program_complete_ = true; }
-  /// Whether a later definition may update one of `environments`.
-  bool may_update_environments(BindingTable bindings, std::span<const Value> environments) const;
-  /// If `object` is a private environment, makes it list all the bindings that it follows.
-  void restore_listings(Heap& heap, BindingTable bindings, Value object) const;
-  std::string_view get_variable_name(size_t binding_index) const;
 
   /// Gives the exports of each library version whose body did not finish their previous values.
   /// The next compilation expands the procedures again that have used its macros.
   /// It also undoes the summaries of definitions that did not run. No file may be running.
   void restore_failed_exports(Heap& heap, BindingTable bindings);
-
-  /// Whether the process may refer to a bound copy; see bound_copies.h.
-  bool may_have_bound_copy = false;
-  /// Whether the running `%replace-closures!` has detached all closures.
-  bool has_detached_closures = false;
 
  private:
   class Linker;
@@ -117,8 +103,8 @@ class Namespace {
   bool is_program_complete_ = false;
   /// Its code can compile more code, or repeat a definition by calling a continuation.
   bool has_dynamic_definitions_ = false;
-  /// The binding index of each compiled definition that has not run.
-  std::multiset<size_t> pending_definitions_;
+  /// The CodeStamp::name_keys of all that it has compiled on this node.
+  std::set<uint32_t> used_name_keys_;
   /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
   /// of later compilations.
   size_t retained_bytes_ = 0;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "codec/wire/code_blob.h"
 #include "compiler/race_checks/read_dependence.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/closure_replacement.h"
@@ -13,14 +12,6 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxRecentBytes = size_t{16} << 20;
-
-/// Adds the blob hashes of `code` and its nested lambdas, if they have been sent.
-void add_sent_hashes(const Code& code, std::set<ContentHash>& hashes) {
-  const NodeBlob* blob = find_code_blob(code);
-  if (blob != nullptr && !code.get_definition().global_names.empty())
-    hashes.insert(blob->get_hash());
-  for (const Code* child : code.get_definition().children) add_sent_hashes(*child, hashes);
-}
 
 }  // namespace
 
@@ -55,7 +46,9 @@ RedefinitionTracker::FormSource RedefinitionTracker::describe_form(const TopLeve
   add_references(form, source.references);
   source.scope = &context.get_expander().get_scope();
   Arena& arena = context.get_expander().get_arena();
-  if (form.position.file) {
+  source.is_from_file = form.position.file != nullptr;
+  const auto is_lambda = [](const Expression& part) { return part.is_lambda(); };
+  if (source.is_from_file || (!arena.has_object() && contains_expression(form, is_lambda))) {
     source.arena = arena.shared_from_this();
     source.expand_form = expand_form;
     source.record_expansion(form);
@@ -74,7 +67,7 @@ void RedefinitionTracker::add_source(FormSource source) {
 }
 
 void RedefinitionTracker::add_recent_source(FormSource source) {
-  if ((source.references.empty() && !source.has_lambda) || !source.expand_form) return;
+  if ((source.references.empty() && !source.has_lambda) || !source.is_from_file) return;
   // The forms of a file share an arena, which only the last of them counts.
   if (!recent_sources_.empty() && recent_sources_.back().arena == source.arena)
     recent_bytes_ -= std::exchange(recent_sources_.back().arena_bytes, 0);
@@ -88,17 +81,9 @@ void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value pr
     older_sources_.push_back(std::move(recent_sources_.front()));
   }
   std::erase_if(older_sources_,
-                [this, codes = list_closure_codes(bindings, programs)](const FormSource& source) {
-                  const Code& code = Code::from_value(source.code.get_value());
-                  if (contains_any_code(code, codes)) return false;
-                  add_sent_hashes(code, discarded_code_hashes_);
-                  return true;
+                [codes = list_closure_codes(bindings, programs)](const FormSource& source) {
+                  return !contains_any_code(Code::from_value(source.code.get_value()), codes);
                 });
-}
-
-bool RedefinitionTracker::has_discarded_code(const Code& code) const {
-  const NodeBlob* blob = find_code_blob(code);
-  return blob != nullptr && discarded_code_hashes_.contains(blob->get_hash());
 }
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_sources() {
@@ -181,19 +166,27 @@ void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
   }
 }
 
-std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependents(
+std::vector<RedefinitionTracker::Dependent> RedefinitionTracker::list_dependents(
     BindingTable bindings, Value programs, const std::vector<Denotation>& replaced,
-    PendingSummaries& summaries) {
-  std::vector<FormSource*> dependents = list_users(replaced);
+    PendingSummaries& summaries, bool includes_stored_closures) {
+  std::vector<FormSource*> sources = list_users(replaced);
   for (FormSource* source : list_affected_stores(summaries, programs)) {
-    if (std::ranges::count(dependents, source) == 0) dependents.push_back(source);
+    if (std::ranges::count(sources, source) == 0) sources.push_back(source);
   }
-  if (dependents.empty()) return dependents;
-  std::erase_if(dependents, [codes = list_closure_codes(bindings, programs)](FormSource* source) {
-    if (contains_any_code(Code::from_value(source->code.get_value()), codes)) return false;
-    source->expansion = nullptr;  // Its code cannot run again, so it needs no further search.
-    return true;
-  });
+  std::vector<Dependent> dependents;
+  if (sources.empty()) return dependents;
+  const std::set<const Code*> codes = list_closure_codes(bindings, programs);
+  for (FormSource* source : sources) {
+    const Code& code = Code::from_value(source->code.get_value());
+    if (contains_any_code(code, codes)) {
+      dependents.push_back({source, true});
+    } else if (includes_stored_closures && source->expand_form && source->uses_any(replaced) &&
+               !code.get_definition().children.empty()) {
+      dependents.push_back({source, false});
+    } else {
+      source->expansion = nullptr;  // Its code cannot run again, so it needs no further search.
+    }
+  }
   return dependents;
 }
 

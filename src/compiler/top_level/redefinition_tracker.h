@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "base/content_hash.h"
 #include "compiler/expander/definition_context.h"
 #include "compiler/race_checks/pending_summaries.h"
 #include "compiler/top_level/binding_table.h"
@@ -31,7 +30,9 @@ class RedefinitionTracker {
     std::set<Denotation> references;
     const Scope* scope = nullptr;
     std::shared_ptr<Arena> arena;
-    /// Null for a form from `eval`, which may point into the heap.
+    /// Of the forms from `eval`, only the current definitions are kept.
+    bool is_from_file = false;
+    /// Null for a form from `eval` that has no lambda, or that points into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
     /// A copy of its latest expansion, which later macro definitions must not change. Null unless
     /// it has `expand_form`, and is a definition, has a lambda or stores to a cell.
@@ -57,16 +58,19 @@ class RedefinitionTracker {
   void add_source(FormSource source);
   /// Once the sources are large, forgets the older ones that have no closures.
   void discard_unused_sources(BindingTable bindings, Value programs);
-  /// Whether `code` is identical to a lambda of such a source that had been sent.
-  bool has_discarded_code(const Code& code) const;
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
-  /// Returns the forms that have closures, and use any of `replaced` or have checks that depend on
-  /// the changes of `summaries`, until the next add_source.
-  std::vector<FormSource*> list_dependents(BindingTable bindings, Value programs,
-                                           const std::vector<Denotation>& replaced,
-                                           PendingSummaries& summaries);
+  struct Dependent {
+    FormSource* source;
+    bool has_closure;  ///< If false, only a shared cell may have one.
+  };
+  /// Returns the forms that may have closures, and use any of `replaced` or have checks that depend
+  /// on the changes of `summaries`, until the next add_source.
+  std::vector<Dependent> list_dependents(BindingTable bindings, Value programs,
+                                         const std::vector<Denotation>& replaced,
+                                         PendingSummaries& summaries,
+                                         bool includes_stored_closures);
 
  private:
   std::vector<FormSource*> list_sources();
@@ -82,7 +86,6 @@ class RedefinitionTracker {
   std::deque<FormSource> recent_sources_;
   size_t recent_bytes_ = 0;
   std::vector<FormSource> older_sources_;  ///< Each had closures when it was last examined.
-  std::set<ContentHash> discarded_code_hashes_;
 };
 
 }  // namespace alate

@@ -1,5 +1,7 @@
 #include "loops/intrinsics/callbacks.h"
 
+#include "codec/segments/stub_insertion.h"
+#include "compiler/top_level/relinking.h"
 #include "data/hash_table.h"
 #include "value/symbol.h"
 #include "vm/procedure_call.h"
@@ -55,6 +57,15 @@ Value find_parameter_value(CallContext& call, const Operands& operands) {
 Value find_process_local(CallContext& call, const Operands& operands) {
   const Value content = call.get_process_local(operands[0]);
   return content.is_false() ? kSignal : content;
+}
+
+Value find_relinked_procedure(CallContext& call, const Operands& operands) {
+  const StubRef stub(operands[0]);
+  if (!StubRef::matches(stub) || !stub.get_target().is_closure()) return kSignal;
+  const Value known = call.get_process_local(KnownDefinitions::get_local_key());
+  if (known.is_false() || !is_active_stub(stub)) return stub.get_target();
+  const Value procedure = find_relinked_stub(call.get_heap(), KnownDefinitions(known), stub);
+  return procedure == kAbsent ? kSignal : procedure;
 }
 
 Value get_dynamic_register(CallContext& call, const Operands& operands) {
@@ -122,6 +133,7 @@ const simd::Callback kCallWithAtomicKey = adapt_function<call_with_atomic_key>;
 const simd::Callback kFindTableValue = adapt_function<find_table_value>;
 const simd::Callback kFindParameterValue = adapt_function<find_parameter_value>;
 const simd::Callback kFindProcessLocal = adapt_function<find_process_local>;
+const simd::Callback kFindRelinkedStub = adapt_function<find_relinked_procedure>;
 const simd::Callback kGetDynamicRegister = adapt_function<get_dynamic_register>;
 const simd::Callback kTestCodeStructure = adapt_function<test_code_structure>;
 const simd::Callback kGetCodeChild = adapt_function<get_code_child>;

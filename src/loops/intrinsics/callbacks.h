@@ -24,6 +24,7 @@ extern const simd::Callback kCallWithAtomicKey;   ///< key, second, builtin
 extern const simd::Callback kFindTableValue;      ///< table, key; kAbsent for an unknown key
 extern const simd::Callback kFindParameterValue;  ///< parameter
 extern const simd::Callback kFindProcessLocal;    ///< key
+extern const simd::Callback kFindRelinkedStub;    ///< stub
 extern const simd::Callback kGetDynamicRegister;  ///< fixnum index
 extern const simd::Callback kTestCodeStructure;   ///< code, code
 extern const simd::Callback kGetCodeConstant;     ///< code, fixnum index

@@ -31,6 +31,11 @@ Term get_default_generator(IntrinsicCall& call) {
                       call.graph.add_constant(key.get_bits()));
 }
 
+Term relink_procedure(IntrinsicCall& call) {
+  return add_callback(call.graph, callbacks::kFindRelinkedStub, kOtherType,
+                      convert_to_tagged_node(call.graph, call.arguments[0]));
+}
+
 // Tests.
 
 template <ObjectType kType>
@@ -212,6 +217,7 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"%values->list", convert_values_to_list},
     {"%values-ref", select_value},
     {"%default-rng", get_default_generator},
+    {"%relink-procedure", relink_procedure},
 };
 
 }  // namespace

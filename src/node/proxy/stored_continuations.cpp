@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "bytecode/procedure_stub.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
@@ -36,7 +37,8 @@ std::vector<Value> match_continuations(Heap& heap, Value original_root, Value fr
   std::vector<Value> records;
   boost::unordered_flat_set<Value> visited;
   for (std::vector pending = {std::pair(original_root, frozen_root)}; !pending.empty();) {
-    const auto [original, copy] = pending.back();
+    const Value original = skip_stub(pending.back().first);
+    const Value copy = skip_stub(pending.back().second);
     pending.pop_back();
     if (original == copy || !copy.is_pointer() || original.get_tag() != copy.get_tag() ||
         is_node_object(copy) || is_node_object(original) || !visited.insert(copy).second) {

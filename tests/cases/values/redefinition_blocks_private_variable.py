@@ -1,5 +1,5 @@
-# After a `define`, a send of a variable with an outdated procedure raises until its content is
-# stored again. A registry with a private variable has to recover once it stores a new content.
+# A registry in a shared private variable can still grow after a `define`, and its older procedures
+# use the new definition.
 # The control omits the unrelated `spawn`.
 # case: severity=3
 from harness import IS_CONTROL, check_condition, run_alate
@@ -17,4 +17,4 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (register-pricer! (lambda (amount) 0))
 (parallel-map compute-prices '(100))
 """).stdout.strip()
-check_condition(output.endswith(("((0 200))", "((0 100))")), "a list of prices", output)
+check_condition(output.endswith("((0 200))"), "((0 200))", output)

@@ -3,7 +3,6 @@
 (load "tests/scheme/cluster/support.scm")
 
 (define (share-cell! cell) (run-on (get-server 1) (lambda () (box? cell))) cell)
-(define (raises? thunk) (guard (raised ((error-object? raised) #t)) (thunk) #f))
 
 ;; Each kind of container follows, keeps its sharing, and leaves plain data in the cell.
 (define-record-type instrument (make-instrument terms pricer) instrument?
@@ -36,12 +35,12 @@
 (check-equal (map (lambda (key) (hash-table-ref names key)) (list (car parts) compute-fee))
              '(bond fee))
 (check-equal (eq? (get-terms bond) (unbox terms-box)) #t)
-(check-equal (list (call server 'get) (sent-fee) (force promise)) '(3 10 1))
+(check-equal (list (call server 'get) (sent-fee) (force promise)) '(3 20 1))
 (check-equal (run-on (get-server 0) (lambda () ((get-pricer bond) 1))) 6)
 
-;; The cell does not return objects that are no longer `eq?` to the owner's.
+;; The cell still has the owner's objects.
 (define (get-rate) 1)
-(check-equal (list ((get-pricer bond) 1) (raises? (lambda () (unbox model)))) '(3 #t))
+(check-equal (list ((get-pricer bond) 1) (eq? (cdr (unbox model)) parts)) '(3 #t))
 
 ;; An equal definition keeps the identity of the data, which follows a later one.
 (define (get-margin) 1)
@@ -119,8 +118,8 @@
        ,(make-migration 2)
        (define scale 20)
        (list first-price ((cadr prices)) (await (async (cadr prices))) (eq? terms (car prices))
-             (hash-table-ref names prices) (guard (raised (#t 'raised)) (unbox model)))))
-    '(112 122 122 #t prices raised)))
+             (hash-table-ref names prices) (eq? prices (unbox model)))))
+    '(112 122 122 #t prices #t)))
  '((0 0 0) (0 0 1) (0 1 1) (0 1 0) (1 1 1) (1 0 0) (1 2 0)))
 
 ;; Procedures with large data and a cell stay `eq?`, and follow a definition. The data does not
@@ -153,5 +152,5 @@
       (migrate! (self) (get-server 2))
       (eval '(define base 2))
       (eval '(define scale 20))
-      (list is-identical (get-price) ((car prices)) (raises? (lambda () (unbox model)))))))
+      (list is-identical (get-price) ((car prices)) (eq? prices (unbox model))))))
 (check-equal (run-on (get-server 0) share-after-migration) '(#t 22 22 #t))

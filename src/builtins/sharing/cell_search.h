@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
+
+#include "heap/heap.h"
+
+namespace alate {
+
+class SegmentInstance;
+
+/// Finds the shared cells and the active stubs that values reach, each once. It enters neither. Any
+/// object of a large segment counts as reaching all that the segment does.
+class CellSearch {
+ public:
+  struct Visitors {
+    std::function<void(Value cell)> visit_cell;
+    std::function<void(Value stub)> visit_stub;
+    /// Returns whether to search a large segment.
+    std::function<bool(const SegmentInstance& segment)> enter_segment;
+  };
+
+  explicit CellSearch(Visitors visitors) : visitors_(std::move(visitors)) {}
+
+  /// A visitor may call it too.
+  void add_value(Value value);
+  /// Searches the values that have been added.
+  void run_search(Heap& heap);
+
+ private:
+  void search_segment(const SegmentInstance& segment);
+
+  Visitors visitors_;
+  boost::unordered_flat_set<Value> visited_;
+  std::vector<Value> pending_;
+};
+
+}  // namespace alate
