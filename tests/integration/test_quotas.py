@@ -163,7 +163,7 @@ def test_open_files_of_one_client_leave_descriptors_for_another(server):
         (let loop ((ports '()))
           (guard (error ((limit-error? error) ports))
             (loop (cons (open-input-file "README.md") ports))))"""
-    task = f"(await (async (lambda () {open_all_files})))"
+    task = f"(await (async 'server (lambda () {open_all_files})))"
     repl = server.start_repl()
     assert repl.evaluate(f"(define ports {task}) (length ports)") == "96"
     repl.evaluate("(for-each close-port ports)")

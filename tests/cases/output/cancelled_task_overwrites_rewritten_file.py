@@ -2,10 +2,12 @@
 # that has the file open. The server's next collection flushes that task's buffer over the file
 # that the corrected map has written meanwhile. In the control, the failed map has another path.
 # case: severity=1
-from harness import IS_CONTROL, check_equal, run_alate
+from harness import IS_CONTROL, TEMPORARY_DIRECTORY, check_equal, run_alate
 
-first_path = "other.txt" if IS_CONTROL else "part.txt"
-result = run_alate("eval", "--nodes=1", "--threads=3", f"""
+# The task's port is on the server for the first path, and on the client for the second.
+for path in (TEMPORARY_DIRECTORY / "part.txt", "part.txt"):
+    first_path = f"{path}.other" if IS_CONTROL else path
+    result = run_alate("eval", "--nodes=1", "--threads=3", f"""
 (define (write-part path text fails?)
   (parallel-map
    (lambda (index)
@@ -15,7 +17,7 @@ result = run_alate("eval", "--nodes=1", "--threads=3", f"""
            (fails? (sleep 1) (error "bad input"))))
    '(0 1)))
 (guard (raised ((error-object? raised) #f)) (write-part "{first_path}" "old" #t))
-(write-part "part.txt" "new" #f)
+(write-part "{path}" "new" #f)
 (await (async (lambda () (collect-garbage) (sleep 4))))
-(call-with-input-file "part.txt" read-line)""")
-check_equal("part.txt", '"new"', result.stdout.strip())
+(call-with-input-file "{path}" read-line)""")
+    check_equal(path, '"new"', result.stdout.strip())

@@ -1,7 +1,7 @@
 # File output must reach the file before a later spawn, job or migration lets another node read it.
 # The control calls flush-output-port.
 # case: severity=3
-from harness import IS_CONTROL, PRELUDE, check_equal, run_alate
+from harness import IS_CONTROL, PRELUDE, TEMPORARY_DIRECTORY, check_equal, run_alate
 
 result = run_alate("eval", "--nodes=2", PRELUDE + f"""
   (define first-node (car (nodes)))
@@ -9,7 +9,8 @@ result = run_alate("eval", "--nodes=2", PRELUDE + f"""
   (define (write-text port) (write-string "x" port) {"(flush-output-port port)" * IS_CONTROL})
   (define (read-text path) (call-with-input-file path read-line))
   (define (count-empty-reads prefix write-and-read)
-    (count (lambda (index) (eof-object? (write-and-read (format #f "~a~a" prefix index))))
+    (count (lambda (index)
+             (eof-object? (write-and-read (format #f "{TEMPORARY_DIRECTORY}/~a~a" prefix index))))
            (iota 50)))
   (list (count-empty-reads "proxy" (lambda (path)
           (let ((port (open-output-file path)))
