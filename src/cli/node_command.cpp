@@ -141,6 +141,17 @@ void check_recovery(Node& node, bool& was_superseded) {
   if (std::exchange(was_superseded, is_superseded) && is_superseded) throw_superseded_error(status);
 }
 
+/// As sigtimedwait() for kRefusalCheckInterval. Meanwhile starts `program` if it is waiting.
+int await_signal(const sigset_t& signals, std::optional<StartupProgram>& program) {
+  constexpr timespec kProgramPollInterval = {.tv_nsec = 100'000'000};
+  const Instant deadline = Clock::now() + std::chrono::seconds(kRefusalCheckInterval.tv_sec);
+  while (program && program->is_waiting() && !program->try_start()) {
+    const int signal_number = ::sigtimedwait(&signals, nullptr, &kProgramPollInterval);
+    if (signal_number >= 0 || Clock::now() >= deadline) return signal_number;
+  }
+  return ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval);
+}
+
 /// `supervisor` is null if the router has it.
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready, CatalogSupervisor* supervisor) {
@@ -157,7 +168,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   report_ready();
   int signal_number = 0;
   bool was_superseded = false;
-  while ((signal_number = ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval)) < 0) {
+  while ((signal_number = await_signal(signals, program)) < 0) {
     if (program) program->report_failure();
     check_recovery(node, was_superseded);
     if (node.is_refused()) {

@@ -39,6 +39,13 @@ std::optional<Payload> try_encode_snapshot(const ProcessSnapshot& snapshot, cons
   }
 }
 
+/// Reads the first part of the `registrations` of the snapshot of `reader`.
+std::vector<std::string> read_group_names(const SnapshotReader& reader, ByteReader& registrations) {
+  std::vector<std::string> names = GroupComponent::read_groups(registrations);
+  StartupComponent::add_moved_process_group(reader.get_owner(), names);
+  return names;
+}
+
 PauseOutcome convert_to_pause_outcome(PauseStatus status) {
   if (status == PauseStatus::kPaused) return PauseOutcome::kPaused;
   return status == PauseStatus::kNoProcess ? PauseOutcome::kNoProcess
@@ -159,13 +166,13 @@ void MigrationComponent::reserve_groups(const Payload& snapshot,
                                         std::function<void(std::shared_ptr<void>)> on_done) {
   const SnapshotReader reader(snapshot);
   ByteReader registrations(reader.get_registrations());
-  groups_.reserve_groups(GroupComponent::read_groups(registrations), std::move(on_done));
+  groups_.reserve_groups(read_group_names(reader, registrations), std::move(on_done));
 }
 
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   const SnapshotReader reader(snapshot);
   ByteReader registrations(reader.get_registrations());
-  const std::vector<std::string> group_names = GroupComponent::read_groups(registrations);
+  const std::vector<std::string> group_names = read_group_names(reader, registrations);
   const ByteView names = registrations.read_bytes();
   OwnerId owner_id = reader.get_owner();
   if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);

@@ -4,6 +4,7 @@
 #include "base/payload.h"
 #include "cluster/membership/membership.h"
 #include "cluster/wire_format.h"
+#include "node/components/group_component.h"
 #include "node/components/name_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
@@ -35,6 +36,11 @@ uint64_t compute_hash(ByteView text) { return ContentHashHasher()(compute_conten
 bool is_moved_from(uint64_t scope, const OwnerId& owner) {
   return is_startup_owner(owner) &&
          (owner.scope & (kNodeMask | kMovedFlag)) == ((scope & kNodeMask) | kMovedFlag);
+}
+
+/// No datum has this written form, so no program can join the group.
+std::string make_moved_group_name(uint64_t scope) {
+  return "#<moved " + std::to_string(scope & kNodeMask) + ">";
 }
 
 bool is_unmoved_from(uint64_t node_hash, const OwnerId& owner) {
@@ -82,13 +88,33 @@ StartupComponent::DrainReport StartupComponent::read_drain_report(ByteReader& re
   return {reader.read_fixed<int64_t>(), reader.read_byte() != 0};
 }
 
-std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
+std::optional<std::set<NodeId>> StartupComponent::take_hosts() {
+  const NodeLock lock;
+  if (hosts_ || std::exchange(is_lookup_pending_, true)) return std::exchange(hosts_, std::nullopt);
+  const auto handle_result = [this](const LookupResult& result, const std::vector<NodeId>& hosts) {
+    if (const auto* failure = std::get_if<Failure>(&result)) {
+      if (std::exchange(lookup_error_, failure->message) != failure->message)
+        log_warning("load_waiting", {{"reason", failure->message}});
+    } else {
+      hosts_.emplace(hosts.begin(), hosts.end());
+      std::erase_if(*hosts_, [this](NodeId host) { return node_.get_endpoint().has_exited(host); });
+    }
+    node_.get_endpoint().start_timer(kReturnPollInterval, [this] { is_lookup_pending_ = false; });
+  };
+  node_.get_component<GroupComponent>().get_groups().list_members(
+      compute_group_id(make_moved_group_name(node_hash_)), LookupScope::kAll, handle_result);
+  return std::nullopt;
+}
+
+std::optional<StartupComponent::ProgramStart> StartupComponent::try_prepare_program(ByteView text) {
+  const std::optional<std::set<NodeId>> hosts = take_hosts();
+  if (!hosts) return std::nullopt;
   const uint64_t scope = node_hash_ | (compute_hash(text) & kTextMask);
   RunState state = RunState::kAbsent;
   std::map<std::string, GlobalId> pids_by_name;
   std::set<NodeId> silent_servers;
   DrainReport latest_report;
-  for (const Bytes& reply : query_servers(kDescribeMethod, scope, silent_servers)) {
+  for (const Bytes& reply : query_servers(kDescribeMethod, scope, *hosts, silent_servers)) {
     ByteReader reader(reply);
     state = std::max(state, read_enum(reader, RunState::kObsolete));
     latest_report =
@@ -98,15 +124,20 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
       pids_by_name[name] = reader.read_fixed<GlobalId>();
     }
   }
+  const auto has_silent_host = [&] {
+    return std::ranges::any_of(*hosts, [&](NodeId host) { return silent_servers.contains(host); });
+  };
+  if (has_silent_host()) return std::nullopt;
   if (state == RunState::kAdoptable && latest_report.has_processes) state = RunState::kObsolete;
   if (state == RunState::kObsolete) {
-    query_servers(kStopMethod, scope, silent_servers);
+    query_servers(kStopMethod, scope, *hosts, silent_servers);
+    if (has_silent_host()) return std::nullopt;
     log_info("load_replaced");
   }
   if (state != RunState::kAdoptable) {
     for (const NodeLock lock; const NodeId server : silent_servers)
       request_late_stop(server, scope);
-    return scope;
+    return ProgramStart{scope};
   }
   size_t pending_count = pids_by_name.size();
   for (const auto& [name, pid] : pids_by_name) {
@@ -115,7 +146,7 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
   }
   wait_until([&] { return pending_count == 0; }, Duration::max());
   log_info("load_adopted");
-  return std::nullopt;
+  return ProgramStart();
 }
 
 void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
@@ -157,7 +188,13 @@ void StartupComponent::mark_name_conflict(OwnerId& owner) {
   if (is_startup_owner(owner)) owner.scope |= kIncompleteFlag;
 }
 
+void StartupComponent::add_moved_process_group(const OwnerId& owner,
+                                               std::vector<std::string>& group_names) {
+  if (is_moved_from(owner.scope, owner)) group_names.push_back(make_moved_group_name(owner.scope));
+}
+
 std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint64_t scope,
+                                                   std::set<NodeId> hosts,
                                                    std::set<NodeId>& silent_servers) {
   std::vector<Bytes> replies;
   size_t pending_count = 0;
@@ -172,11 +209,14 @@ std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint
   {
     const NodeLock lock;
     const Membership& membership = node_.get_membership();
-    for (const Member& server : membership.list_failed_servers()) silent_servers.insert(server.id);
-    for (const Member* server : membership.get_servers()) {
-      ++pending_count;
-      node_.get_requests().send_request(server->id, method, encode_fields(scope),
-                                        std::bind_front(handle_reply, server->id));
+    for (const Member* server : membership.get_servers()) hosts.insert(server->id);
+    for (const Member& server : membership.list_failed_servers()) {
+      if (!hosts.contains(server.id)) silent_servers.insert(server.id);
+    }
+    pending_count = hosts.size();
+    for (const NodeId host : hosts) {
+      node_.get_requests().send_request(host, method, encode_fields(scope),
+                                        std::bind_front(handle_reply, host));
     }
   }
   wait_until([&] { return pending_count == 0; }, Duration::max());
@@ -235,14 +275,7 @@ void StartupComponent::stop_earlier_runs(ReplyAddress address, uint64_t scope,
                          [=, this] { stop_earlier_runs(address, scope, request_epoch); });
     return;
   }
-  // The program may look its groups up at once, so their registrars must have applied the exits.
-  const std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
-  const auto send_last_reply = [this, address,
-                                count = std::make_shared<size_t>(peers.size() + 1)](bool) {
-    if (--*count == 0) node_.get_requests().send_reply(address, {});
-  };
-  for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, send_last_reply);
-  send_last_reply(true);
+  node_.get_requests().send_reply(address, {});
 }
 
 }  // namespace alate

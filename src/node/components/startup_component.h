@@ -21,17 +21,23 @@ bool is_startup_owner(const OwnerId& owner);
 ///    node's name and the program's text, and records whether a drain has moved them.
 /// 2. At the next start the moved processes are adopted, and the program does not run, if its text
 ///    is the same, it had ended, each of them kept its registered names, and none was left behind.
-/// 3. Otherwise they have exited before the program runs. A server that is unreachable then is
-///    told to stop them when it returns.
-/// 4. Step 3 includes the processes that were spawned on other nodes. A changed text starts it even
-///    if no process has moved.
+/// 3. Otherwise they have exited before the program runs.
+/// 4. Step 3 includes the processes that were spawned on other nodes, and a server that is
+///    unreachable then stops those when it returns. A changed text starts it even if no process has
+///    moved.
+/// 5. The moved processes of a node are a process group, and the start waits for each of its hosts.
 class StartupComponent {
  public:
   explicit StartupComponent(Node& node);
 
-  /// Returns the scope in which to run the program `text`, or nothing if its earlier run is
-  /// adopted. Blocks. Not for a worker thread.
-  std::optional<uint64_t> prepare_program(ByteView text);
+  struct ProgramStart {
+    /// In which to run the program. Nothing if its earlier run is adopted.
+    std::optional<uint64_t> scope;
+  };
+
+  /// Returns nothing, and must be called again, until every host of moved processes has answered.
+  /// Blocks for a few seconds at most. Not for a worker thread.
+  std::optional<ProgramStart> try_prepare_program(ByteView text);
   /// Before the program runs: the files that its text consists of.
   void set_program_sources(SourceHashes sources) { program_sources_ = std::move(sources); }
 
@@ -50,6 +56,8 @@ class StartupComponent {
   void mark_eviction(OwnerId& owner) const;
   /// Updates the `owner` of an arriving process whose name belongs to another process here.
   static void mark_name_conflict(OwnerId& owner);
+  /// Adds the group that an arriving process joins if a drain has moved it.
+  static void add_moved_process_group(const OwnerId& owner, std::vector<std::string>& group_names);
 
  private:
   /// A server may have missed the last report of a node, so the latest on any server decides.
@@ -59,8 +67,11 @@ class StartupComponent {
   };
 
   static DrainReport read_drain_report(ByteReader& reader);
-  /// Returns the reply of each reachable server, and adds the others to `silent_servers`.
-  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope,
+  /// Returns the hosts of this node's moved processes, or nothing until a lookup has succeeded.
+  std::optional<std::set<NodeId>> take_hosts();
+  /// Returns the reply of each reachable server, and adds the others to `silent_servers`. Also asks
+  /// those of `hosts` that gossip reports as down.
+  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope, std::set<NodeId> hosts,
                                    std::set<NodeId>& silent_servers);
   /// Repeats the stop request until `server` has answered or exited. Needs the NodeLock.
   void request_late_stop(NodeId server, uint64_t scope);
@@ -74,6 +85,9 @@ class StartupComponent {
   std::atomic<bool> has_program_ended_ = false;
   SourceHashes program_sources_;
   std::atomic<bool> has_uncompared_source_ = false;
+  std::optional<std::set<NodeId>> hosts_;
+  bool is_lookup_pending_ = false;  // Or the delay after its failure.
+  std::string lookup_error_;        // The last one that was logged.
   DrainReport own_report_;
   std::set<NodeId> informed_servers_;  // They have `own_report_`, or it is in flight.
   size_t pending_report_count_ = 0;
