@@ -23,6 +23,7 @@ struct ClusterCommandOptions {
   std::string directory;
   std::string secret_file;
   std::string node_name;
+  std::vector<std::string> machines;
   bool prints_json = false;
   bool follows_recovery = false;
   ClusterConfiguration configuration{.base_port = kDefaultBasePort};
@@ -48,6 +49,7 @@ int run_cluster_start(const ClusterCommandOptions& options) {
   fmt::print("Started {}; logs are in {}\nConnect with: alate repl --connect {}\n",
              format_count(started.node_count, "node"), directory.get_path().string(),
              started.get_node_address(0));
+  warn_of_awaited_members(directory);
   return 0;
 }
 
@@ -131,6 +133,11 @@ int run_cluster_stop(const ClusterCommandOptions& options) {
   return 0;
 }
 
+int run_cluster_resume(const ClusterCommandOptions& options) {
+  resume_catalog(ClusterDirectory(options.directory), options.machines);
+  return 0;
+}
+
 int run_cluster_reset(const ClusterCommandOptions& options) {
   reset_store(ClusterDirectory(options.directory));
   return 0;
@@ -188,6 +195,10 @@ void add_cluster_commands(Command root) {
       .add_option("NAME", options->node_name, "Name of the node")
       .set_required();
   add_command("stop", "Stop every node", run_cluster_stop);
+  add_command("resume", "Let the restarted machines vote without those that do not return",
+              run_cluster_resume)
+      .add_option("MACHINE", options->machines, "Labels of the machines that they wait for")
+      .set_required();
   add_command("reset", "Delete the stored data of this stopped machine", run_cluster_reset);
   add_command("recover",
               "Make a new cluster from this stopped machine after a quorum is lost for good",

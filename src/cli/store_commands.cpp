@@ -1,13 +1,17 @@
 #include "cli/store_commands.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <thread>
 
 #include "base/format_size.h"
 #include "cluster/catalog/store_registry.h"
 #include "etcd/gateway_status.h"
 #include "etcd/recovery.h"
+#include "etcd/resume_request.h"
 #include "net/private_files.h"
 
 namespace alate {
@@ -30,8 +34,11 @@ std::string describe_catalog(const CatalogStatus& catalog, ordered_json& fields)
   for (const CatalogStatus::Member& member : catalog.members) {
     const char* const role = kRoleNames[static_cast<size_t>(member.role)];
     const std::string store = format_id(member.store_id);
-    fields["members"].push_back(
-        {{"machine", member.machine}, {"store", store}, {"role", role}, {"up", member.is_up}});
+    fields["members"].push_back({{"machine", member.machine},
+                                 {"store", store},
+                                 {"role", role},
+                                 {"up", member.is_up},
+                                 {"awaited", member.is_awaited}});
     text += fmt::format(kRowFormat, member.machine, store, role, member.is_up ? "up" : "down");
   }
   return text + fmt::format("\nCatalog: {}, {} of {} voters up, {}, cluster id {}\n",
@@ -57,6 +64,39 @@ std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
       "Storage: {} used and {} free here; {} of the cluster's {} files under-replicated\n",
       format_size(usage.stored_bytes), format_size(usage.free_bytes), usage.under_replicated_count,
       usage.file_count);
+}
+
+/// Throws unless the catalog can resume without the stores of `machines`, and returns those.
+std::set<StoreId> select_waived_stores(const CatalogStatus& catalog,
+                                       const std::vector<std::string>& machines) {
+  using Member = CatalogStatus::Member;
+  const std::string notice = describe_awaited_members(catalog);
+  std::set<StoreId> store_ids;
+  for (const std::string& machine : machines) {
+    const auto is_named = [&](const Member& member) {
+      return member.is_awaited && member.machine == machine;
+    };
+    if (std::ranges::none_of(catalog.members, is_named)) {
+      throw std::runtime_error(fmt::format("no restarted member waits for machine {}{}", machine,
+                                           notice.empty() ? "" : "; " + notice));
+    }
+    for (const Member& member : catalog.members) {
+      if (is_named(member)) store_ids.insert(member.store_id);
+    }
+  }
+  const size_t voter_count = std::ranges::count_if(catalog.members, [&](const Member& member) {
+    return member.role != CatalogStatus::Role::kLearner &&
+           member.contact == CatalogStatus::Contact::kLive && !store_ids.contains(member.store_id);
+  });
+  if (2 * voter_count <= catalog.count_voters()) {
+    throw std::runtime_error(fmt::format(
+        "{} of {} voters are running, and the catalog needs a majority; start more machines, or "
+        "run `alate cluster recover` if they are lost",
+        voter_count, catalog.count_voters()));
+  }
+  if (std::ranges::count(catalog.members, true, &Member::is_awaited) > std::ssize(store_ids))
+    throw std::runtime_error("name every machine: " + notice);
+  return store_ids;
 }
 
 /// Gives the files that root creates in a directory to its owner. The systemd unit has a dynamic
@@ -97,6 +137,8 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
       fetch_gateway_status(StoreDirectory(directory.get_path()));
   if (!catalog) return "";
   std::string text = describe_catalog(*catalog, status["catalog"]);
+  if (const std::string notice = describe_awaited_members(*catalog); !notice.empty())
+    text += "No quorum: " + notice + ".\n";
   if (catalog->usage) text += describe_usage(*catalog->usage, status["storage"]);
   for (const CatalogStatus::Member& member : catalog->members) {
     if (!member.has_stalled_replica()) continue;
@@ -106,6 +148,36 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
         member.machine);
   }
   return text;
+}
+
+void warn_of_awaited_members(const ClusterDirectory& directory) {
+  const auto catalog = fetch_gateway_status(StoreDirectory(directory.get_path()));
+  if (const std::string notice = catalog ? describe_awaited_members(*catalog) : ""; !notice.empty())
+    fmt::print("The catalog has no quorum yet: {}.\n", notice);
+}
+
+void resume_catalog(const ClusterDirectory& directory, const std::vector<std::string>& machines) {
+  constexpr std::chrono::seconds kQuorumTimeout{60};
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  const StoreDirectory store(directory.get_path());
+  std::optional<CatalogStatus> catalog = fetch_gateway_status(store);
+  if (!catalog) {
+    throw std::runtime_error("no catalog answers in " + directory.get_path().string() +
+                             "; start this machine first");
+  }
+  if (catalog->has_quorum) return fmt::print("The catalog already has a quorum.\n");
+  const FileDescriptor request =
+      send_resume_request(store, select_waived_stores(*catalog, machines));
+  for (const Instant deadline = Clock::now() + kQuorumTimeout; !catalog || !catalog->has_quorum;) {
+    if (Clock::now() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("the catalog has no quorum after {} s; see `alate cluster status`",
+                      kQuorumTimeout.count()));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    catalog = fetch_gateway_status(store);
+  }
+  fmt::print("The catalog has resumed without {}.\n", fmt::join(machines, ", "));
 }
 
 void reset_store(const ClusterDirectory& directory) {

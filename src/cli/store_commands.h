@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "cli/cluster_directory.h"
 
@@ -12,6 +13,10 @@ namespace alate {
 /// Adds the fields `catalog` and `storage` to `status`, and returns the same as text.
 std::string describe_store(const ClusterDirectory& directory, nlohmann::ordered_json& status);
 
+/// Prints which machines the restarted members wait for, if any.
+void warn_of_awaited_members(const ClusterDirectory& directory);
+/// Lets the restarted members vote without an answer from `machines`, and waits for a quorum.
+void resume_catalog(const ClusterDirectory& directory, const std::vector<std::string>& machines);
 void reset_store(const ClusterDirectory& directory);
 void recover_store(const ClusterDirectory& directory, bool follows_recovery);
 

@@ -20,7 +20,9 @@ CatalogGateway::CatalogGateway(Reactor& reactor, StoreDirectory directory,
       peers_(peers),
       store_id_(member.get_state().identity.store_id),
       catalog_(reactor, std::bind_front(&CatalogGateway::connect_to_voter, this), store_id_,
-               generate_random_id()) {
+               generate_random_id()),
+      second_disk_catalog_(reactor, catalog_,
+                           std::bind_front(&CatalogGateway::connect_to_store, this)) {
   reactor.add_listener(listen_unix(directory_.get_gateway_socket_path()),
                        std::bind_front(&CatalogGateway::accept_node, this));
 }
@@ -32,7 +34,7 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
     if (connection->get_unsent_size() > kMaxUnsentBytes) return connection->close();
     connection->send_message(message);
   };
-  const auto session = sessions_.emplace(sessions_.end(), catalog_, send_message,
+  const auto session = sessions_.emplace(sessions_.end(), second_disk_catalog_, send_message,
                                          [connection] { return connection->get_unsent_size(); });
   connection->receive_messages([session](ByteView message) { session->handle_message(message); });
   CatalogStatus first_status = status_;
@@ -111,6 +113,14 @@ void CatalogGateway::connect_to_voter(const StreamConnectionPtr& connection) {
   connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
 }
 
+void CatalogGateway::connect_to_store(StoreId store_id, const StreamConnectionPtr& connection) {
+  if (store_id == store_id_)
+    return connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
+  const auto peer = member_.get_live_peers().find(store_id);
+  if (peer == member_.get_live_peers().end()) return connection->close();
+  peers_.connect_to_client_socket(connection, peer->second);
+}
+
 bool CatalogGateway::handle_tick() {
   catalog_.handle_tick();
   if (!catalog_.take_corruption_flag() ||
@@ -136,38 +146,43 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
       return record != peer.second.records.end() && record->second.is_inactive;
     });
   }
-  std::vector<CatalogMember> members = own_status.member_list.members;
-  if (const StoreId store_id = own_status.member_list.removed_store_id; store_id != 0)
-    members.push_back({.store_id = store_id, .is_learner = true});
+  const std::set<StoreId> awaited_stores = member_.list_awaited_stores();
+  const bool is_member = own_status.member_list.find_member(own_status.key) != nullptr;
+  std::vector<CatalogMember> members = own_status.member_list.list_required_members();
+  for (const StoreId store_id : awaited_stores) {  // A peer may have a newer list.
+    if (std::ranges::count(members, store_id, &CatalogMember::store_id) == 0)
+      members.push_back({.store_id = store_id, .is_learner = true});
+  }
   for (const CatalogMember& member : members) {
     CatalogStatus::Member& entry = status.members.emplace_back();
     entry.store_id = member.store_id;
     entry.role = member.is_learner ? Role::kLearner : Role::kVoter;
+    entry.is_awaited = awaited_stores.contains(member.store_id);
     if (own_status.records.contains(member.store_id)) {
       const PeerRecord& record = own_status.records.at(member.store_id);
       entry.machine = record.machine;
       entry.is_inactive = record.is_inactive;
-      if (peers_.is_refusing(record.address)) {
-        entry.contact = peers_.may_be_running(record.address) ? CatalogStatus::Contact::kRejected
-                                                              : CatalogStatus::Contact::kRefused;
-      }
+      if (is_member && peers_.has_exited(record.address))
+        entry.contact = CatalogStatus::Contact::kExited;
     }
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
     const SupervisorStatus& store =
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
     entry.contact = CatalogStatus::Contact::kLive;
-    // Until a new learner is ready, a recovery there uses its former replica.
-    if (store.health.is_ready) entry.learner_revision = store.learner_revision;
     entry.is_inactive =
         store.is_inactive || (member.store_id == store_id_ && is_recorded_as_inactive_);
     // Without a quorum no member serves, so a hung one cannot be told from the others.
     entry.is_up =
-        store.key == member.key && store.phase == MemberPhase::kRunning &&
-        (!has_quorum() || store.health.is_serving || (member.is_learner && store.health.is_ready));
+        store.key == member.key &&
+        (has_quorum()
+             ? store.health.is_serving || (member.is_learner && store.health.is_ready)
+             : store.phase == MemberPhase::kRunning || store.phase == MemberPhase::kWaiting);
     if (entry.is_up && store.health.is_leader) entry.role = Role::kLeader;
   }
   status_ = std::move(status);
+  second_disk_catalog_.handle_status(status_);
+  catalog_.set_restart_notice(describe_awaited_members(status_));
   for (CatalogSession& session : sessions_) session.report_status(status_);
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/catalog/catalog_session.h"
 #include "etcd/etcd_catalog.h"
 #include "etcd/peer_network.h"
+#include "etcd/second_disk_catalog.h"
 
 namespace alate {
 
@@ -35,6 +36,7 @@ class CatalogGateway {
  private:
   void accept_node(FileDescriptor socket);
   void connect_to_voter(const StreamConnectionPtr& connection);
+  void connect_to_store(StoreId store_id, const StreamConnectionPtr& connection);
 
   Reactor& reactor_;
   StoreDirectory directory_;
@@ -42,8 +44,9 @@ class CatalogGateway {
   PeerNetwork& peers_;
   StoreId store_id_;
   EtcdCatalog catalog_;
-  SupervisorStatus voter_;           // Its store id is zero if there is none.
-  MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
+  SecondDiskCatalog second_disk_catalog_;  // What the nodes use.
+  SupervisorStatus voter_;                 // Its store id is zero if there is none.
+  MemberKey corrupt_voter_key_ = 0;        // Used only if no other voter serves.
   CatalogStatus status_;
   NodePhase node_phase_ = NodePhase::kJoining;
   bool has_active_node_ = false;  // At the last update, and none has disconnected since.

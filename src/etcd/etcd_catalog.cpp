@@ -90,6 +90,7 @@ void EtcdCatalog::handle_tick() {
     if (!request.last_error.empty()) message += " (" + request.last_error + ")";
     for (const std::string& machine : full_disk_machines_)
       message += "; the disk of machine " + machine + " is full";
+    if (!restart_notice_.empty()) message += "; " + restart_notice_;
     request.complete(
         {CatalogFailure{request.may_have_applied ? Kind::kUnknown : Kind::kNotApplied, message}});
   }

@@ -41,6 +41,8 @@ class EtcdCatalog final : public Catalog {
   void set_full_disk_machines(std::set<std::string> machines) {
     full_disk_machines_ = std::move(machines);
   }
+  /// Such a request also reports this, unless it is empty.
+  void set_restart_notice(std::string notice) { restart_notice_ = std::move(notice); }
 
  private:
   PendingRequestPtr register_request(PendingRequest request);
@@ -57,6 +59,7 @@ class EtcdCatalog final : public Catalog {
   RequestQueue requests_;  // By deadline.
   bool is_send_scheduled_ = false;
   std::set<std::string> full_disk_machines_;
+  std::string restart_notice_;
   SpaceLeft space_left_ = SpaceLeft::kForAll;
 };
 

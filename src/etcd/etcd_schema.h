@@ -63,7 +63,14 @@ struct MemberListResponse {
   enum : FieldNumber { kMembers = 2 };
 };
 struct StatusResponse {
-  enum : FieldNumber { kDatabaseSize = 3, kLeader = 4, kRaftIndex = 5, kRaftTerm = 6, kErrors = 8 };
+  enum : FieldNumber {
+    kDatabaseSize = 3,
+    kLeader = 4,
+    kRaftIndex = 5,
+    kRaftTerm = 6,
+    kRaftAppliedIndex = 7,
+    kErrors = 8
+  };
 };
 
 }  // namespace alate::rpc

@@ -119,25 +119,30 @@ void LocalEtcd::send_step(std::string_view method, ByteView request,
                        });
 }
 
-void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallback callback) {
+void LocalEtcd::apply_and_observe(const MemberChange& change, bool must_commit,
+                                  ObservationCallback callback) {
   operation_ = std::make_shared<Operation>(Operation{std::move(callback)});
   const std::optional<ChangeRequest> request = encode_change(change);
-  if (!request) return read_decommissioned_stores();
+  if (!request) return must_commit ? commit_empty_entry() : read_decommissioned_stores();
   send_step(request->method, request->body,
             [this, change, action = request->action](const EtcdResponse& response) {
               log_info("catalog_member_change",
                        {{"action", action},
                         {"store", format_id(change.member.store_id)},
                         {"result", response.error.empty() ? "ok" : response.error}});
-              persist_commit_index();
+              // A member syncs its commit index only with the next log entry. Until then, a restart
+              // makes it forget that a change of members has committed, and require a quorum of the
+              // former voters.
+              commit_empty_entry();
             });
 }
 
-// A member syncs its commit index only with the next log entry. Until then, a restart makes it
-// forget that a change of members has committed, and require a quorum of the former voters.
-void LocalEtcd::persist_commit_index() {
+void LocalEtcd::commit_empty_entry() {
   send_step("KV/DeleteRange", encode_protobuf_field(rpc::RangeRequest::kKey, kUnusedKey),
-            [this](const EtcdResponse&) { read_decommissioned_stores(); });
+            [this](const EtcdResponse& response) {
+              operation_->observation.has_committed_entry = response.error.empty();
+              read_decommissioned_stores();
+            });
 }
 
 // This read is linearizable, so it also proves a quorum and that all committed changes are applied.
@@ -190,7 +195,7 @@ void LocalEtcd::read_status() {
         status.get_integer(StatusResponse::kLeader) ==
             status.get_message(rpc::kHeader).get_integer(rpc::ResponseHeader::kMemberId);
     observation.revision = read_response_revision(status);
-    observation.log_index = status.get_integer(StatusResponse::kRaftIndex);
+    observation.log_index = status.get_integer(StatusResponse::kRaftAppliedIndex);
     operation->callback(observation);
   });
 }

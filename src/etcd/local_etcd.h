@@ -12,8 +12,9 @@ namespace alate {
 
 struct EtcdObservation {
   EtcdHealth health;
-  uint64_t log_index = 0;
-  Revision revision = 0;  ///< The last one that the member has applied.
+  uint64_t log_index = 0;            ///< Of the last entry that the member has applied.
+  bool has_committed_entry = false;  ///< One that this operation has proposed.
+  Revision revision = 0;             ///< The last one that the member has applied.
   // Only for a leader.
   MemberList member_list;
   std::set<StoreId> decommissioned_stores;
@@ -40,7 +41,9 @@ class LocalEtcd {
   RecordVerifier& get_verifier() { return verifier_; }
 
   /// Applies `change`, if it is one, and then observes the member. A failed change is only logged.
-  void apply_and_observe(const MemberChange& change, ObservationCallback callback);
+  /// After a change, or if `must_commit`, it commits an entry that has no effect.
+  void apply_and_observe(const MemberChange& change, bool must_commit,
+                         ObservationCallback callback);
 
  private:
   struct Operation {
@@ -51,7 +54,7 @@ class LocalEtcd {
   void spawn_process();
   void connect_to_process(const StreamConnectionPtr& connection) const;
   void send_step(std::string_view method, ByteView request, EtcdClient::Callback callback);
-  void persist_commit_index();
+  void commit_empty_entry();
   void read_decommissioned_stores();
   void read_members();
   void read_status();

@@ -1,10 +1,14 @@
 #include "etcd/log_segment.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/algorithm/hex.hpp>
 #include <boost/crc.hpp>
-#include <fstream>
-#include <sstream>
+#include <deque>
 
 #include "etcd/protobuf.h"
+#include "net/private_files.h"
 
 namespace alate {
 namespace {
@@ -17,6 +21,8 @@ constexpr size_t kFrameAlignment = 8;
 constexpr int kPaddingShift = 56;
 constexpr uint64_t kPaddingFlag = 0x80;
 constexpr size_t kSectorBytes = 512;
+/// More than the gateways of two machines have in flight.
+constexpr size_t kMaxTailBytes = size_t{6} << 20;
 
 // The field numbers of record.proto and raft.proto.
 struct Record {
@@ -27,20 +33,59 @@ struct Entry {
   enum : FieldNumber { kTerm = 2, kIndex = 3 };
 };
 struct HardState {
-  enum : FieldNumber { kTerm = 1, kCommit = 3 };
+  enum : FieldNumber { kTerm = 1, kVote = 2, kCommit = 3 };
 };
 struct Snapshot {
-  enum : FieldNumber { kTerm = 2 };
+  enum : FieldNumber { kIndex = 1, kTerm = 2 };
 };
 
+/// No member has this id, so a member that has voted for it grants no vote in that term.
+constexpr uint64_t kUnknownCandidate = UINT64_MAX;
+
 /// The state of the log after the frames that have been read or written.
-struct LogPosition {
-  size_t offset = 0;
+struct LogCursor {
+  size_t offset = 0;      // In the current segment.
   uint32_t checksum = 0;  // CRC-32C of the data of all records so far.
-  uint64_t entry_index = 0;
-  uint64_t entry_term = 0;
+  LogPosition last_entry;
+  LogPosition snapshot;  // etcd uses it only once `commit_index` has reached it.
   uint64_t commit_index = 0;
   uint64_t term = 0;
+  uint64_t vote = 0;
+  std::deque<std::pair<LogPosition, Bytes>> tail;
+  size_t tail_bytes = 0;
+};
+
+class SegmentFile {
+ public:
+  SegmentFile(const fs::path& path, int flags)
+      : path_(path), file_(open_private_file(path, flags)), size_(fs::file_size(path)) {}
+
+  size_t get_size() const { return size_; }
+  /// The result is shorter than `size` at the end of the file.
+  Bytes read_range(size_t offset, size_t size) const {
+    Bytes content(std::min(size, size_ - std::min(offset, size_)), '\0');
+    check_result(::pread(file_.get(), content.data(), content.size(), static_cast<off_t>(offset)) ==
+                     std::ssize(content),
+                 "read");
+    return content;
+  }
+  void write_durably(size_t offset, ByteView content) const {
+    check_result(::pwrite(file_.get(), content.data(), content.size(),
+                          static_cast<off_t>(offset)) == std::ssize(content) &&
+                     ::fsync(file_.get()) == 0,
+                 "write");
+  }
+
+ private:
+  void check_result(bool has_succeeded, const std::string& action) const {
+    if (!has_succeeded)
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot " + action + " " + path_.string());
+  }
+
+  fs::path path_;
+  FileDescriptor file_;
+  size_t size_;
 };
 
 uint32_t extend_checksum(uint32_t checksum, ByteView data) {
@@ -52,57 +97,76 @@ uint32_t extend_checksum(uint32_t checksum, ByteView data) {
   return crc.checksum();
 }
 
-void apply_record(LogPosition& position, ProtobufMessage record) {
+void add_entry(LogCursor& cursor, ProtobufMessage entry) {
+  cursor.last_entry = {entry.get_integer(Entry::kTerm), entry.get_integer(Entry::kIndex)};
+  auto& tail = cursor.tail;
+  for (; !tail.empty() && tail.back().first.index + 1 != cursor.last_entry.index; tail.pop_back())
+    cursor.tail_bytes -= tail.back().second.size();
+  tail.emplace_back(cursor.last_entry, entry.bytes);
+  for (cursor.tail_bytes += entry.bytes.size(); cursor.tail_bytes > kMaxTailBytes; tail.pop_front())
+    cursor.tail_bytes -= tail.front().second.size();
+}
+
+void apply_record(LogCursor& cursor, ProtobufMessage record) {
   const uint64_t type = record.get_integer(Record::kType);
   const uint64_t checksum = record.get_integer(Record::kChecksum);
   const ProtobufMessage data = record.get_message(Record::kData);
-  if (type != Record::kChecksumType && checksum != extend_checksum(position.checksum, data.bytes))
+  if (type != Record::kChecksumType && checksum != extend_checksum(cursor.checksum, data.bytes))
     throw DecodeError("the checksum does not match");
-  position.checksum = checksum;
+  cursor.checksum = checksum;
   if (type == Record::kEntryType) {
-    position.entry_index = data.get_integer(Entry::kIndex);
-    position.entry_term = data.get_integer(Entry::kTerm);
+    add_entry(cursor, data);
+  } else if (type == Record::kSnapshotType) {
+    cursor.snapshot = {data.get_integer(Snapshot::kTerm), data.get_integer(Snapshot::kIndex)};
   } else if (type == Record::kStateType) {
-    position.term = data.get_integer(HardState::kTerm);
-    position.commit_index = data.get_integer(HardState::kCommit);
-  } else if (type == Record::kSnapshotType &&
-             data.get_integer(Snapshot::kTerm) > position.entry_term) {
-    position.entry_index = 0;  // A leader's snapshot has replaced the entries.
+    cursor.term = data.get_integer(HardState::kTerm);
+    cursor.vote = data.get_integer(HardState::kVote);
+    cursor.commit_index = data.get_integer(HardState::kCommit);
+    if (cursor.commit_index < cursor.snapshot.index) return;
+    const LogPosition snapshot = std::exchange(cursor.snapshot, {});
+    if (snapshot.index <= cursor.last_entry.index && snapshot.term <= cursor.last_entry.term)
+      return;
+    cursor.last_entry = snapshot;  // A leader's snapshot has replaced the entries.
+    cursor.tail = {{snapshot, {}}};
+    cursor.tail_bytes = 0;
   }
 }
 
 /// A power loss leaves zeros in the sectors of the last write that it has interrupted.
-bool has_unwritten_sector(ByteView segment, size_t start, size_t end) {
-  while (start < end) {
-    const ByteView part = segment.substr(start, kSectorBytes - start % kSectorBytes);
+bool has_unwritten_sector(ByteView content, size_t offset) {
+  while (!content.empty()) {
+    const ByteView part = content.substr(0, kSectorBytes - offset % kSectorBytes);
     if (part.find_first_not_of('\0') == ByteView::npos) return true;
-    start += part.size();
+    content.remove_prefix(part.size());
+    offset += part.size();
   }
   return false;
 }
 
 /// Returns false at the end of the log.
-bool read_frame(LogPosition& position, ByteView segment) {
-  const size_t start = position.offset + sizeof(uint64_t);
-  if (start > segment.size()) return false;
-  const auto header = ByteReader(segment.substr(position.offset)).read_fixed<uint64_t>();
+bool read_frame(LogCursor& cursor, const SegmentFile& segment) {
+  const size_t start = cursor.offset + sizeof(uint64_t);
+  if (start > segment.get_size()) return false;
+  const auto header =
+      ByteReader(segment.read_range(cursor.offset, sizeof(uint64_t))).read_fixed<uint64_t>();
   const size_t size = header % (uint64_t{1} << kPaddingShift);
   const size_t end = start + size + (header >> kPaddingShift) % kFrameAlignment;
-  if (header == 0 || end > segment.size()) return false;
+  if (header == 0 || end > segment.get_size()) return false;
+  const Bytes content = segment.read_range(start, end - start);
   try {
-    apply_record(position, {segment.substr(start, size)});
+    apply_record(cursor, {ByteView(content).substr(0, size)});
   } catch (const DecodeError&) {
-    if (has_unwritten_sector(segment, start, end)) return false;
+    if (has_unwritten_sector(content, start)) return false;
     throw;
   }
-  position.offset = end;
+  cursor.offset = end;
   return true;
 }
 
-Bytes encode_frame(LogPosition& position, Record::Type type, ByteView data) {
-  position.checksum = extend_checksum(position.checksum, data);
+Bytes encode_frame(LogCursor& cursor, Record::Type type, ByteView data) {
+  cursor.checksum = extend_checksum(cursor.checksum, data);
   const Bytes record = encode_protobuf_field(Record::kType, type) +
-                       encode_protobuf_field(Record::kChecksum, position.checksum) +
+                       encode_protobuf_field(Record::kChecksum, cursor.checksum) +
                        encode_protobuf_field(Record::kData, data);
   const uint64_t padding = -record.size() % kFrameAlignment;
   Bytes frame;
@@ -111,41 +175,73 @@ Bytes encode_frame(LogPosition& position, Record::Type type, ByteView data) {
   return frame + record + Bytes(padding, '\0');
 }
 
-LogPosition read_segment(const fs::path& path) {
-  std::ostringstream content;
-  content << std::ifstream(path, std::ios::binary).rdbuf();
-  const std::string name = path.stem();
-  const uint64_t first_index = std::stoull(name.substr(name.find('-') + 1), nullptr, 16);
-  LogPosition position{.entry_index = std::max<uint64_t>(first_index, 1) - 1};
-  if (content.view().size() != fs::file_size(path))
-    throw std::runtime_error("cannot read " + path.string());
-  while (read_frame(position, content.view())) continue;
-  return position;
+Bytes encode_state_frame(LogCursor& cursor, uint64_t term, uint64_t commit_index) {
+  return encode_frame(cursor, Record::kStateType,
+                      encode_protobuf_field(HardState::kTerm, term) +
+                          encode_protobuf_field(HardState::kVote, kUnknownCandidate) +
+                          encode_protobuf_field(HardState::kCommit, commit_index));
+}
+
+LogCursor read_log(const std::vector<fs::path>& segments) {
+  LogCursor cursor;
+  for (const fs::path& path : segments) {
+    const SegmentFile segment(path, O_RDONLY);
+    cursor.offset = 0;
+    while (read_frame(cursor, segment)) continue;
+  }
+  if (cursor.offset == 0) throw DecodeError("etcd's log is missing or empty");
+  return cursor;
+}
+
+/// Keeps the preallocated space. The remains of an interrupted write must not follow `frames`.
+void append_frames(const fs::path& path, size_t offset, ByteView frames) {
+  constexpr size_t kBlockBytes = size_t{256} << 10;
+  const SegmentFile segment(path, O_RDWR);
+  for (size_t start = offset; start < segment.get_size(); start += kBlockBytes) {
+    const size_t last_index = segment.read_range(start, kBlockBytes).find_last_not_of('\0');
+    if (last_index != Bytes::npos) segment.write_durably(start, Bytes(last_index + 1, '\0'));
+  }
+  segment.write_durably(offset, frames);
 }
 
 }  // namespace
 
+LogState read_log_state(const std::vector<fs::path>& segments, LogTail& tail) {
+  const LogCursor cursor = read_log(segments);
+  for (const auto& [position, content] : cursor.tail)
+    tail.push_back({position, boost::algorithm::hex(content)});
+  return {std::max(cursor.term, cursor.last_entry.term), cursor.last_entry};
+}
+
+void repair_log(const std::vector<fs::path>& segments, const LogRepair& repair) {
+  LogCursor cursor = read_log(segments);
+  Bytes frames;
+  if (cursor.term < repair.min_term || (cursor.term == repair.min_term && cursor.vote == 0))
+    frames = encode_state_frame(cursor, repair.min_term, cursor.commit_index);
+  bool follows_last_entry = false;
+  for (const LogEntry& entry : repair.entries) {
+    if (follows_last_entry)
+      frames += encode_frame(cursor, Record::kEntryType, boost::algorithm::unhex(entry.content));
+    follows_last_entry |= entry.position == cursor.last_entry;
+  }
+  if (!frames.empty()) append_frames(segments.back(), cursor.offset, frames);
+}
+
 std::optional<uint64_t> commit_log_tail(const std::vector<fs::path>& segments) {
-  LogPosition position;
+  LogCursor cursor;
   try {
-    for (const fs::path& segment : segments) position = read_segment(segment);
+    cursor = read_log(segments);
   } catch (const DecodeError&) {
     return std::nullopt;
   }
-  if (position.offset == 0) return std::nullopt;
-  const fs::path& path = segments.back();
   // With this empty entry, etcd always has one to apply and so reports its applied index.
-  const uint64_t index = std::max(position.entry_index, position.commit_index) + 1;
-  const uint64_t term = std::max(position.entry_term, position.term);
+  const uint64_t index = std::max(cursor.last_entry.index, cursor.commit_index) + 1;
+  const uint64_t term = std::max(cursor.last_entry.term, cursor.term);
   Bytes frames = encode_frame(
-      position, Record::kEntryType,
+      cursor, Record::kEntryType,
       encode_protobuf_field(Entry::kTerm, term) + encode_protobuf_field(Entry::kIndex, index));
-  frames += encode_frame(position, Record::kStateType,
-                         encode_protobuf_field(HardState::kTerm, term) +
-                             encode_protobuf_field(HardState::kCommit, index));
-  fs::resize_file(path, position.offset);
-  if (!(std::ofstream(path, std::ios::binary | std::ios::app) << frames << std::flush))
-    throw std::runtime_error("cannot write " + path.string());
+  frames += encode_state_frame(cursor, term, index);
+  append_frames(segments.back(), cursor.offset, frames);
   return index;
 }
 

@@ -106,8 +106,8 @@ void PeerNetwork::splice_when_allowed(const StreamConnectionPtr& connection, Sto
 }
 
 void PeerNetwork::connect_to_client_socket(const StreamConnectionPtr& connection,
-                                           const SupervisorStatus& voter) {
-  dial_stream(connection, voter.address, StreamKind::kClientTunnel, voter.key);
+                                           const SupervisorStatus& member) {
+  dial_stream(connection, member.address, StreamKind::kClientTunnel, member.key);
 }
 
 void PeerNetwork::listen_for_members(const MemberList& member_list) {
@@ -187,10 +187,10 @@ void PeerNetwork::maintain_sentinel(const std::string& address, bool is_new_link
   dial_stream(sentinel.connection, address, StreamKind::kSentinel, 0);
 }
 
-bool PeerNetwork::may_be_running(const std::string& address) const {
+bool PeerNetwork::has_exited(const std::string& address) const {
   const auto sentinel = sentinels_.find(address);
-  return sentinel != sentinels_.end() && sentinel->second.is_answered &&
-         !sentinel->second.connection->was_closed_by_peer();
+  return refusing_addresses_.contains(address) && sentinel != sentinels_.end() &&
+         sentinel->second.is_answered && sentinel->second.connection->was_closed_by_peer();
 }
 
 void PeerNetwork::broadcast_status(const SupervisorStatus& status) {

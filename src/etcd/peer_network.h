@@ -28,18 +28,15 @@ class PeerNetwork {
   /// Sends `status` on every link, and first on each later one.
   void broadcast_status(const SupervisorStatus& status);
 
-  /// Whether the last attempt to connect to `address` was refused, and no status has come since.
-  bool is_refusing(const std::string& address) const {
-    return refusing_addresses_.contains(address);
-  }
-  /// Whether a supervisor at `address` has answered a sentinel, and its host has not closed that.
-  bool may_be_running(const std::string& address) const;
+  /// Whether the supervisor at `address` has closed its sentinel in order, and the last attempt to
+  /// connect there was refused. A refusal alone may come from a firewall.
+  bool has_exited(const std::string& address) const;
 
   /// Tunnels the local etcd's connections to each other member in `member_list`.
   void listen_for_members(const MemberList& member_list);
-  /// Attaches `connection` to the client socket of the etcd of `voter`, or closes it.
+  /// Attaches `connection` to the client socket of the etcd of `member`, or closes it.
   void connect_to_client_socket(const StreamConnectionPtr& connection,
-                                const SupervisorStatus& voter);
+                                const SupervisorStatus& member);
 
  private:
   enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel, kSentinel };

@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "cluster/catalog/local_member.h"
 #include "etcd/store_json.h"
 #include "net/private_files.h"
 #include "net/routed_frame.h"
@@ -173,11 +172,7 @@ SupervisorState StoreDirectory::load_state() const {
   SupervisorState state{.identity = read_identity()};
   if (state.identity.cluster_id == 0) return state;
   try {
-    const Bytes text = read_private_file(get_member_path());
-    state.member = decode_checked_json<LocalMemberState>(text);
-    const uint64_t birth_time = decode_birth_time(text);
-    const bool is_other_file = birth_time != 0 && birth_time != read_birth_time(get_member_path());
-    state.member.is_copy |= state.member.key != 0 && (is_other_file || is_rolled_back(state));
+    state.member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
     check_etcd_files(state.member);
   } catch (const std::exception& error) {
     const auto* const file_error = dynamic_cast<const std::system_error*>(&error);
@@ -190,24 +185,6 @@ SupervisorState StoreDirectory::load_state() const {
     state.member.is_damaged = true;
   }
   return state;
-}
-
-bool StoreDirectory::is_rolled_back(const SupervisorState& state) const {
-  try {
-    const auto record = decode_checked_json<LastRunRecord>(read_private_file(get_last_run_path()));
-    return record.identity == state.identity && is_old_disk(state.member.runs, record.run);
-  } catch (const std::exception&) {
-    return false;  // The file is not synced, and an earlier release did not write it.
-  }
-}
-
-void StoreDirectory::save_last_run(const SupervisorState& state) const {
-  try {
-    write_private_file(get_last_run_path(), encode_checked_json(LastRunRecord{
-                                                state.identity, state.member.runs.back()}));
-  } catch (const std::exception& error) {  // The member does not depend on this disk.
-    log_error("catalog_state_not_saved", {{"reason", error.what()}});
-  }
 }
 
 LocalMemberState StoreDirectory::read_optional_member() const {
@@ -240,12 +217,14 @@ void StoreDirectory::check_etcd_files(LocalMemberState& member) const {
 bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const {
   if (!member.has_log) return true;
   if (member.stop_digest != 0) return member.stop_digest == seal_etcd_files();
-  return has_etcd_log();
+  // Without a log, etcd would start again as the same member with no memory of its votes.
+  return !list_log_segments().empty();
 }
 
-// Without a log, etcd would start again as the same member with no memory of its votes.
-bool StoreDirectory::has_etcd_log() const {
-  return std::ranges::count(list_etcd_files(), ".wal", &fs::path::extension) != 0;
+std::vector<fs::path> StoreDirectory::list_log_segments() const {
+  std::vector<fs::path> paths = list_etcd_files();
+  std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".wal"; });
+  return paths;
 }
 
 void StoreDirectory::save_state(const SupervisorState& state,
@@ -255,16 +234,10 @@ void StoreDirectory::save_state(const SupervisorState& state,
   // A crash may have interrupted the deletion below.
   if (saved_state.member.has_log) fs::remove_all(get_former_etcd_path(), ignored);
   // load_state() ignores the member file until the identity has a cluster id.
-  if (has_new_identity || state.member != saved_state.member) {
-    replace_stamped_file_durably(get_member_path(), [&](uint64_t birth_time) {
-      return encode_checked_json(state.member, birth_time);
-    });
-  }
+  if (has_new_identity || state.member != saved_state.member)
+    replace_file_durably(get_member_path(), encode_checked_json(state.member));
   if (has_new_identity)
     replace_file_durably(get_identity_path(), encode_checked_json(state.identity));
-  // It follows the member file, so that it never names a run that the disk lacks.
-  if (!state.member.runs.empty() && state.member.runs != saved_state.member.runs)
-    save_last_run(state);
   if (state.member.has_log) fs::remove_all(get_former_etcd_path(), ignored);
 }
 
@@ -307,7 +280,7 @@ void StoreDirectory::sync_etcd_directories() const {
 
 void StoreDirectory::rewrite_etcd_files() const {
   // load_state() may have been unable to list the files.
-  if (!has_etcd_log()) throw std::runtime_error("etcd's log is missing");
+  if (list_log_segments().empty()) throw std::runtime_error("etcd's log is missing");
   Bytes block(kBlockBytes, '\0');
   for (const fs::path& path : list_etcd_files()) {
     // A database refers to new pages only after their sync, from the first two pages.

@@ -16,7 +16,6 @@ namespace alate {
 ///   data/etcd.former/     that of its previous membership, until the new member has caught up
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
-///   last_run.json         LastRunRecord, by which a rollback of data/ is recognized
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
@@ -28,6 +27,7 @@ class StoreDirectory {
   std::filesystem::path get_files_path() const { return get_data_path() / "files"; }
   std::filesystem::path get_etcd_log_path() const { return root_ / "etcd.log"; }
   std::filesystem::path get_sockets_path() const { return root_ / "sockets"; }
+  std::filesystem::path get_resume_socket_path() const { return get_sockets_path() / "resume"; }
   /// It has the wire version in its name, because the gateway's messages have none.
   std::filesystem::path get_gateway_socket_path() const;
   /// If the last supervisor here had another wire version, describes that for the user.
@@ -44,7 +44,7 @@ class StoreDirectory {
   /// The id of the last store with a cluster id that delete_data() deleted, or zero.
   StoreId read_former_store_id() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
-  /// stop, and `is_copy` if the member file is not the one that was last saved. Throws after an
+  /// stop. Throws after an
   /// I/O error on the member file, which may be intact and must not be overwritten.
   SupervisorState load_state() const;
   /// The saved addresses of the cluster's other members, if there is a readable record. That of a
@@ -65,6 +65,8 @@ class StoreDirectory {
   void delete_etcd_files() const;
   /// Sorted, and without temporary files.
   std::vector<std::filesystem::path> list_etcd_files() const;
+  /// The files of etcd's log, oldest first.
+  std::vector<std::filesystem::path> list_log_segments() const;
   /// Whether etcd could not allocate another segment of its log, or create a snapshot.
   bool is_disk_full() const;
   /// Makes the names of etcd's files durable. etcd does not do so for its first log segment, its
@@ -81,13 +83,9 @@ class StoreDirectory {
   std::filesystem::path get_former_identity_path() const { return root_ / "former_identity.json"; }
   std::filesystem::path get_former_etcd_path() const { return get_data_path() / "etcd.former"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
-  std::filesystem::path get_last_run_path() const { return root_ / "last_run.json"; }
-  bool is_rolled_back(const SupervisorState& state) const;
-  void save_last_run(const SupervisorState& state) const;
   /// Throws if they are damaged. After an I/O error, the last stop of `member` counts as a crash.
   void check_etcd_files(LocalMemberState& member) const;
   bool are_etcd_files_intact(const LocalMemberState& member) const;
-  bool has_etcd_log() const;
 
   std::filesystem::path root_;
 };

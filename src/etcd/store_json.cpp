@@ -7,22 +7,28 @@
 namespace alate {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogMember, etcd_id, store_id, key, is_learner)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members, removed_store_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members, removed_store_id,
+                                                log_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run, is_inactive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
                                                 previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
-                                                stop_digest, runs, member_list, records, is_copy,
-                                                address, former_addresses)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LastRunRecord, identity, run)
+                                                stop_digest, runs, member_list, records, address,
+                                                former_addresses, waived_keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogPosition, term, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogState, term, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogEntry, position, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RestartStatus, needs_answers, log, stop_answers,
+                                                commit_answers, awaited_stores, log_tail,
+                                                waived_stores)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
                                                 machine, address, key, phase, is_disk_full,
                                                 is_draining, is_joining, health, runs, member_list,
-                                                records, settled_tokens, learner_revision,
-                                                is_inactive)
+                                                records, settled_tokens, is_inactive,
+                                                is_member_list_saved, waived_keys, restart)
 
 namespace {
 
@@ -39,27 +45,26 @@ uint64_t compute_checksum(const json& content) {
 
 /// A file that needs none of these fields has the original format.
 void remove_unused_fields(json& content) {
-  for (const char* name : {"earlier_cluster_ids", "former_addresses"}) {
+  for (const char* name : {"earlier_cluster_ids", "former_addresses", "waived_keys"}) {
     if (content.value(name, json()).empty()) content.erase(name);
   }
   if (content.value("address", "").empty()) content.erase("address");
-  if (content.value("learner_revision", uint64_t{0}) == 0) content.erase("learner_revision");
   if (!content.value("is_inactive", false)) content.erase("is_inactive");
   if (!content.contains("records")) return;
   for (json& entry : content["records"]) {  // Pairs of a store id and a PeerRecord.
     if (!entry[1].value("is_inactive", false)) entry[1].erase("is_inactive");
   }
-  if (json& list = content["member_list"]; list["removed_store_id"] == 0)
-    list.erase("removed_store_id");
-  if (!content.value("is_copy", false)) content.erase("is_copy");
+  json& list = content["member_list"];
+  for (const char* name : {"removed_store_id", "log_index"}) {
+    if (list[name] == 0) list.erase(name);
+  }
 }
 
 }  // namespace
 
 template <typename T>
-std::string encode_checked_json(const T& content, uint64_t birth_time) {
+std::string encode_checked_json(const T& content) {
   json document;
-  if (birth_time != 0) document["birth_time"] = birth_time;
   remove_unused_fields(document["content"] = content);
   document["checksum"] = compute_checksum(document["content"]);
   return format_json(document) + "\n";
@@ -78,15 +83,9 @@ T decode_checked_json(ByteView text) {
   }
 }
 
-uint64_t decode_birth_time(ByteView text) {
-  return json::parse(text).value("birth_time", uint64_t{0});
-}
-
-template std::string encode_checked_json(const StoreIdentity&, uint64_t);
-template std::string encode_checked_json(const LocalMemberState&, uint64_t);
-template std::string encode_checked_json(const SupervisorStatus&, uint64_t);
-template std::string encode_checked_json(const LastRunRecord&, uint64_t);
-template LastRunRecord decode_checked_json(ByteView);
+template std::string encode_checked_json(const StoreIdentity&);
+template std::string encode_checked_json(const LocalMemberState&);
+template std::string encode_checked_json(const SupervisorStatus&);
 template StoreIdentity decode_checked_json(ByteView);
 template LocalMemberState decode_checked_json(ByteView);
 template SupervisorStatus decode_checked_json(ByteView);

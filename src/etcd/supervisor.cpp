@@ -7,6 +7,8 @@
 #include "cluster/catalog/store_registry.h"
 #include "etcd/catalog_gateway.h"
 #include "etcd/local_etcd.h"
+#include "etcd/log_segment.h"
+#include "etcd/resume_request.h"
 #include "net/reactor_thread.h"
 
 namespace alate {
@@ -124,18 +126,17 @@ class Supervisor final : public CatalogSupervisor {
     if (!member_.is_verified() && observation_.health.is_serving) verify_records();
     for (const StoreId store_id : observation_.decommissioned_stores)
       member_.forget_address(store_id);
+    member_.set_waived_stores(resume_listener_.list_waived_stores());
     member_.update_state(now);
     {
       const std::lock_guard lock(lineage_mutex_);
       lineage_ = member_.get_state().identity.get_lineage();
     }
     reconcile_process(now);
+    read_log(now);
     save_state();
 
     SupervisorStatus status = member_.make_status();
-    if (const CatalogMember* self = status.member_list.find_member(status.key);
-        self != nullptr && self->is_learner)
-      status.learner_revision = observation_.revision;
     status.is_disk_full = !status.health.is_serving && is_disk_full_;
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
     if (member_.is_verified() && change.kind == ChangeKind::kNone)
@@ -174,22 +175,51 @@ class Supervisor final : public CatalogSupervisor {
            !gateway_.covers_drain_start(observation_.revision);
   }
 
+  /// Whether `member` has a run that `saved` lacks, and that continues with etcd's files.
+  static bool starts_run(const LocalMemberState& member, const LocalMemberState& saved) {
+    return member.has_log && !member.is_damaged && saved.has_log &&
+           member.runs.back().run_id != saved.runs.back().run_id;
+  }
+
   /// Makes durable what `member` says about etcd's files. Runs on `disk_thread_`.
   void sync_etcd_files(const LocalMemberState& member, const LocalMemberState& saved) const {
     if (!member.has_log || member.is_damaged) return;
-    const bool is_new_run = saved.has_log && member.runs.back().run_id != saved.runs.back().run_id;
-    if (is_new_run && saved.stop_digest == 0) directory_.rewrite_etcd_files();
+    if (starts_run(member, saved) && saved.stop_digest == 0) directory_.rewrite_etcd_files();
     directory_.sync_etcd_directories();
+  }
+
+  void read_log(Instant now) {
+    if (!member_.should_read_log(now) || std::exchange(is_reading_log_, true)) return;
+    disk_thread_.post_task([this] {
+      std::optional<LogState> log;
+      LogTail tail;
+      try {
+        log = read_log_state(directory_.list_log_segments(), tail);
+      } catch (const std::exception& error) {
+        log_error("catalog_files_unreadable", {{"reason", error.what()}});
+      }
+      thread_.post_task([this, log, tail = std::move(tail)] {
+        is_reading_log_ = false;
+        member_.handle_log_read(log, tail, Clock::now());
+        reconcile_state();
+      });
+    });
   }
 
   /// A sync can take a second on a busy disk, so it must not block the tunnels.
   void save_state() {
     if (is_saving_ || member_.get_state() == member_.get_saved_state()) return;
     is_saving_ = true;
-    disk_thread_.post_task([this, state = member_.get_state(), saved = member_.get_saved_state()] {
+    disk_thread_.post_task([this, state = member_.get_state(), saved = member_.get_saved_state(),
+                            repair = member_.get_log_repair(), is_retry = has_save_failed_] {
       try {
         sync_etcd_files(state.member, saved.member);
         directory_.save_state(state, saved);
+        // The digest of a clean stop, which this write would invalidate, is no longer on disk.
+        if (repair != LogRepair{} && starts_run(state.member, saved.member)) {
+          if (is_retry) directory_.rewrite_etcd_files();
+          repair_log(directory_.list_log_segments(), repair);
+        }
         thread_.post_task([this, state] {
           is_saving_ = has_save_failed_ = false;
           member_.handle_state_saved(state);
@@ -232,6 +262,8 @@ class Supervisor final : public CatalogSupervisor {
     const MemberChange change = planner_.plan_change(status, member_.get_live_peers(),
                                                      observation_.decommissioned_stores, now);
     if (replaces_replica(change) && !verify_records()) return {ChangeKind::kWait};
+    if (change.kind == ChangeKind::kPromote && !member_.may_promote_learner(change.member.key))
+      return {ChangeKind::kWait};
     if (change.kind != ChangeKind::kNone) return change;
     status.settled_tokens.push_back(status.get_token());
     for (const auto& [store_id, peer] : member_.get_live_peers())
@@ -258,19 +290,24 @@ class Supervisor final : public CatalogSupervisor {
     const auto has_later_term = [this](const auto& entry) {
       return entry.second.health.term > status_.health.term;
     };
-    const bool is_urgent = change.kind > ChangeKind::kWait || is_lagging || !status_.is_healthy() ||
+    const RestartStatus::Sessions sessions =
+        status_.health.is_serving ? member_.list_uncommitted_sessions() : RestartStatus::Sessions{};
+    const bool is_urgent = change.kind > ChangeKind::kWait || !sessions.empty() || is_lagging ||
+                           !status_.is_healthy() ||
                            std::ranges::any_of(member_.get_live_peers(), has_later_term);
     if (!etcd_.is_started() || etcd_.is_busy() ||
         now < observation_time_ + (is_urgent ? kTickInterval / 2 : kObservationInterval)) {
       return;
     }
     observation_time_ = now;
-    etcd_.apply_and_observe(change, [this](const EtcdObservation& observation) {
-      observation_ = observation;
-      member_.handle_etcd_health(observation.health, observation.log_index, observation.member_list,
-                                 Clock::now());
-      reconcile_state();
-    });
+    etcd_.apply_and_observe(change, !sessions.empty(),
+                            [this, sessions](const EtcdObservation& observation) {
+                              observation_ = observation;
+                              member_.handle_etcd_health(observation.health, observation.log_index,
+                                                         observation.member_list, Clock::now());
+                              if (observation.has_committed_entry) member_.handle_commit(sessions);
+                              reconcile_state();
+                            });
   }
 
   void maintain_links() {
@@ -325,12 +362,14 @@ class Supervisor final : public CatalogSupervisor {
   LocalEtcd etcd_{reactor_, directory_};
   PeerNetwork peers_{reactor_, connector_, directory_, member_, [this] { reconcile_state(); }};
   CatalogGateway gateway_{reactor_, directory_, member_, peers_};
+  ResumeListener resume_listener_{reactor_, directory_};
   SupervisorStatus status_;      // As last published.
   EtcdObservation observation_;  // The latest one of the running etcd.
   Instant publication_time_;
   Instant observation_time_;
   Instant drain_start_time_ = Clock::now();
   bool is_saving_ = false;
+  bool is_reading_log_ = false;
   bool is_maintaining_disk_ = false;
   bool is_disk_full_ = false;
   bool has_save_failed_ = false;

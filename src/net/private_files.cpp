@@ -63,21 +63,8 @@ void sync_path(const fs::path& path) {
 }
 
 void replace_file_durably(const fs::path& path, ByteView content) {
-  replace_stamped_file_durably(path, [content](uint64_t) { return Bytes(content); });
-}
-
-uint64_t read_birth_time(const fs::path& path) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0) throw_file_error("stat", path);
-  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
-  return status.stx_btime.tv_sec * uint64_t{1'000'000'000} + status.stx_btime.tv_nsec;
-}
-
-void replace_stamped_file_durably(const fs::path& path,
-                                  const std::function<Bytes(uint64_t)>& make_content) {
   const fs::path temporary_path = path.string() + ".new";
-  const FileDescriptor file = create_private_file(temporary_path);
-  write_content(file, temporary_path, make_content(read_birth_time(temporary_path)));
+  write_private_file(temporary_path, content);
   sync_path(temporary_path);
   fs::rename(temporary_path, path);
   sync_path(path.parent_path());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <string>
 
 #include "base/bytes.h"
@@ -26,12 +25,6 @@ void overwrite_private_file(const std::filesystem::path& path, ByteView content)
 void sync_path(const std::filesystem::path& path);
 /// Atomically replaces `path`, and returns once that survives a power loss.
 void replace_file_durably(const std::filesystem::path& path, ByteView content);
-/// The same, for content that depends on the read_birth_time() of the new file.
-void replace_stamped_file_durably(const std::filesystem::path& path,
-                                  const std::function<Bytes(uint64_t birth_time)>& make_content);
-/// When `path` was created, in nanoseconds, or zero if its file system does not record that. A
-/// rename keeps the value, and no copy of the file has it.
-uint64_t read_birth_time(const std::filesystem::path& path);
 
 /// Atomically creates `path` unless it exists, so concurrent callers all read the same content.
 void publish_private_file(const std::filesystem::path& path, ByteView content);

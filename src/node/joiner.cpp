@@ -26,6 +26,7 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
     : endpoint_(endpoint),
       membership_(membership),
       transport_(transport),
+      join_addresses_(addresses),
       former_peer_addresses_(std::move(former_peer_addresses)),
       has_decommissioned_peer_(std::erase(former_peer_addresses_, "") > 0),
       retry_delay_(kFirstRetryDelay) {
@@ -55,8 +56,9 @@ void Joiner::schedule_founding() {
   for (const std::string& address : former_peer_addresses_) {
     if (seeds_.try_emplace(address).second) transport_.resolve_address(address);
   }
-  endpoint_.start_timer(has_other_seed ? kFoundingDelay : Duration::zero(),
-                        [this] { membership_.found_cluster(); });
+  endpoint_.start_timer(has_other_seed ? kFoundingDelay : Duration::zero(), [this] {
+    if (!is_refused_by_all_seeds()) membership_.found_cluster();
+  });
 }
 
 void Joiner::resolve_seeds() {
@@ -103,19 +105,28 @@ void Joiner::handle_member_change(const Member& member) {
   if (member.is_live()) transport_.set_node_address(member.id, member.address);
 }
 
+bool Joiner::is_refused_by_all_seeds() const {
+  bool has_other_seed = false;
+  for (const std::string& address : join_addresses_) {
+    const Seed& seed = seeds_.at(address);
+    if (seed.node == endpoint_.get_node_id()) continue;
+    if (!seed.is_error_permanent) return false;
+    has_other_seed = true;
+  }
+  return has_other_seed;
+}
+
 std::optional<std::string> Joiner::find_permanent_error() const {
   const JoinState state = membership_.get_join_state();
   if (state == JoinState::kRefused) return describe_name_conflict(membership_.get_self().name);
-  const auto has_failed = [](const auto& entry) { return entry.second.is_error_permanent; };
-  if (state == JoinState::kJoining && !may_found_ && std::ranges::all_of(seeds_, has_failed)) {
-    return describe_attempts();
-  }
+  if (state == JoinState::kJoining && is_refused_by_all_seeds()) return describe_attempts();
   return std::nullopt;
 }
 
 std::string Joiner::describe_attempts() const {
   std::string description;
   for (const auto& [address, seed] : seeds_) {
+    if (seed.node == endpoint_.get_node_id()) continue;
     description += description.empty() ? "cannot join the cluster at " : "; ";
     description.append(address).append(": ").append(seed.error);
   }

@@ -50,11 +50,14 @@ class Joiner final : public Service {
 
   void resolve_seeds();
   void schedule_founding();
+  /// Whether every configured seed other than this node has a permanent error, and there is one.
+  bool is_refused_by_all_seeds() const;
 
   Endpoint& endpoint_;
   Membership& membership_;
   Transport& transport_;
   std::map<std::string, Seed> seeds_;
+  std::vector<std::string> join_addresses_;  // The configured seeds.
   std::vector<std::string> former_peer_addresses_;
   std::vector<std::string> merge_addresses_;
   bool has_decommissioned_peer_;

@@ -46,6 +46,11 @@ class Machines:
         return self.alate.run_command("cluster", *arguments, "--dir", self.groups[label].directory,
                                       check=check)
 
+    def fail_to_resume(self, label, *absent_labels):
+        result = self.run_cluster_command(label, "resume", *absent_labels, check=False)
+        assert result.returncode == 1, result.stdout
+        return result.stderr
+
     def assert_start_is_refused(self, label, seeds, reason):
         result = self.run_cluster_command(
             label, "start", "--nodes=1", f"--base-port={self.ports[label]}",
@@ -128,9 +133,17 @@ def test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum(machin
     machines.kill_machines("abc")
     wait_until(lambda: not any(map(is_process_running, etcd_pids)))
     machines.start_machine("c")
-    assert "NO QUORUM, 1 of 3" in machines.run_cluster_command("c", "status").stdout
+    status = machines.run_cluster_command("c", "status").stdout
+    assert "NO QUORUM, 1 of 3" in status and "`alate cluster resume a b`" in status
+    assert "needs a majority" in machines.fail_to_resume("c", "a", "b")
     machines.start_machine("b", "c")
-    wait_until(lambda: machines.get_catalog("b")["quorum"])  # Both remember the promotion of c.
+    wait_until(lambda: "resume a`" in machines.run_cluster_command("b", "status").stdout)
+    assert "no restarted member waits for machine c" in machines.fail_to_resume("b", "c")
+    assert "no restarted member waits for machine z" in machines.fail_to_resume("b", "a", "z")
+    assert "start this machine first" in machines.fail_to_resume("a", "a")
+    assert not machines.get_catalog("b")["quorum"]
+    machines.run_cluster_command("b", "resume", "a")
+    assert machines.get_catalog("b")["quorum"]  # Both remember the promotion of c.
     machines.start_machine("a", "c")
     machines.wait_for_voters("a", 3)
     assert machines.get_catalog("a")["cluster_id"] == cluster_id
@@ -143,6 +156,9 @@ def test_all_machines_restart_although_no_join_address_admits_them(machines, see
     machines.kill_machines("abc")
     with ThreadPoolExecutor(len(seeds)) as pool:
         list(pool.map(machines.start_machine, seeds, seeds.values()))
+    if "a" not in seeds:
+        wait_until(lambda: machines.get_catalog("b")["live_voters"] == 2)
+        machines.run_cluster_command("b", "resume", "a")
     for label in seeds:
         wait_until(lambda: machines.evaluate(label, "(length (nodes))") == str(len(seeds)))
         wait_until(lambda: machines.get_catalog(label)["quorum"])

@@ -74,6 +74,9 @@ struct CatalogTransaction {
   };
   std::vector<Condition> conditions;
   std::vector<Write> writes;
+  /// If one machine has a majority of the voters, the result also waits until the disk of another
+  /// has its revision. See find_second_member().
+  bool needs_second_disk = false;
 };
 
 struct CatalogChange {

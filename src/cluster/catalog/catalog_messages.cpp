@@ -40,6 +40,7 @@ void write_transaction(ByteWriter writer, const CatalogTransaction& transaction)
     writer.write_bytes(key);
     write_optional_value(writer, value);
   }
+  writer.write_byte(transaction.needs_second_disk);
 }
 
 CatalogTransaction read_transaction(ByteReader& reader) {
@@ -48,6 +49,7 @@ CatalogTransaction read_transaction(ByteReader& reader) {
     transaction.conditions.push_back({read_string(reader), reader.read_varint()});
   for (size_t count = reader.read_count(); count > 0; --count)
     transaction.writes.push_back({read_string(reader), read_optional_value(reader)});
+  transaction.needs_second_disk = read_flag(reader);
   return transaction;
 }
 
@@ -128,8 +130,8 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
     writer.write_fixed(member.role);
     writer.write_byte(member.is_up);
     writer.write_fixed(member.contact);
-    writer.write_varint(member.learner_revision);
     writer.write_byte(member.is_inactive);
+    writer.write_byte(member.is_awaited);
   }
   write_store_usage(writer, status.usage);
   if (status.is_store_drained) writer.write_byte(1);
@@ -145,8 +147,8 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     status.members.push_back({reader.read_varint(), read_string(reader),
                               read_enum(reader, CatalogStatus::Role::kLeader), read_flag(reader),
-                              read_enum(reader, CatalogStatus::Contact::kRejected),
-                              reader.read_varint(), read_flag(reader)});
+                              read_enum(reader, CatalogStatus::Contact::kLive), read_flag(reader),
+                              read_flag(reader)});
   }
   status.usage = read_store_usage(reader);
   status.is_store_drained = !reader.is_at_end() && read_flag(reader);

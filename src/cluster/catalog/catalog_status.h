@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -36,11 +37,11 @@ struct CatalogStatus {
   enum class Role : uint8_t { kLearner, kVoter, kLeader };
   /// What the store's own supervisor observes of another store's.
   enum class Contact : uint8_t {
-    kSilent,   ///< It may be running behind a partition.
-    kRefused,  ///< Its machine answers that nothing listens on its port.
+    kSilent,  ///< It may be running behind a partition.
+    /// This store is a member that saw that supervisor exit, and its port has refused connections
+    /// since. It cannot vote again without this store, or a quorum of others.
+    kExited,
     kLive,
-    /// As kRefused, but the supervisor was not seen to exit, so a firewall may be answering.
-    kRejected,
   };
   struct Member {
     StoreId store_id = 0;
@@ -48,10 +49,10 @@ struct CatalogStatus {
     Role role = Role::kLearner;
     bool is_up = false;
     Contact contact = Contact::kSilent;
-    uint64_t learner_revision = 0;  ///< The last one that a live learner has reported as applied.
     /// It last reported a drain or a stop. For the store itself, also true until the other stores
     /// have confirmed an undrain.
     bool is_inactive = false;
+    bool is_awaited = false;  ///< Restarted members do not vote until it returns or is waived.
 
     /// Its store runs, but its replica of the catalog gets no changes, as on a full or failed disk.
     bool has_stalled_replica() const { return contact == Contact::kLive && !is_up; }
@@ -80,5 +81,14 @@ struct CatalogStatus {
   }
   bool operator==(const CatalogStatus&) const = default;
 };
+
+/// The machine that has a majority of the voters, and so commits alone, or null.
+const std::string* find_majority_machine(std::span<const CatalogStatus::Member> members);
+/// The member on another machine whose disk must also have each put, drop and job record. Null if
+/// no machine commits alone, or if the other's drain, stop or decommissioning is recorded.
+const CatalogStatus::Member* find_second_member(std::span<const CatalogStatus::Member> members);
+
+/// Tells the user what the restarted members of `status` wait for. Empty if they do not wait.
+std::string describe_awaited_members(const CatalogStatus& status);
 
 }  // namespace alate

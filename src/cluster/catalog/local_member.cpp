@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Gives peers that would recognize an old disk the time to redial.
+/// A disk from before the other members joined names none to wait for. They get this time to dial.
 constexpr Duration kRecognitionDelay = 500ms;
 /// An empty store may replace a member, whose peers dial its address at least every 2 s.
 constexpr Duration kBootstrapDelay = 2500ms;
@@ -17,6 +17,8 @@ constexpr Duration kJoinPriorityDelay = 1s;
 /// How long the start of an empty store waits for a cluster id.
 constexpr Duration kDiscoveryTimeout = kBootstrapDelay + 500ms;
 constexpr Duration kRestartDelay = 1s;
+/// Running voters get this time to elect a leader, before they stop etcd for a restarted peer.
+constexpr Duration kElectionTimeout = 5s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr size_t kMaxRunCount = 16;
 constexpr size_t kMaxRecordCount = 32;
@@ -37,10 +39,10 @@ LocalMember::LocalMember(LocalMemberOptions options, const SupervisorState& stat
       session_id_(options_.generate_random()),
       candidate_key_(options_.generate_random()),
       phase_(state.member.key != 0 ? MemberPhase::kWaiting : MemberPhase::kSpare),
-      is_verified_(state.member.stop_digest != 0),
-      earliest_start_time_(now + kRecognitionDelay) {
-  if (state.member.stop_digest != 0) cleanly_stopped_run_ = state.member.runs.back();
-}
+      barrier_(state.identity.store_id, session_id_),
+      is_trusted_(state.member.stop_digest != 0),
+      is_verified_(is_trusted_),
+      earliest_start_time_(now + kRecognitionDelay) {}
 
 void LocalMember::handle_peer_status(const SupervisorStatus& status,
                                      const std::string& dialed_address, Instant now) {
@@ -67,6 +69,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   const auto record = state_.member.records.find(peer_id);
   if (record == state_.member.records.end() || !is_old_disk(status.runs, record->second.last_run)) {
     merge_records(status);
+    merge_waived_keys(status.waived_keys);
   } else if (status.phase == MemberPhase::kRunning) {
     return handle_peer_disconnected(peer_id);  // It retires once it has read this store's status.
   }
@@ -97,6 +100,17 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
   });
 }
 
+// The log of a waived member may have committed entries that the others have since replaced.
+void LocalMember::merge_waived_keys(const std::set<MemberKey>& keys) {
+  LocalMemberState& member = state_.member;
+  member.waived_keys.insert(keys.begin(), keys.end());
+  std::erase_if(member.waived_keys,
+                [&](MemberKey key) { return member.member_list.find_member(key) == nullptr; });
+  if (!keys.contains(member.key) || std::exchange(has_seen_own_waiver_, true)) return;
+  is_trusted_ = false;
+  end_run();
+}
+
 void LocalMember::forget_former_address(const std::string& address) {
   std::erase_if(state_.member.former_addresses,
                 [&](const auto& entry) { return entry.second == address; });
@@ -119,7 +133,6 @@ void LocalMember::forget_address(StoreId store_id) {
 void LocalMember::check_own_record(const MemberRun& recorded_run) {
   LocalMemberState& member = state_.member;
   max_recorded_start_count_ = std::max(max_recorded_start_count_, recorded_run.start_count);
-  is_trusted_ |= recorded_run == cleanly_stopped_run_;
   if (member.is_damaged || !is_old_disk(member.runs, recorded_run)) return;
   member.is_damaged = true;
   member.member_list.term = 0;  // It may have elected itself since the disk was copied.
@@ -135,8 +148,14 @@ void LocalMember::handle_etcd_health(const EtcdHealth& health, uint64_t log_inde
   member.has_log = true;
   if (!is_verified_) health_.is_serving = health_.is_leader = false;
   is_trusted_ |= health_.is_serving;
-  if (health_.is_leader)
-    member.member_list = {member_list.term, member_list.members, find_removed_store(member_list)};
+  log_ = {std::max(log_.value_or(LogState{}).term, health.term),
+          std::max(log_.value_or(LogState{}).position, LogPosition{health.term, log_index})};
+  if (health_.is_leader) {
+    MemberList new_list{member_list.term, member_list.members, find_removed_store(member_list),
+                        member.member_list.log_index};
+    if (new_list != member.member_list || new_list.log_index == 0) new_list.log_index = log_index;
+    member.member_list = std::move(new_list);
+  }
   if (const std::pair position(health.term, log_index);
       position != recorded_position_ && now >= next_progress_time_) {
     recorded_position_ = position;
@@ -159,10 +178,31 @@ StoreId LocalMember::find_removed_store(const MemberList& new_list) const {
   return is_on_other_machine(old_list.removed_store_id) ? old_list.removed_store_id : 0;
 }
 
+void LocalMember::handle_commit(const RestartStatus::Sessions& sessions) {
+  if (!health_.is_serving) return;
+  for (const auto& [store_id, session_id] : sessions) commit_answers_[store_id] = session_id;
+}
+
+bool LocalMember::has_usable_log() const {
+  return state_.member.has_log && !state_.member.is_damaged;
+}
+
+bool LocalMember::should_read_log(Instant now) const {
+  return phase_ != MemberPhase::kRunning && has_usable_log() &&
+         (!is_log_read_ || (!log_ && now >= next_log_read_time_));
+}
+
+void LocalMember::handle_log_read(const std::optional<LogState>& log, LogTail tail, Instant now) {
+  if (phase_ == MemberPhase::kRunning) return;
+  log_ = log;
+  log_tail_ = std::move(tail);
+  is_log_read_ = true;
+  next_log_read_time_ = now + kRestartDelay;
+}
+
 void LocalMember::handle_etcd_failure(Instant now) {
   end_run();
   is_trusted_ = is_verified_ = false;
-  cleanly_stopped_run_.reset();
   earliest_start_time_ = now + kRestartDelay;
 }
 
@@ -187,15 +227,81 @@ void LocalMember::update_state(Instant now) {
   });
   if (may_bootstrap(now)) bootstrap_cluster();
   if (const SupervisorStatus* leader = find_leader()) apply_member_list(leader->member_list);
-  if (phase_ == MemberPhase::kSpare || phase_ == MemberPhase::kRunning) return;
+  if (!has_usable_log()) log_.reset();
+  answer_restarted_peers(now);
+  if (phase_ == MemberPhase::kSpare) return;
+  barrier_.waive_stores(waived_stores_);
+  const bool is_log_known = phase_ == MemberPhase::kRunning || is_log_read_ || !has_usable_log();
+  if (should_run_etcd() && log_ && !log_repair_.entries.empty())
+    log_->position = std::max(log_->position, log_repair_.entries.back().position);
+  if (is_log_known) barrier_.update_barrier(state_.member, log_, peers_);
+  merge_waived_keys(barrier_.get_waived_keys());
+  if (phase_ == MemberPhase::kRunning) {
+    const LogRepair& repair = barrier_.get_log_repair();
+    if (repair.min_term > log_repair_.min_term ||
+        repair.entries.size() > log_repair_.entries.size())
+      end_run();
+    return;
+  }
 
   const bool has_quorum = have_peers_quorum();
-  const bool may_be_old = state_.member.is_copy && (has_quorum || !has_met_all_members());
-  if (state_.member.is_damaged || may_be_old || (has_quorum && !is_trusted_)) {
+  // A member without a log could not record the votes that it may have cast under its key.
+  const bool lacks_log = !state_.member.has_log && state_.member.member_list.members.size() > 1;
+  if (state_.member.is_damaged || lacks_log || (has_quorum && !is_trusted_)) {
     phase_ = MemberPhase::kRetired;
-  } else if (has_quorum || now >= earliest_start_time_) {
+  } else if (is_log_known && barrier_.may_start_etcd() &&
+             (has_quorum || now >= earliest_start_time_)) {
+    quorum_time_ = now;
     start_run();
+  } else {
+    phase_ = MemberPhase::kWaiting;
   }
+}
+
+RestartStatus::Sessions LocalMember::list_unanswered_sessions(
+    const RestartStatus::Sessions& answers) const {
+  RestartStatus::Sessions sessions;
+  for (const auto& [store_id, peer] : peers_) {
+    const auto answer = answers.find(store_id);
+    if (peer.restart.needs_answers &&
+        (answer == answers.end() || answer->second != peer.session_id))
+      sessions[store_id] = peer.session_id;
+  }
+  return sessions;
+}
+
+LogTail LocalMember::select_log_tail() const {
+  for (const auto& [store_id, peer] : peers_) {
+    if (!peer.restart.awaited_stores.contains(state_.identity.store_id)) continue;
+    const auto entry = std::ranges::find(log_tail_, peer.restart.log.position, &LogEntry::position);
+    if (entry != log_tail_.end()) return {entry, log_tail_.end()};
+  }
+  return {};
+}
+
+// A running etcd may hold a vote or an acknowledgement of the peer that its disk does not show yet.
+void LocalMember::answer_restarted_peers(Instant now) {
+  const RestartStatus::Sessions sessions = list_unanswered_sessions(stop_answers_);
+  if (phase_ != MemberPhase::kRunning) {
+    if (has_usable_log() && !is_log_read_) return;
+    for (const auto& [store_id, session_id] : sessions) stop_answers_[store_id] = session_id;
+    return;
+  }
+  if (health_.is_serving || have_peers_quorum()) {
+    quorum_time_ = now;
+    log_tail_ = {};
+    return;
+  }
+  if (sessions.empty()) return;
+  const MemberList& member_list = state_.member.member_list;
+  const size_t running_count = std::ranges::count_if(member_list.members, [&](const auto& voter) {
+    const auto peer = peers_.find(voter.store_id);
+    return !voter.is_learner &&
+           (voter.key == state_.member.key ||
+            (peer != peers_.end() && peer->second.phase == MemberPhase::kRunning));
+  });
+  if (2 * running_count <= member_list.count_voters() || now >= quorum_time_ + kElectionTimeout)
+    end_run();
 }
 
 // A cluster also dials the address of a former member that was reset in order to join another.
@@ -207,12 +313,6 @@ bool LocalMember::may_join_dialing_peer(const SupervisorStatus& peer, Instant no
   const auto is_own_address = [this](const auto& entry) { return entry.second == state_.identity; };
   return now >= earliest_start_time_ + kJoinPriorityDelay &&
          std::ranges::any_of(identities_by_address_, is_own_address);
-}
-
-bool LocalMember::has_met_all_members() const {
-  return std::ranges::all_of(state_.member.member_list.members, [this](const CatalogMember& other) {
-    return other.store_id == state_.identity.store_id || contacts_.contains(other.store_id);
-  });
 }
 
 bool LocalMember::may_bootstrap(Instant now) const {
@@ -244,7 +344,7 @@ void LocalMember::apply_member_list(const MemberList& member_list) {
   end_run();
   phase_ = MemberPhase::kSpare;
   member.key = 0;
-  member.has_log = member.is_copy = false;
+  member.has_log = false;
   member.stop_digest = 0;
   // A history that starts after every recorded run is not old.
   if (std::exchange(member.is_damaged, false)) {
@@ -255,6 +355,8 @@ void LocalMember::apply_member_list(const MemberList& member_list) {
   if (member_list.find_member(candidate_key_) == nullptr) return;
   member.key = std::exchange(candidate_key_, options_.generate_random());
   is_trusted_ = is_verified_ = true;
+  has_seen_own_waiver_ = false;
+  barrier_.remove_barrier();
   start_run();
 }
 
@@ -263,9 +365,10 @@ void LocalMember::start_run() {
   runs.push_back({runs.empty() ? 1 : runs.back().start_count + 1, options_.generate_random()});
   if (runs.size() > kMaxRunCount) runs.erase(runs.begin());
   state_.member.stop_digest = 0;
-  state_.member.is_copy = false;
   state_.member.address = options_.address;
   phase_ = MemberPhase::kRunning;
+  is_log_read_ = false;
+  log_repair_ = barrier_.get_log_repair();
 }
 
 void LocalMember::end_run() {
@@ -291,7 +394,8 @@ bool LocalMember::may_replicate_with(StoreId store_id) const {
   const auto record = saved_state_.member.records.find(store_id);
   return should_run_etcd() && peer != peers_.end() && peer->second.phase == MemberPhase::kRunning &&
          !peer->second.runs.empty() && record != saved_state_.member.records.end() &&
-         record->second.last_run.run_id == peer->second.runs.back().run_id;
+         record->second.last_run.run_id == peer->second.runs.back().run_id &&
+         barrier_.may_replicate_with(peer->second);
 }
 
 SupervisorStatus LocalMember::make_status() const {
@@ -308,7 +412,17 @@ SupervisorStatus LocalMember::make_status() const {
           .health = saved_state_.member.has_log ? health_ : EtcdHealth{},
           .runs = saved_state_.member.runs,
           .member_list = state_.member.member_list,
+          .is_member_list_saved = state_.member.member_list == saved_state_.member.member_list,
           .records = state_.member.records,
+          .waived_keys = state_.member.waived_keys,
+          .restart = {.needs_answers = has_usable_log() && !barrier_.is_reached(),
+                      .log = log_.value_or(LogState{}),
+                      .stop_answers = stop_answers_,
+                      .commit_answers = commit_answers_,
+                      .awaited_stores =
+                          has_usable_log() ? barrier_.get_awaited_stores() : std::set<StoreId>{},
+                      .log_tail = select_log_tail(),
+                      .waived_stores = waived_stores_},
           .is_inactive = is_inactive_};
 }
 
@@ -318,7 +432,9 @@ bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) co
            std::ranges::count(leader->settled_tokens, own_status.get_token()) != 0;
   }
   if (state_.identity.cluster_id == 0) return now >= earliest_start_time_ + kDiscoveryTimeout;
-  if (own_status.phase == MemberPhase::kWaiting) return false;  // Its start is not yet synced.
+  // Its start is not yet synced, or the answers that it needs are on their way.
+  if (own_status.phase == MemberPhase::kWaiting && own_status.restart.awaited_stores.empty())
+    return false;
   return now >= earliest_start_time_ && !have_peers_quorum() && !can_elect_leader(own_status);
 }
 
@@ -329,11 +445,39 @@ bool LocalMember::can_elect_leader(const SupervisorStatus& own_status) const {
       std::ranges::max(stores, {}, [](const SupervisorStatus* store) {
         return std::pair(store->member_list.term, store->member_list.count_voters());
       })->member_list;
+  // The status of a peer may be from before it met a store that has just started.
+  const auto is_live = [&](StoreId store_id) {
+    return !own_status.restart.awaited_stores.contains(store_id) &&
+           (store_id == state_.identity.store_id || peers_.contains(store_id));
+  };
   const size_t vote_count = std::ranges::count_if(stores, [&](const SupervisorStatus* store) {
     const CatalogMember* const member = latest_list.find_member(store->key);
-    return member != nullptr && !member->is_learner && store->phase != MemberPhase::kRetired;
+    return member != nullptr && !member->is_learner && store->phase != MemberPhase::kRetired &&
+           std::ranges::all_of(store->restart.awaited_stores, is_live);
   });
   return 2 * vote_count > latest_list.count_voters();
+}
+
+bool LocalMember::may_promote_learner(MemberKey key) const {
+  const MemberList& member_list = state_.member.member_list;
+  const auto has_saved_learner = [&](const CatalogMember& voter) {
+    if (voter.is_learner) return false;
+    if (voter.key == state_.member.key)
+      return saved_state_.member.member_list.find_member(key) != nullptr;
+    const auto peer = peers_.find(voter.store_id);
+    return peer != peers_.end() && peer->second.is_member_list_saved &&
+           peer->second.member_list.find_member(key) != nullptr;
+  };
+  const size_t voter_count = std::ranges::count_if(member_list.members, has_saved_learner);
+  return 2 * voter_count > member_list.count_voters();
+}
+
+std::set<StoreId> LocalMember::list_awaited_stores() const {
+  if (health_.is_serving || have_peers_quorum()) return {};
+  std::set<StoreId> store_ids = make_status().restart.awaited_stores;
+  for (const auto& [store_id, peer] : peers_)
+    store_ids.insert(peer.restart.awaited_stores.begin(), peer.restart.awaited_stores.end());
+  return store_ids;
 }
 
 const SupervisorStatus* LocalMember::find_leader() const {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/catalog/supervisor_status.h"
+#include "cluster/catalog/restart_barrier.h"
 
 namespace alate {
 
@@ -28,10 +28,12 @@ struct LocalMemberOptions {
 /// 2. A run is durable on its store before etcd starts, and on a peer before that peer exchanges
 ///    Raft messages with it. So a disk that lacks a run or progress that a peer recorded is old.
 /// 3. A disk that is known to be old or corrupt never runs etcd again under the same key.
-/// 4. A member that meets a quorum of others without a clean stop that they recorded retires.
+/// 4. A member that meets a quorum of others after a crash, or after they resumed without it,
+///    retires.
 /// 5. etcd's files are deleted only after a leader has confirmed the member's removal. Until then,
 ///    a retired member that is not damaged resumes if the others lose their quorum.
-/// 6. A copied disk resumes only once every other member has had the chance to recognize it as old.
+/// 6. Until its log has reached its RestartBarrier, a member replicates only with peers whose log
+///    has. Without a quorum, it stops etcd once for each peer that needs to know its log.
 /// 7. After a crash, a member serves only once the checksums of all its records have matched.
 class LocalMember {
  public:
@@ -45,6 +47,11 @@ class LocalMember {
   /// `member_list` is used only if `health.is_leader`.
   void handle_etcd_health(const EtcdHealth& health, uint64_t log_index,
                           const MemberList& member_list, Instant now);
+  /// The local etcd has applied an entry that it proposed after list_uncommitted_sessions()
+  /// returned `sessions`. handle_etcd_health() has reported that entry.
+  void handle_commit(const RestartStatus::Sessions& sessions);
+  /// `log` is empty if etcd's files are unreadable.
+  void handle_log_read(const std::optional<LogState>& log, LogTail tail, Instant now);
   /// etcd has exited, or must do so because it returned a corrupt record.
   void handle_etcd_failure(Instant now);
   /// The owner has read every record from the local etcd.
@@ -60,6 +67,8 @@ class LocalMember {
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
   void set_inactive(bool is_inactive) { is_inactive_ = is_inactive; }
+  /// The stores that a running `alate cluster resume` names.
+  void set_waived_stores(std::set<StoreId> store_ids) { waived_stores_ = std::move(store_ids); }
 
   void update_state(Instant now);
 
@@ -67,7 +76,19 @@ class LocalMember {
   const SupervisorState& get_state() const { return state_; }
   const SupervisorState& get_saved_state() const { return saved_state_; }
   bool should_run_etcd() const;
-  /// Whether the current run follows a recorded clean stop, is the member's first, or has served.
+  /// Whether the owner must read the log of the stopped etcd, and call handle_log_read().
+  bool should_read_log(Instant now) const;
+  /// Before it reports a new run as saved, the owner applies this to etcd's log.
+  const LogRepair& get_log_repair() const { return log_repair_; }
+  /// The restarted peers for which the owner must commit an entry, if its etcd serves.
+  RestartStatus::Sessions list_uncommitted_sessions() const {
+    return list_unanswered_sessions(commit_answers_);
+  }
+  /// Whether a majority of the voters would wait for the learner `key` after a restart.
+  bool may_promote_learner(MemberKey key) const;
+  /// The stores for which this one or a live peer waits. Empty if there is a quorum.
+  std::set<StoreId> list_awaited_stores() const;
+  /// Whether the current run follows a clean stop, is the member's first, or has served.
   bool is_trusted() const { return is_trusted_; }
   /// If false, the member does not serve until handle_verification().
   bool is_verified() const { return is_verified_; }
@@ -92,7 +113,11 @@ class LocalMember {
   void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
   bool may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const;
-  bool has_met_all_members() const;
+  bool has_usable_log() const;
+  RestartStatus::Sessions list_unanswered_sessions(const RestartStatus::Sessions& answers) const;
+  LogTail select_log_tail() const;
+  void answer_restarted_peers(Instant now);
+  void merge_waived_keys(const std::set<MemberKey>& keys);
   bool may_bootstrap(Instant now) const;
   void bootstrap_cluster();
   void apply_member_list(const MemberList& member_list);
@@ -110,8 +135,19 @@ class LocalMember {
   bool is_inactive_ = false;
   EtcdHealth health_;
 
-  std::optional<MemberRun> cleanly_stopped_run_;
-  bool is_trusted_ = false;
+  RestartBarrier barrier_;
+  std::optional<LogState> log_;  // See RestartStatus::log.
+  bool is_log_read_ = false;     // Since the end of the last run.
+  Instant next_log_read_time_;
+  Instant quorum_time_;   // When this store last saw a quorum, or started a run.
+  LogTail log_tail_;      // As last read, until this store sees a quorum.
+  LogRepair log_repair_;  // Of the current run.
+  RestartStatus::Sessions stop_answers_;
+  RestartStatus::Sessions commit_answers_;
+  std::set<StoreId> waived_stores_;
+  bool has_seen_own_waiver_ = false;
+
+  bool is_trusted_;
   bool is_verified_;
   Instant earliest_start_time_;
   Instant next_progress_time_;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <compare>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +39,15 @@ struct MemberList {
   /// If all members are on one machine: the last one on another, until it is decommissioned. Puts
   /// still need a copy there.
   StoreId removed_store_id = 0;
+  uint64_t log_index = 0;  ///< When that leader first read them. It orders the lists of one term.
 
+  /// `members`, and the removed store as a learner without a key.
+  std::vector<CatalogMember> list_required_members() const {
+    std::vector<CatalogMember> required = members;
+    if (removed_store_id != 0)
+      required.push_back({.store_id = removed_store_id, .is_learner = true});
+    return required;
+  }
   const CatalogMember* find_member(MemberKey key) const {
     const auto member = std::ranges::find(members, key, &CatalogMember::key);
     return member != members.end() ? &*member : nullptr;
@@ -93,11 +103,11 @@ struct LocalMemberState {
   uint64_t stop_digest = 0;     ///< Of those files after a clean stop, else zero.
   std::vector<MemberRun> runs;  ///< The latest ones, oldest first.
   MemberList member_list;
-  PeerRecords records;   ///< Of the other stores.
-  bool is_copy = false;  ///< The files were copied since the last run, and so may be old.
-  std::string address;   ///< Of this store's latest run.
+  PeerRecords records;  ///< Of the other stores.
+  std::string address;  ///< Of this store's latest run.
   /// Those of the members before a forced recovery of this store, until a cluster answers there.
   std::map<StoreId, std::string> former_addresses;
+  std::set<MemberKey> waived_keys;  ///< Of the members without which the others have resumed.
 
   bool operator==(const LocalMemberState&) const = default;
 };
@@ -110,10 +120,45 @@ struct SupervisorState {
   bool operator==(const SupervisorState&) const = default;
 };
 
-/// A store's own record of its latest run, which it keeps outside its data directory.
-struct LastRunRecord {
-  StoreIdentity identity;
-  MemberRun run;
+/// The last entry of a Raft log. A greater one is newer.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+struct LogState {
+  uint64_t term = 0;  ///< The member's current term.
+  LogPosition position;
+
+  bool operator==(const LogState&) const = default;
+};
+
+struct LogEntry {
+  LogPosition position;
+  std::string content;  ///< etcd's encoding of the whole entry, in hexadecimal.
+
+  bool operator==(const LogEntry&) const = default;
+};
+/// Consecutive entries.
+using LogTail = std::vector<LogEntry>;
+
+/// The requests and answers of RestartBarrier.
+struct RestartStatus {
+  using Sessions = std::map<StoreId, uint64_t>;
+
+  bool needs_answers = false;  ///< Its log has not reached its barrier.
+  /// A lower bound, which is exact when its etcd has stopped. Zero without a usable replica.
+  LogState log;
+  Sessions stop_answers;    ///< Those that it has seen while its etcd was stopped.
+  Sessions commit_answers;  ///< Those that it saw before it committed an entry, which `log` has.
+  std::set<StoreId> awaited_stores;
+  /// For a peer that awaits this store: that peer's last entry, and the rest of this store's log.
+  LogTail log_tail;
+  std::set<StoreId> waived_stores;  ///< By an `alate cluster resume` that is running there.
+
+  bool operator==(const RestartStatus&) const = default;
 };
 
 struct EtcdHealth {
@@ -148,11 +193,13 @@ struct SupervisorStatus {
   EtcdHealth health;
   std::vector<MemberRun> runs;
   MemberList member_list;
+  bool is_member_list_saved = false;
   PeerRecords records;
+  std::set<MemberKey> waived_keys;
+  RestartStatus restart;
   /// From a leader with no change to make: get_token() of each status that it has considered.
   std::vector<uint64_t> settled_tokens;
-  uint64_t learner_revision = 0;  ///< The last one that its etcd has applied, if that is a learner.
-  bool is_inactive = false;       ///< The operator has drained or stopped it. A crash is neither.
+  bool is_inactive = false;  ///< The operator has drained or stopped it. A crash is neither.
 
   /// True also for a store that is not a member.
   bool is_healthy() const {

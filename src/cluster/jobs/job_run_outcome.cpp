@@ -106,9 +106,7 @@ void JobRun::store_content(const SharedBytes& content, std::optional<Bytes>& inl
     upload = std::get<UploadPtr>(result);
     on_done(std::nullopt);
   };
-  // A result or a log needs no more machines than the record of its outcome.
-  services_.files.write_file(record_.user, content, bind_to_phase(handle_upload),
-                             phase_ == Phase::kStoringOutcome);
+  services_.files.write_file(record_.user, content, bind_to_phase(handle_upload));
 }
 
 }  // namespace alate

@@ -122,6 +122,8 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
     if (!expected.record.value().inline_value)
       add_file_removal(transaction, get_job_file_key(JobFile::kThunk, name));
   }
+  // If the record of a rerun without effects is lost, the job only runs once more.
+  transaction.needs_second_disk = is_new || record.state != JobState::kRunning || record.is_claimed;
   files_.commit_transaction(std::move(transaction), [=, this](const CatalogResult& result) {
     if (!result.failure && result.is_committed)
       return on_done({.record = record, .revision = result.revision});

@@ -1,7 +1,6 @@
 #include "cluster/storage/storage_service.h"
 
 #include "base/format_count.h"
-#include "cluster/storage/files/second_copy.h"
 
 namespace alate {
 namespace {
@@ -26,16 +25,6 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
       context_.requests.send_reply(address, reply.encode());
     };
     leader_ ? leader_->get_index().find_marker(std::string(key), send_reply) : send_reply({});
-  });
-  requests.register_method(kSyncMarkerMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const std::string key(reader.read_bytes());
-    const FileRecord record = FileRecord::read(reader);
-    update_leadership();
-    const auto send_reply = [this, address](bool is_synced) {
-      context_.requests.send_reply(address, encode_fields(is_synced));
-    };
-    leader_ ? leader_->get_index().sync_marker(key, record, send_reply) : send_reply(false);
   });
   requests.register_method("file.damaged", [this](ReplyAddress address, ByteView key) {
     update_leadership();

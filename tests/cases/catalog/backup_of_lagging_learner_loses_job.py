@@ -1,7 +1,8 @@
 # With two machines, the data of one that was drained and stopped restores every job and
 # drop that was confirmed before the drain, also if its etcd was stalled.
-# The drain may instead fail.
+# Those operations, or the drain, may instead fail.
 # case: timeout=90 severity=1
+import time
 from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, check_equal, pause_processes, run_alate
@@ -12,8 +13,10 @@ client.run_setup("(dataset-put! 'rate 0.031) (sleep 2)")
 etcd_pids = [int(child) for thread in Path(f"/proc/{cluster.get_pids('b')[-1]}/task").iterdir()
              for child in (thread / "children").read_text().split()]
 with pause_processes([] if IS_CONTROL else etcd_pids):
-    client.run_setup("""
-      (job-submit 'report (lambda () (sleep 1000))) (dataset-drop! 'rate) (sleep 2)""")
+    is_submitted = "ok" == client.evaluate_source(
+        "(capture-error (job-submit 'report (lambda () (sleep 1000))) 'ok)")
+    is_dropped = "ok" == client.evaluate_source("(capture-error (dataset-drop! 'rate) 'ok)")
+    time.sleep(2)
     if cluster.run_command("drain", "b0", "--timeout", 20).returncode != 0:
         raise SystemExit(1 if IS_CONTROL else 0)
     cluster.stop_machines("b")
@@ -22,5 +25,5 @@ cluster.stop_machines("a")
 check_equal("exit status of cluster recover", 0,
             run_alate("cluster", "recover", "--dir", cluster._directories["b"]).returncode)
 cluster.start_machines("b")
-check_equal("(jobs datasets)", "((report) ())",
+check_equal("(jobs datasets)", f"(({'report' * is_submitted}) ({'' if is_dropped else 'rate'}))",
             cluster.connect_client().evaluate_source("(begin (sleep 3) (list (jobs) (datasets)))"))

@@ -24,6 +24,8 @@ cluster.connect_client().run_setup("(dataset-drop! 'dropped) (dataset-put! 'rest
 cluster.stop_machines("cab")
 cluster.start_machines("c")
 time.sleep(5)
+# Without a quorum only a task can read them.
 check_equal("the values of (dropped restored)", "(error 2)",
             cluster.connect_client().evaluate_source("""
-  (map (lambda (name) (guard (raised (#t 'error)) (dataset-ref name))) '(dropped restored))"""))
+  (map (lambda (name) (guard (raised (#t 'error)) (car (dataset-map values (list name)))))
+       '(dropped restored))"""))

@@ -12,6 +12,7 @@ data_directory = cluster._directories["c"] / "data"
 cluster.stop_machines("bc")
 shutil.copytree(data_directory, TEMPORARY_DIRECTORY / "snapshot")
 cluster.start_machines("c")
+cluster.resume_catalog("b")
 cluster.connect_client().run_setup("(dataset-put! 'prices (make-f64vector 1000 1.0))")
 time.sleep(1)
 cluster.kill_machines("ac")

@@ -1,7 +1,8 @@
-# With two machines, a small put works after the learner's processes have crashed, after a partition
-# has ended, and after a learner that is cut off has been decommissioned. The control has no fault.
+# With two machines, a small put works after the crash of the learner's node, raises while its whole
+# machine is down, and works after its restart, after a partition has ended, and after a learner
+# that is cut off has been decommissioned. The control has no fault.
 # case: timeout=120 severity=2
-from harness import IS_CONTROL, Cluster, check_equal, wait_until
+from harness import IS_CONTROL, Cluster, check_condition, check_equal, wait_until
 
 cluster = Cluster("ab", has_namespaces=True)
 client = cluster.connect_client()
@@ -19,7 +20,8 @@ if not IS_CONTROL:
     cluster.restart_node("b0")
     cluster.kill_machines("b")
     wait_until(lambda: client.evaluate_source("(nodes)") == "(a0)", 30)
-check_equal("put after a crash", "stored", put_dataset("first"))
+    output = put_dataset("first")
+    check_condition("alate decommission b" in output, "an error that names the remedy", output)
 if not IS_CONTROL:
     cluster.start_machines("b")
     wait_until(lambda: client.evaluate_source("(nodes)") == "(a0 b0)", 30)

@@ -1,5 +1,5 @@
 # With two machines, puts work while the learner is drained, stopped and powered off, also after
-# the voter has restarted. The control omits the restart.
+# the voter has restarted and resumed. The control omits the restart.
 # case: timeout=120 severity=2
 from harness import IS_CONTROL, Cluster, check_condition, wait_until
 
@@ -11,6 +11,7 @@ with cluster.partition_hosts("b", "axy"):
     if not IS_CONTROL:
         cluster.stop_machines("a")
         cluster.start_machines("a")
+        cluster.resume_catalog("b")
     client = cluster.connect_client()
     outputs = []
 

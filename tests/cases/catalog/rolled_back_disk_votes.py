@@ -15,6 +15,7 @@ shutil.copytree(data_directory, snapshot_directory, ignore=shutil.ignore_pattern
 # Like a rollback, a hard link keeps the birth time. The file is only ever replaced.
 os.link(data_directory / "member.json", snapshot_directory / "member.json")
 cluster.start_machines("c")
+cluster.resume_catalog("b")
 cluster.connect_client().run_setup("(dataset-put! 'rate 1) (sleep 1)")
 cluster.kill_machines("ac")
 time.sleep(0.5)

@@ -13,6 +13,7 @@ else:
     cluster.kill_machines("abc")
     time.sleep(0.5)
     cluster.start_machines("ab")
+    cluster.resume_catalog("c")
 time.sleep(10)
 rows = json.loads(cluster.run_command("top", "--json").stdout)["nodes"]
 check_equal("statuses", {"a0": "up", "b0": "up", "c0": "down"},

@@ -1,5 +1,5 @@
 # A client does not read a dataset over 2 s after its drop, also if the quorum that dropped it was
-# stopped, and has restarted behind a partition. The control kills those machines instead.
+# stopped, and has restarted and resumed behind a partition. The control kills those machines.
 # case: timeout=90 severity=1
 import time
 
@@ -13,6 +13,7 @@ time.sleep(6)
 with cluster.partition_hosts("ax", "bcy"):
     del cluster._groups["a"]
     cluster.start_machines("bc")
+    cluster.resume_catalog("a")
     writer = cluster.connect_client(host="y")
     DROP = "(capture-error (dataset-drop! 'prices) 'dropped)"
     check_equal("the drop has returned", True,

@@ -5,7 +5,7 @@ import time
 
 from harness import IS_CONTROL, Cluster, check_equal, wait_until
 
-cluster = Cluster("a", node_count=3, has_namespaces=True)
+cluster = Cluster("ac", node_count=3, has_namespaces=True)
 client = cluster.connect_client()
 client.run_setup("""
   (define (make-worker group) (lambda () (group-join! group) (sleep 600)))
@@ -20,7 +20,7 @@ client.run_setup("""
   (do () ((memq 'b0 (nodes))) (sleep 0.05))
   (define task (async 'b0 (make-worker 'client-task)))
   (do () ((equal? (list-live-groups) groups)) (sleep 0.05))""")
-with cluster.partition_hosts("ax", "" if IS_CONTROL else "b"):
+with cluster.partition_hosts("acx", "" if IS_CONTROL else "b"):
     client.run_setup("(task-cancel! task) (job-cancel! 'feed)")
     time.sleep(6)
 time.sleep(5)

@@ -240,7 +240,7 @@ TEST_F(EtcdCatalogTest, RequestsFailWithoutAQuorum) {
   const CatalogResult write = commit_transaction('c', {.writes = {{"key", "1"}}});
   EXPECT_TRUE(write.failure && write.failure->kind == CatalogFailure::Kind::kNotApplied);
   EXPECT_FALSE(get_machine('c').get_status().has_quorum);
-  start_machines("a");
+  start_machines("ab");
   EXPECT_FALSE(get_entry('c', "key").entries.at(0).exists());
 }
 

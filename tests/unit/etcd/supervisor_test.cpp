@@ -4,7 +4,9 @@
 #include <fstream>
 
 #include "cluster/catalog/store_registry.h"
+#include "etcd/log_segment.h"
 #include "etcd/recovery.h"
+#include "etcd/resume_request.h"
 #include "net/private_files.h"
 #include "unit/etcd/test_machine.h"
 
@@ -27,6 +29,27 @@ class SupervisorTest : public testing::Test, public TestMachines {
     return get_machine(label).get_directory().load_state().member.key;
   }
   fs::path get_data_path(char label) { return get_machine(label).get_directory().get_data_path(); }
+
+  StoreId read_store_id(char label) {
+    return get_machine(label).get_directory().read_identity().store_id;
+  }
+  /// Lets `label` and its peers vote without `store_id`.
+  void resume_without(char label, StoreId store_id) {
+    const FileDescriptor request =
+        send_resume_request(get_machine(label).get_directory(), {store_id});
+    wait_until([&] { return get_machine(label).get_status().has_quorum; });
+  }
+  /// Makes the last stop count as a crash, after which etcd's files may differ from its digest.
+  void erase_clean_stop(char label) {
+    const StoreDirectory directory = get_machine(label).get_directory();
+    SupervisorState state{directory.read_identity(), directory.read_optional_member()};
+    state.member.stop_digest = 0;
+    directory.save_state(state, {});
+  }
+  LogState read_log(char label) {
+    LogTail tail;
+    return read_log_state(get_machine(label).get_directory().list_log_segments(), tail);
+  }
 
   void copy_disk(char label) {
     stop_machines({&label, 1});
@@ -87,6 +110,69 @@ TEST_F(SupervisorTest, MemberIsKeptAfterACleanStopAndReplacedAfterACrash) {
   EXPECT_EQ(read_value('a', "name"), "confirmed");
 }
 
+TEST_F(SupervisorTest, RestartedMajorityWaitsForTheLastMemberOrTheOperator) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('a', "name"));
+  const MemberKey key = read_member_key('c');
+  stop_machines("cba");
+  start_machines("ab");
+  EXPECT_NE(get_entry('a', "name").failure.value().message.find("`alate cluster resume c`"),
+            std::string::npos);
+  resume_without('a', read_store_id('c'));
+  EXPECT_EQ(read_value('b', "name"), "confirmed");
+
+  start_machines("c");
+  wait_until([&] { return read_member_key('c') != key && describe_members('c') == "abc/"; });
+}
+
+TEST_F(SupervisorTest, EtcdStartsInTheTermOfARepairedLog) {
+  start_machines("a");
+  ASSERT_TRUE(bind_key('a', "name"));
+  stop_machines("a");
+  repair_log(get_machine('a').get_directory().list_log_segments(), {.min_term = 100});
+  erase_clean_stop('a');
+  start_machines("a");
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+  stop_machines("a");
+  EXPECT_GT(read_log('a').position.term, 100);
+}
+
+// The log of a leader is shorter than its learner's after a power loss during a sync.
+TEST_F(SupervisorTest, OnlyVoterTakesTheEntriesThatOnlyItsLearnerHas) {
+  start_machines("ab");
+  const fs::path log_path = get_data_path('a') / "etcd";
+  const pid_t etcd_pid = get_machine('a').get_etcd_pid();
+  ::kill(etcd_pid, SIGSTOP);
+  fs::copy(log_path, fs::path(log_path) += ".old", fs::copy_options::recursive);
+  ::kill(etcd_pid, SIGCONT);
+  ASSERT_TRUE(commit_transaction('a', {{{"name"}}, {{"name", "confirmed"}}, true}).is_committed);
+  stop_machines("ab");
+  erase_clean_stop('a');
+  fs::remove_all(log_path);
+  fs::rename(fs::path(log_path) += ".old", log_path);
+  ASSERT_LT(read_log('a').position, read_log('b').position);
+
+  start_machines("ab");
+  wait_until([&] { return get_machine('a').get_status().has_quorum; });
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+}
+
+TEST_F(SupervisorTest, SecondDiskIsRequiredUntilItsMachineIsStopped) {
+  start_machines("ab");
+  const auto commit_key = [&](const std::string& key) {
+    return commit_transaction('a', {.writes = {{key, "value"}}, .needs_second_disk = true});
+  };
+  const pid_t etcd_pid = get_machine('b').get_etcd_pid();
+  ::kill(etcd_pid, SIGSTOP);
+  EXPECT_EQ(commit_key("refused").failure.value().kind, CatalogFailure::Kind::kNotApplied);
+  EXPECT_TRUE(bind_key('a', "unguarded"));
+  ::kill(etcd_pid, SIGCONT);
+  wait_until([&] { return commit_key("copied").is_committed; });
+  stop_machines("b");
+  EXPECT_TRUE(commit_key("alone").is_committed);
+  EXPECT_EQ(read_value('a', "refused"), "");
+}
+
 enum class DiskFault : uint8_t { kOld, kEmpty, kMissingLog, kCorruptDatabase, kCorruptState };
 
 class DiskFaultTest : public SupervisorTest, public testing::WithParamInterface<DiskFault> {};
@@ -103,6 +189,7 @@ TEST_P(DiskFaultTest, FaultyDiskDoesNotVoteUntilItHasCaughtUp) {
            Bytes::npos;
   });
   stop_machines("ba");
+  const StoreId store_id = read_store_id('a');
   switch (GetParam()) {
     case DiskFault::kOld:
       restore_disk('a');
@@ -124,6 +211,8 @@ TEST_P(DiskFaultTest, FaultyDiskDoesNotVoteUntilItHasCaughtUp) {
   EXPECT_FALSE(bind_key('a', "name", "second"));
 
   start_machines("b");
+  // On another port, the new store need not be the replacement of the former one.
+  if (GetParam() == DiskFault::kEmpty) resume_without('b', store_id);
   wait_until([&] { return get_machine('a').get_status().has_quorum; });
   wait_until(
       [&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
@@ -161,7 +250,7 @@ TEST_F(SupervisorTest, CorruptRecordIsReadFromAnotherVoterAndItsMemberIsReplaced
 
 TEST_F(SupervisorTest, DecommissionedLeaderIsReplacedByASpare) {
   start_machines("abcd");
-  const StoreId store_id = get_machine('a').get_directory().read_identity().store_id;
+  const StoreId store_id = read_store_id('a');
   ASSERT_TRUE(bind_key('d', make_store_key(kDecommissionedPrefix, store_id)));
   wait_until([&] { return describe_members('d') == "bcd/"; });
   stop_machines("ab");
@@ -221,13 +310,13 @@ TEST_F(SupervisorTest, ForcedRecoveryFromALearnerMakesANewCluster) {
   EXPECT_EQ(read_value('b', "name"), "confirmed");
   EXPECT_TRUE(bind_key('b', "later"));
 
-  const StoreId store_id = get_machine('a').get_directory().read_identity().store_id;
+  const StoreId store_id = read_store_id('a');
   prepare_to_follow_recovery(get_machine('a').get_directory());
   start_machines("ac");
   EXPECT_EQ(describe_members('c'), "abc/");
   EXPECT_EQ(read_value('a', "name"), "confirmed");
   EXPECT_EQ(read_value('a', "later"), "confirmed");
-  EXPECT_EQ(get_machine('a').get_directory().read_identity().store_id, store_id);
+  EXPECT_EQ(read_store_id('a'), store_id);
 }
 
 }  // namespace

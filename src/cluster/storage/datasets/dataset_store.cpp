@@ -302,7 +302,8 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
                                size_t attempt_count) {
   const std::string& name = record->name;
   const FileRecord& file = record->file;
-  CatalogTransaction transaction{{{get_dataset_key(name), file.revision}}};
+  CatalogTransaction transaction{.conditions = {{get_dataset_key(name), file.revision}},
+                                 .needs_second_disk = true};
   add_file_removal(transaction, kDatasetFilePrefix + name);
   const Tombstone tombstone{
       record->metadata.digest, file.first_revision, file.user, record->metadata.has_tombstone,

@@ -5,7 +5,6 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/storage/failure_encoding.h"
-#include "cluster/storage/files/second_copy.h"
 
 namespace alate {
 namespace {
@@ -50,8 +49,6 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
         request_(std::move(request)) {}
 
   void start_put() {
-    if (auto failure = check_second_copy(context_, "put dataset " + name_))
-      return finish_put(*failure);
     metadata_ = {request_.digest, context_.host.is_durable(), request_.has_fixed_holders};
     writer_.history_.load_count([this, self = shared_from_this()](const auto& failure) {
       if (failure)
@@ -153,7 +150,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   }
 
   /// The first write of `transaction`, if it has any, is the record.
-  void submit_transaction(const CatalogTransaction& transaction) {
+  void submit_transaction(CatalogTransaction transaction) {
+    transaction.needs_second_disk = true;  // Also for an equal value, whose put may have failed.
     if (request_.needs_confirmation && !transaction.writes.empty())
       return confirm_attempt(false, [=, this] { submit_transaction(transaction); });
     const std::optional<Bytes> record =
@@ -256,21 +254,12 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     Bytes request = encode_fields(serial_);
     ByteWriter writer(request);
     if (keeps_staged_value) (*record)->write(writer);
-    const auto reply = std::make_shared<Bytes>(encode_lookup_result(result));
-    const auto arrive =
-        make_completion_barrier(1 + (keeps_staged_value ? request_.holders.size() : 0),
-                                [&requests = context_.requests, caller = caller_, reply] {
-                                  requests.send_reply(caller, *reply);
-                                });
-    if (record == nullptr) {
-      arrive();
-    } else {
-      sync_second_copy(context_, "put dataset " + name_, kDatasetFilePrefix + name_,
-                       (*record)->file, [=](const std::optional<Failure>& failure) {
-                         if (failure) *reply = encode_lookup_result(*failure);
-                         arrive();
-                       });
-    }
+    const auto arrive = make_completion_barrier(
+        1 + (keeps_staged_value ? request_.holders.size() : 0),
+        [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
+          requests.send_reply(caller, reply);
+        });
+    arrive();
     if (!is_staged_) return;
     for (const NodeId node : request_.holders) {
       context_.requests.send_request(node, "dataset.unstage", request,

@@ -90,15 +90,9 @@ FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& histor
           context.endpoint, entries_,
           [this](const std::string& key) {
             const Entry& entry = entries_.at(key);
-            append_marker({key, entry.encoded_record, entry.revision});
+            markers_.append_marker({key, entry.encoded_record, entry.revision});
           },
-          [this] {
-            for (const auto& [key, marker] : unreported_markers_) {
-              if (is_unreported(marker)) markers_.append_marker(marker);
-            }
-            markers_.append_marker({kBarrierKey, std::nullopt, marked_revision_});
-            markers_.end_compaction();
-          }) {
+          [this] { markers_.end_compaction(); }) {
   markers_.load_markers(std::bind_front(&FileIndex::apply_marker, this),
                         [this] { finish_loading(); });
 }
@@ -113,7 +107,6 @@ void FileIndex::finish_loading() {
 void FileIndex::release_entries() {
   has_loaded_markers_ = true;
   for (const auto& answer_lookup : std::exchange(waiting_lookups_, {})) answer_lookup();
-  markers_.cancel_syncs();
   destroy_incrementally(context_.endpoint, std::move(entries_));
 }
 
@@ -152,42 +145,9 @@ void FileIndex::add_announced_record(const std::string& key, FileRecord record) 
   }
 }
 
-void FileIndex::sync_marker(const std::string& key, const FileRecord& record,
-                            const MarkerLog::SyncCallback& on_done) {
-  if (!has_loaded_markers_) return on_done(false);
-  const CatalogChange marker{key, record.encode(), record.revision};
-  if (is_unreported(marker)) {
-    CatalogChange& latest = unreported_markers_.try_emplace(key, marker).first->second;
-    if (latest.revision < marker.revision) latest = marker;
-    append_marker(latest);
-  } else if (const std::optional<FileRecord> current = find_record(key)) {
-    // The write of an earlier marker of `key` may have failed.
-    append_marker({key, current->encode(), current->revision});
-  }
-  markers_.sync_markers(on_done);
-}
-
-bool FileIndex::is_unreported(const CatalogChange& marker) const {
-  // A listing reports records before it advances get_revision().
-  const auto entry = entries_.find(marker.key);
-  return marker.revision > get_revision() &&
-         (entry == entries_.end() || entry->second.needs_adoption ||
-          marker.revision > entry->second.revision);
-}
-
-void FileIndex::append_marker(const CatalogChange& change) {
-  const auto later = unreported_markers_.find(change.key);
-  const bool is_superseded = later != unreported_markers_.end() &&
-                             later->second.revision > change.revision &&
-                             is_unreported(later->second);
-  markers_.append_marker(is_superseded ? later->second : change);
-}
-
 void FileIndex::handle_tick() {
   std::erase_if(announced_records_,
                 [this](const auto& entry) { return entry.second.revision <= get_revision(); });
-  std::erase_if(unreported_markers_,
-                [this](const auto& entry) { return !is_unreported(entry.second); });
   if (!context_.host.is_durable()) return;
   if (is_synchronized() && !markers_.is_incomplete() && !compaction_scan_.is_running() &&
       marked_revision_ < get_revision()) {
@@ -208,7 +168,8 @@ void FileIndex::handle_tick() {
 bool FileIndex::flush_markers() {
   if (!has_loaded_markers_ || !context_.host.is_durable()) return true;
   for (const auto& [key, record] : std::exchange(announced_records_, {})) {
-    if (record.revision > get_revision()) append_marker({key, record.encode(), record.revision});
+    if (record.revision > get_revision())
+      markers_.append_marker({key, record.encode(), record.revision});
   }
   markers_.flush_markers();
   return markers_.is_flushed();
@@ -250,7 +211,7 @@ void FileIndex::apply_change(const CatalogChange& change) {
   }
   store_entry(change);
   if (context_.host.is_durable() && !content_adoption_keys_.contains(change.key))
-    append_marker(change);
+    markers_.append_marker(change);
 }
 
 void FileIndex::adopt_content(const std::string& key, const FileRecord& marker) {
@@ -262,8 +223,8 @@ void FileIndex::adopt_content(const std::string& key, const FileRecord& marker) 
     }
     content_adoption_keys_.erase(key);
     const std::optional<FileRecord> record = find_record(key);
-    append_marker(record ? CatalogChange{key, record->encode(), record->revision}
-                         : CatalogChange{key, std::nullopt, get_revision()});
+    markers_.append_marker(record ? CatalogChange{key, record->encode(), record->revision}
+                                  : CatalogChange{key, std::nullopt, get_revision()});
   };
   content_adopter_.adopt_content(key, marker, find_record(key), handle_result);
 }

@@ -99,19 +99,11 @@ class FileIndex {
   /// find_marker() uses `record` until the watch has reported it.
   void add_announced_record(const std::string& key, FileRecord record);
 
-  /// Writes the marker of the committed `record`, or of a later change of `key`, to disk.
-  void sync_marker(const std::string& key, const FileRecord& record,
-                   const MarkerLog::SyncCallback& on_done);
-
   /// A transaction with no effect, except that get_revision() reaches its revision.
   static CatalogTransaction make_barrier();
 
  private:
   void finish_loading();
-  /// Whether the catalog has reported neither the commit `marker` nor a later change of its key.
-  bool is_unreported(const CatalogChange& marker) const;
-  /// Appends the marker of `change`, or a later one of its key that sync_marker() has written.
-  void append_marker(const CatalogChange& change);
   void apply_marker(const CatalogChange& marker, uint64_t cluster_id);
   void apply_change(const CatalogChange& change);
   void store_entry(const CatalogChange& change);
@@ -131,7 +123,6 @@ class FileIndex {
   std::set<std::string> content_adoption_keys_;  // Their former markers must stay on disk.
   EntryMap entries_;
   std::map<std::string, FileRecord> announced_records_;
-  std::map<std::string, CatalogChange> unreported_markers_;  // Synced, but not yet in `entries_`.
   uint64_t byte_count_ = 0;
   std::map<std::string, UserUsage> usages_;
   std::vector<Listener> listeners_;

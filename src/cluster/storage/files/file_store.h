@@ -76,17 +76,14 @@ class FileStore {
   /// For a client that has met another cluster.
   void clear_caches();
 
-  /// Stores `content` for `user`. `on_done` may run during the call. With `allows_one_machine`, a
-  /// machine with a majority of the voters suffices while no other is reachable. Without it, the
-  /// other must be known to have stopped.
-  void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done,
-                  bool allows_one_machine = false) {
-    prepare_write(user, content, std::move(on_done), allows_one_machine)({});
+  /// Stores `content` for `user`. `on_done` may run during the call.
+  void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done) {
+    prepare_write(user, content, std::move(on_done))({});
   }
   /// Starts the steps of write_file() that use no disk space. The result does the rest, or may be
   /// discarded. It uses other stores in place of those preferred ones that are full or fail.
   WriteContinuation prepare_write(const std::string& user, const SharedBytes& content,
-                                  WriteCallback on_done, bool allows_one_machine = false);
+                                  WriteCallback on_done);
   /// If the catalog is slow or has no quorum, this uses a commit marker, so it may return a file
   /// that another node has removed. Never reuse a key for different content.
   void read_file(const std::string& key, ReadCallback on_done);

@@ -10,7 +10,6 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/storage/files/file_store.h"
-#include "cluster/storage/files/second_copy.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -20,12 +19,11 @@ using namespace std::chrono_literals;
 /// Writes the replicas of one file.
 class FileStore::Write : public std::enable_shared_from_this<Write> {
  public:
-  Write(FileStore& store, FileRecord record, WriteCallback on_done, bool allows_one_machine)
+  Write(FileStore& store, FileRecord record, WriteCallback on_done)
       : store_(store),
         context_(store.context_),
         record_(std::move(record)),
-        on_done_(std::move(on_done)),
-        allows_one_machine_(allows_one_machine) {}
+        on_done_(std::move(on_done)) {}
 
   WriteContinuation start_write(const SharedBytes& content) {
     // Each callback keeps this object alive through the barrier.
@@ -104,31 +102,21 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     std::ranges::sort(new_targets, {}, &Target::rank);
     std::ranges::move(new_targets, std::back_inserter(targets_));
     if (is_enabled(Safeguard::kWriteQuorum)) required_count_ = stores.get_required_machine_count();
-    if (is_one_machine_sufficient()) required_count_ = 1;
   }
 
-  bool targets_only_voter_machine() const {
-    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
-    return machines.size() == 1 && has_voter_majority(context_, *machines.begin());
+  /// A machine that commits alone suffices unless the catalog requires a second disk.
+  bool are_sufficient(const std::set<std::string_view>& machines) const {
+    if (machines.size() >= required_count_) return true;
+    const auto members = context_.host.get_catalog_members();
+    const std::string* const majority_machine = find_majority_machine(members);
+    return majority_machine != nullptr && machines.contains(*majority_machine) &&
+           find_second_member(members) == nullptr;
   }
 
-  /// A live learner without a server can keep the second copy of a record, but not a replica.
-  bool has_live_member_without_target() const {
-    const std::set<std::string_view> machines = list_machines(CopyState::kFailed);
-    return std::ranges::any_of(context_.host.get_catalog_members(), [&](const auto& member) {
-      return member.contact == CatalogStatus::Contact::kLive && !machines.contains(member.machine);
-    });
-  }
-
-  bool is_one_machine_sufficient() const {
-    return targets_only_voter_machine() &&
-           (allows_one_machine_ ||
-            (!check_second_copy(context_, "write a file") && !has_live_member_without_target()));
-  }
-
-  /// The second machine can begin its start while the first one writes.
+  /// The supervisor of the second machine runs before its servers have joined, and after they exit.
   void retry_or_fail_write() {
-    if (!targets_only_voter_machine() || !has_live_member_without_target() ||
+    const auto* const second = find_second_member(context_.host.get_catalog_members());
+    if (second == nullptr || second->contact != CatalogStatus::Contact::kLive ||
         count_targets(CopyState::kFailed) > 0 ||
         context_.endpoint.get_now() - start_time_ >= kSecondMachineTimeout)
       return fail_write();
@@ -168,7 +156,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
     using enum CopyState;
     if (!on_done_) return;
     add_targets();
-    if (list_machines(kUnused).size() < required_count_) return retry_or_fail_write();
+    if (!are_sufficient(list_machines(kUnused))) return retry_or_fail_write();
     for (Target& target : targets_) {
       const std::set<std::string_view> used = list_machines(kPending);
       if (used.size() >= kTargetReplicaCount) break;
@@ -178,7 +166,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
       if (count_targets(kPending) + count_targets(kSynced) >= kTargetReplicaCount) break;
       if (target.state == kUnused) start_copy(target);
     }
-    if (list_machines(kSynced).size() < required_count_) return;
+    if (!are_sufficient(list_machines(kSynced))) return;
     if (count_targets(kPending) == 0) return complete_upload();
     if (grace_timer_ != TimerId()) return;
     grace_timer_ = context_.endpoint.start_timer(
@@ -242,7 +230,6 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   FileRecord record_;
   std::vector<StoreId> preferred_stores_;
   WriteCallback on_done_;
-  bool allows_one_machine_;
   UploadPtr upload_;
   std::optional<Failure> catalog_failure_;
   std::deque<Target> targets_;  // The best is first.
@@ -320,8 +307,7 @@ void FileStore::flush_announcements() {
 
 FileStore::WriteContinuation FileStore::prepare_write(const std::string& user,
                                                       const SharedBytes& content,
-                                                      WriteCallback on_done,
-                                                      bool allows_one_machine) {
+                                                      WriteCallback on_done) {
   FileRecord record{.user = user, .size = content->size()};
   if (record.is_inline()) {
     record.id = generate_upload_id();
@@ -329,7 +315,7 @@ FileStore::WriteContinuation FileStore::prepare_write(const std::string& user,
     return [upload = std::make_shared<Upload>(Upload{std::move(record)}),
             on_done = std::move(on_done)](const std::vector<StoreId>&) { on_done(upload); };
   }
-  return std::make_shared<Write>(*this, std::move(record), std::move(on_done), allows_one_machine)
+  return std::make_shared<Write>(*this, std::move(record), std::move(on_done))
       ->start_write(content);
 }
 

@@ -98,24 +98,6 @@ void MarkerLog::flush_markers() {
   if (!buffer_.empty() && pending_write_count_ == 0) write_segment();
 }
 
-void MarkerLog::sync_markers(SyncCallback on_done) {
-  if (is_flushed()) return on_done(true);
-  syncs_.push_back({last_sequence_number_ + (buffer_.empty() ? 0 : 1), std::move(on_done)});
-  flush_markers();
-}
-
-void MarkerLog::cancel_syncs() {
-  for (const Sync& sync : std::exchange(syncs_, {})) sync.on_done(false);
-}
-
-void MarkerLog::finish_syncs() {
-  for (Sync& sync : std::exchange(syncs_, {})) {
-    sync.sequence_number <= last_sequence_number_ ? sync.on_done(true)
-                                                  : syncs_.push_back(std::move(sync));
-  }
-  if (!syncs_.empty()) flush_markers();
-}
-
 void MarkerLog::write_segment_after_listing() {
   if (pending_write_count_ > 0) return;  // The pending listing is followed by a write of `buffer_`.
   ++pending_write_count_;
@@ -124,7 +106,7 @@ void MarkerLog::write_segment_after_listing() {
     if (result.failure) {
       buffer_.clear();
       is_incomplete_ = true;
-      return cancel_syncs();
+      return;
     }
     has_listing_failed_ = false;
     // Like unreadable segments, they are removed once a compaction has succeeded.
@@ -154,12 +136,10 @@ void MarkerLog::finish_write(const DiskEntry& segment, bool has_failed) {
   if (has_failed) {
     is_incomplete_ = true;
     disk_.remove_file(segment.path, [](const DiskResult&) {});
-    cancel_syncs();
   } else {
     segments_.push_back(segment);
   }
   if (--pending_write_count_ > 0) return;
-  finish_syncs();
   if (is_compacting_ || is_incomplete_) return;
   for (const DiskEntry& obsolete : std::exchange(obsolete_segments_, {})) {
     disk_.remove_file(obsolete.path, [](const DiskResult&) {});

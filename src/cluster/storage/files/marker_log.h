@@ -17,7 +17,6 @@ inline constexpr std::string_view kMarkerDirectory = "markers";
 class MarkerLog {
  public:
   using Visitor = std::function<void(const CatalogChange&, uint64_t cluster_id)>;
-  using SyncCallback = std::function<void(bool is_synced)>;
 
   MarkerLog(Disk& disk, uint64_t cluster_id) : disk_(disk), cluster_id_(cluster_id) {}
 
@@ -26,10 +25,6 @@ class MarkerLog {
 
   void append_marker(const CatalogChange& change);
   void flush_markers();
-  /// Writes the appended markers. `on_done` gets false if any write fails before they are on disk.
-  void sync_markers(SyncCallback on_done);
-  /// Passes false to the pending callbacks of sync_markers().
-  void cancel_syncs();
   bool is_flushed() const { return buffer_.empty() && pending_write_count_ == 0; }
 
   /// Whether a segment could not be read or written since the last compaction, or there was none.
@@ -41,15 +36,8 @@ class MarkerLog {
   void end_compaction();
 
  private:
-  struct Sync {
-    uint64_t sequence_number;  // Of the last segment that it needs.
-    SyncCallback on_done;
-  };
-
   void add_listed_segments(const std::vector<DiskEntry>& entries, std::vector<DiskEntry>& target);
   void load_segment(size_t index, const Visitor& visit, const std::function<void()>& on_done);
-  /// Requires that no write is pending.
-  void finish_syncs();
   void write_segment_after_listing();
   void write_segment();
   void finish_write(const DiskEntry& segment, bool has_failed);
@@ -58,7 +46,6 @@ class MarkerLog {
   uint64_t cluster_id_;
   std::vector<DiskEntry> segments_;
   std::vector<DiskEntry> obsolete_segments_;
-  std::vector<Sync> syncs_;
   Bytes buffer_;
   uint64_t last_sequence_number_ = 0;
   size_t pending_write_count_ = 0;

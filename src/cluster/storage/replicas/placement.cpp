@@ -63,7 +63,7 @@ const Placement::StoreMap& Placement::get_stores() const {
 }
 
 bool Placement::is_silent(const CatalogStatus::Member& member) const {
-  if (get_stores().contains(member.store_id) || member.contact == CatalogStatus::Contact::kRefused)
+  if (get_stores().contains(member.store_id) || member.contact == CatalogStatus::Contact::kExited)
     return false;
   // A machine whose servers have exited may have started others behind a partition.
   if (member.contact != CatalogStatus::Contact::kLive) return true;

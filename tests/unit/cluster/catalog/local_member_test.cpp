@@ -12,6 +12,7 @@ constexpr StoreId kPeer = 2;
 constexpr ClusterId kCluster = 77;
 constexpr MemberKey kOwnKey = 11;
 constexpr MemberRun kLastRun{.start_count = 3, .run_id = 300, .progress = 5};
+constexpr LogState kOwnLog{.term = 4, .position = {4, 50}};
 
 class LocalMemberTest : public testing::Test {
  protected:
@@ -23,12 +24,32 @@ class LocalMemberTest : public testing::Test {
     advance_time();
   }
   void advance_time(Duration delay = {}) {
+    if (member_->should_read_log(now_)) member_->handle_log_read(kOwnLog, {}, now_);
     member_->update_state(now_ += delay);
     member_->handle_state_saved(member_->get_state());
   }
   void receive_status(const SupervisorStatus& status, const std::string& address = "") {
     member_->handle_peer_status(status, address, now_);
     advance_time();
+  }
+  /// `peer` with the answer of a stopped etcd whose log is `log`.
+  SupervisorStatus make_answer(StoreId store_id, const LogState& log = kOwnLog) const {
+    SupervisorStatus status = peer_;
+    status.identity.store_id = store_id;
+    status.restart = {.log = log, .stop_answers = {{kSelf, member_->make_status().session_id}}};
+    return status;
+  }
+  /// Starts `voter_`, which hears from the other members. They are no longer live afterwards.
+  void start_answered_member() {
+    start_member(voter_);
+    for (const CatalogMember& member : voter_.member.member_list.members) {
+      SupervisorStatus status = make_answer(member.store_id);
+      status.health = {};
+      status.runs = {};
+      status.member_list = voter_.member.member_list;
+      receive_status(status);
+      member_->handle_peer_disconnected(member.store_id);
+    }
   }
   void make_peer_leader() {
     peer_.health = {.is_ready = true, .is_serving = true, .is_leader = true};
@@ -72,7 +93,7 @@ TEST_F(LocalMemberTest, OnlyTheFirstAddressBootstrapsAndOnlyAfterAllAnswers) {
 }
 
 TEST_F(LocalMemberTest, VoterWithoutAQuorumIsSettledOnlyOnceItsRunIsSaved) {
-  start_member(voter_);
+  start_answered_member();
   member_->update_state(now_ += 1s);
   EXPECT_FALSE(member_->is_settled(member_->make_status(), now_));
   member_->handle_state_saved(member_->get_state());
@@ -84,7 +105,7 @@ TEST_F(LocalMemberTest, RemovedStoreOfTheSecondMachineIsListedUntilItRejoinsOrIs
   const MemberList with_learner{4, {{1, kSelf, kOwnKey}, {2, kPeer, 22, /*is_learner=*/true}}};
   voter_.member.member_list = with_learner;
   voter_.member.records[kPeer].machine = "b";
-  start_member(voter_);
+  start_answered_member();
   advance_time(1s);
   member_->handle_verification(true);
   const auto observe_members = [&](const MemberList& list) {
@@ -131,21 +152,70 @@ TEST_F(LocalMemberTest, FollowerJoinsALaterRecoveryOfItsCluster) {
   EXPECT_EQ(get_cluster_id(), 79);
 }
 
-TEST_F(LocalMemberTest, CopiedDiskResumesOnlyAfterItHasMetEveryMember) {
-  voter_.member.is_copy = true;
+TEST_F(LocalMemberTest, RestartedMemberRunsOnlyAfterEveryMemberHasAnswered) {
+  voter_.member.member_list.members.push_back({4, 4, 44, /*is_learner=*/true});
+  voter_.member.stop_digest = 1;
+  peer_.member_list = voter_.member.member_list;
   start_member(voter_);
   advance_time(1h);
-  receive_status(peer_);
+  receive_status(make_answer(kPeer));
+  receive_status(make_answer(3, {.term = 9, .position = {4, 40}}));
   EXPECT_FALSE(member_->should_run_etcd());
-  peer_.identity.store_id = 3;
-  receive_status(peer_);
+  EXPECT_EQ(member_->list_awaited_stores(), std::set<StoreId>{4});
+  receive_status(make_answer(4));
   EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_EQ(member_->get_log_repair().min_term, 9);
+}
+
+TEST_F(LocalMemberTest, RestartedMemberWaitsForTheMembersOfTheNewestList) {
+  start_member(voter_);
+  peer_.member_list = {4, {{1, kSelf, kOwnKey}, {2, kPeer, 22}, {5, 5, 55}}, 0, /*log_index=*/45};
+  receive_status(make_answer(kPeer));
+  EXPECT_EQ(member_->list_awaited_stores(), std::set<StoreId>{5});
+}
+
+TEST_F(LocalMemberTest, MemberThatIsBehindReplicatesOnlyWithTheNewestLog) {
+  start_member(voter_);
+  advance_time(1s);
+  receive_status(make_answer(kPeer));
+  receive_status(make_answer(3, {.term = 4, .position = {4, 51}}));
+  EXPECT_TRUE(member_->may_replicate_with(3));
+  EXPECT_FALSE(member_->may_replicate_with(kPeer));
+  member_->handle_etcd_health({.is_ready = true, .term = 4}, 51, {}, now_);
+  advance_time();
+  EXPECT_TRUE(member_->may_replicate_with(kPeer));
+}
+
+TEST_F(LocalMemberTest, WaiverNeedsAMajorityAndIsRecorded) {
+  start_member(voter_);
+  member_->set_waived_stores({kPeer, 3});
+  advance_time(1s);
+  EXPECT_FALSE(member_->should_run_etcd());
+
+  start_member(voter_);
+  member_->set_waived_stores({3});
+  advance_time(1s);
+  EXPECT_FALSE(member_->should_run_etcd());
+  receive_status(make_answer(kPeer));
+  EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_EQ(member_->get_saved_state().member.waived_keys, std::set<MemberKey>{33});
+}
+
+TEST_F(LocalMemberTest, LearnerIsPromotedOnlyOnceAMajorityHasSavedIt) {
+  voter_.member.member_list.members.push_back({4, 4, 44, /*is_learner=*/true});
+  start_member(voter_);
+  peer_.member_list = voter_.member.member_list;
+  receive_status(peer_);
+  EXPECT_FALSE(member_->may_promote_learner(44));
+  peer_.is_member_list_saved = true;
+  receive_status(peer_);
+  EXPECT_TRUE(member_->may_promote_learner(44));
 }
 
 TEST_F(LocalMemberTest, CrashedMemberServesOnlyAfterItsRecordsAreVerified) {
   for (const bool is_intact : {true, false}) {
     const EtcdHealth serving{.is_ready = true, .is_serving = true};
-    start_member(voter_);
+    start_answered_member();
     advance_time(1s);
     member_->handle_etcd_health(serving, 1, {}, now_);
     EXPECT_FALSE(member_->make_status().health.is_serving);
@@ -166,7 +236,7 @@ TEST_F(LocalMemberTest, FollowerOfARecoveryJoinsNoOtherCluster) {
 }
 
 TEST_F(LocalMemberTest, PeerOfAnotherClusterIsIgnored) {
-  start_member(voter_);
+  start_answered_member();
   make_peer_leader();
   peer_.identity.cluster_id = 78;
   peer_.member_list.members.clear();
@@ -177,7 +247,7 @@ TEST_F(LocalMemberTest, PeerOfAnotherClusterIsIgnored) {
 }
 
 TEST_F(LocalMemberTest, RunsAreDurableOnBothSidesBeforeReplication) {
-  start_member(voter_);
+  start_answered_member();
   member_->update_state(now_ += 1s);
   EXPECT_FALSE(member_->should_run_etcd());
   EXPECT_EQ(member_->make_status().runs.back(), kLastRun);
@@ -189,20 +259,22 @@ TEST_F(LocalMemberTest, RunsAreDurableOnBothSidesBeforeReplication) {
   EXPECT_TRUE(member_->may_replicate_with(kPeer));
 }
 
-TEST_F(LocalMemberTest, OnlyARecordedCleanStopResumesBesideAQuorum) {
+TEST_F(LocalMemberTest, CleanStopResumesBesideAQuorumOnlyAfterACommitAndUnlessItWasWaived) {
   make_peer_leader();
   voter_.member.stop_digest = 1;
-  start_member(voter_);
-  receive_status(peer_);
-  EXPECT_EQ(get_phase(), MemberPhase::kRunning);
-
-  --peer_.records[kSelf].last_run.progress;
-  start_member(voter_);
-  receive_status(peer_);
-  EXPECT_EQ(get_phase(), MemberPhase::kRetired);
+  for (const bool was_waived : {false, true}) {
+    start_member(voter_);
+    receive_status(peer_);
+    EXPECT_EQ(get_phase(), MemberPhase::kWaiting);
+    peer_.restart.commit_answers[kSelf] = member_->make_status().session_id;
+    if (was_waived) peer_.waived_keys = {kOwnKey};
+    receive_status(peer_);
+    EXPECT_EQ(get_phase(), was_waived ? MemberPhase::kRetired : MemberPhase::kRunning);
+  }
 }
 
 TEST_F(LocalMemberTest, CrashedMemberThatStartedAloneRetiresWhenItMeetsAQuorum) {
+  voter_.member.member_list.members.resize(1);
   start_member(voter_);
   advance_time(1s);
   make_peer_leader();
@@ -211,7 +283,7 @@ TEST_F(LocalMemberTest, CrashedMemberThatStartedAloneRetiresWhenItMeetsAQuorum) 
 }
 
 TEST_F(LocalMemberTest, RetiredMemberKeepsItsFilesAndResumesIfTheQuorumIsLost) {
-  start_member(voter_);
+  start_answered_member();
   make_peer_leader();
   receive_status(peer_);
   EXPECT_EQ(get_phase(), MemberPhase::kRetired);
@@ -249,7 +321,7 @@ TEST_F(LocalMemberTest, OldDiskStaysRetiredAcrossRestartsAndRejoinsUnderANewKey)
 
 TEST_F(LocalMemberTest, PeerWithAnOldDiskIsNeitherFollowedNorReplicatedWith) {
   voter_.member.records[kPeer].last_run = {2, 200};
-  start_member(voter_);
+  start_answered_member();
   advance_time(1s);
   make_peer_leader();
   peer_.member_list = {99, {{2, kPeer, 22}}};

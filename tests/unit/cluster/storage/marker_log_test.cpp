@@ -36,28 +36,6 @@ TEST(MarkerLog, WritesAndReadsTheGoldenSegment) {
   EXPECT_THAT(markers, testing::ElementsAre("dataset/a record 300 7", "dataset/b removed 301 7"));
 }
 
-TEST(MarkerLog, ASyncEndsOnceItsMarkerIsOnDiskOrAWriteFails) {
-  SimulatedNetwork network(1);
-  SimulatedNode& node = *network.add_servers(1).front();
-  SimulatedStorage storage(network);
-  SimulatedDisk disk(storage, node);
-  SimulatedDrive& drive = storage.get_drive(node);
-  MarkerLog log(disk, 7);
-  std::vector<std::pair<bool, size_t>> results;  // With the number of segments.
-  const auto sync_marker = [&] {
-    log.append_marker({"dataset/a", "record", 300});
-    log.sync_markers([&](bool is_synced) { results.emplace_back(is_synced, drive.files.size()); });
-  };
-  for (int count = 0; count < 3; ++count) sync_marker();
-  network.run_for(1s);
-  drive.is_failing = true;
-  sync_marker();
-  network.run_for(1s);
-  using testing::Pair;
-  EXPECT_THAT(results,
-              testing::ElementsAre(Pair(true, 1), Pair(true, 2), Pair(true, 2), Pair(false, 2)));
-}
-
 TEST(MarkerLog, ASegmentWrittenAfterAFailedListingFollowsTheExistingOnes) {
   SimulatedNetwork network(1);
   SimulatedNode& node = *network.add_servers(1).front();
