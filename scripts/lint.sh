@@ -33,6 +33,8 @@ select_files '\.(cpp|h)$' | xargs -r clang-format --dry-run --Werror || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 || status=1
 select_files '\.py$' | sed '/^tests\//d' | xargs -r dirname | sort -u |
   xargs -r -I{} sh -c '/usr/bin/python3 -m mypy --no-error-summary "$1"/*.py' _ {} || status=1
-select_translation_units | xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy -p build-lint --quiet 2>&1 |
+# Older versions also match every declaration in the system headers, and take over twice as long.
+select_translation_units |
+  xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 -p build-lint --quiet 2>&1 |
   sed '/warnings\? generated\.$/d' || status=1
 exit $status

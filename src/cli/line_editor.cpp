@@ -134,7 +134,7 @@ std::optional<std::string> LineEditor::read_input() {
     std::cout << '\n' << std::flush;
     return is_interrupted ? std::optional<std::string>("") : std::nullopt;
   }
-  const std::string input = text;
+  std::string input = text;
   const std::string entry = input.substr(0, input.find_last_not_of(" \n") + 1);
   if (HistEvent event; !entry.empty()) {
     ::history(history_, &event, H_ENTER, entry.c_str());

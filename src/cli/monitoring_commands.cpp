@@ -103,8 +103,9 @@ Result wait_for_result(const Start& start) {
 /// The quotes of a job that is named by a string are optional, unless a job has the bare name.
 std::string resolve_job_name(const std::string& name) {
   const auto find_job = [](const std::string& written_name) {
-    return wait_for_result<JobEntry>(
-        [&](auto on_done) { get_job_protocol().get_store().look_up_job(written_name, on_done); });
+    return wait_for_result<JobEntry>([&](const auto& on_done) {
+      get_job_protocol().get_store().look_up_job(written_name, on_done);
+    });
   };
   const JobEntry entry = find_job(name);
   const std::string quoted_name = '"' + name + '"';
@@ -124,11 +125,13 @@ std::optional<Failure> cancel_jobs(const KillOptions& options) {
     if (options.job.empty() ? job.record->user == options.user : job.record->name == options.job)
       names.push_back(job.record->name);
   };
-  auto failure = wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { get_job_protocol().get_store().visit_running_jobs(add_name, on_done); });
+  auto failure = wait_for_result<std::optional<Failure>>([&](const auto& on_done) {
+    get_job_protocol().get_store().visit_running_jobs(add_name, on_done);
+  });
   for (size_t index = 0; index < names.size() && !failure; ++index) {
-    failure = wait_for_result<std::optional<Failure>>(
-        [&](auto on_done) { get_job_protocol().get_client().cancel_job(names[index], on_done); });
+    failure = wait_for_result<std::optional<Failure>>([&](const auto& on_done) {
+      get_job_protocol().get_client().cancel_job(names[index], on_done);
+    });
     if (failure && failure->kind == FailureKind::kInvalidName) failure.reset();  // It was dropped.
   }
   return failure;

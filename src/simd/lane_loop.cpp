@@ -243,7 +243,7 @@ class LaneLoop {
   /// The result may be the scratch register.
   Mask exclude_padding(const Mask& mask) {
     if (!is_tail_) return mask;
-    const x86::Vec lanes = vectors_.get_scratch();
+    x86::Vec lanes = vectors_.get_scratch();
     vectors_.load_lanes(lanes, x86::ptr(kPatternRegister, offsetof(LanePattern, mask)));
     if (mask) code_.vandpd(lanes, lanes, *mask);
     return lanes;

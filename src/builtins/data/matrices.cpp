@@ -159,6 +159,7 @@ VectorRef copy_columns(Heap& heap, VectorRef matrix, Value column_range) {
   const std::vector<const double*> rows = select_block<const double>(matrix, {0, height}, columns);
   std::vector<Value> results;
   std::vector<double*> targets;
+  results.reserve(columns.get_size());
   for (size_t column = 0; column < columns.get_size(); ++column)
     results.push_back(build_array<F64VectorRef>(
         heap, height, [&](double* elements) { targets.push_back(elements); }));

@@ -74,7 +74,7 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
     if (wake_time != Instant::max()) worker.wake_at(wake_time);
     return;
   }
-  const Loss loss = *position;
+  Loss loss = std::move(*position);
   losses.erase(std::next(position).base());
   guard.unlock();
   get_runtime().transport->clear_loss_mark(process.get_pid(), loss.target);

@@ -366,6 +366,7 @@ class GraphHasher {
 
   std::vector<uint64_t> hash_labels() const {
     std::vector<uint64_t> hashes;
+    hashes.reserve(vertices_.size());
     for (const Vertex& vertex : vertices_)
       hashes.push_back(XXH3_64bits(vertex.label.data(), vertex.label.size()));
     return hashes;

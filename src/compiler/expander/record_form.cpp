@@ -74,6 +74,7 @@ class RecordDefinition {
     const Syntax& name = require_identifier(*form_.items[1]);
     if (const std::string* library_name = context_.get_library_name()) {
       std::vector<std::string> field_names;
+      field_names.reserve(fields_.size());
       for (const Syntax* field : fields_) field_names.emplace_back(field->text);
       constant_type_ = Pinned(RecordType::intern(*library_name, name.text, field_names));
       if (const std::string qualifier = make_qualifier(name); !qualifier.empty()) {

@@ -145,6 +145,7 @@ std::vector<Expression*> TopLevelContext::expand_deferred_forms() {
     scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
   }
   std::vector<Expression*> forms;
+  forms.reserve(initial_steps_.size() + steps_.size());
   for (const DeferredExpression& run_step : initial_steps_) forms.push_back(run_step());
   for (const DeferredExpression& run_step : steps_) {
     if (Expression* form = run_step()) forms.push_back(form);

@@ -11,7 +11,7 @@ namespace alate {
 namespace {
 
 /// `on_reply` is called with the node's lock.
-void send_call(Heap& heap, BoundObject& proxy, Value thunk, auto on_reply) {
+void send_call(Heap& heap, BoundObject& proxy, Value thunk, const auto& on_reply) {
   Payload start = encode_value(heap, thunk, kSpawnOptions);
   OwnerId owner = get_current_owner().get_id();
   owner.leave_task();

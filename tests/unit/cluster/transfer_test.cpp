@@ -180,6 +180,7 @@ TEST_F(TransferTest, BroadcastCostsEachNodeAtMostThreeCopies) {
   const Bytes body = generate_body(8 * BlobManifest::kChunkSize);
   const BlobPtr blob = nodes_[0].store.create_blob("large", body);
   std::vector<uint64_t> initial_counts;
+  initial_counts.reserve(nodes_.size());
   for (TransferNode& node : nodes_) initial_counts.push_back(node.get_counters().sent_byte_count);
   for (TransferNode& node : nodes_) nodes_[0].send_blob(node, "frame", blob);
   for (TransferNode& node : nodes_) ASSERT_TRUE(run_until_received(node, 1));

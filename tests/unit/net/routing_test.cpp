@@ -118,6 +118,7 @@ TEST_F(NetworkTest, BatchingKeepsEveryFrameInOrder) {
   options.router.advertised_addresses.resize(options.slot_count, "unused:1");
   const TestRouter router(options);
   std::vector<TestNode*> nodes;
+  nodes.reserve(options.slot_count);
   for (size_t slot = 0; slot < options.slot_count; ++slot)
     nodes.push_back(&attach_node(options, slot));
   TestNode& remote = add_server();

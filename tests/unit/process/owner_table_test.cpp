@@ -19,6 +19,7 @@ std::set<OwnerPtr> find_owners(OwnerTable& table, GlobalId task, uint32_t attemp
 TEST(OwnerTableTest, ListsEveryOwnerOfOneAttempt) {
   OwnerTable table(kMaxMemoryBytes);
   std::vector<OwnerPtr> owners;
+  owners.reserve(10'000);
   for (uint64_t serial = 0; serial < 10'000; ++serial)
     owners.push_back(table.intern_owner({.task = {kClient, serial}, .attempt = 1}));
   const OwnerPtr other_scope = table.intern_owner({.scope = 3, .task = kTask, .attempt = 1});

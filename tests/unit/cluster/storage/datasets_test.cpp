@@ -252,7 +252,7 @@ TEST(Datasets, AreFoundByAServerThatLearnsOfADropFromBeforeTheLatestPut) {
   ASSERT_EQ(reader.locator.find_record("a"), nullptr);
 
   // A lagging watch reports the first put before the read, and the drop during it.
-  const auto result = cluster.wait_for_result<DatasetStore::FetchResult>([&](auto on_done) {
+  const auto result = cluster.wait_for_result<DatasetStore::FetchResult>([&](const auto& on_done) {
     reader.locator.add_record(dropped_record, true);
     reader.datasets.fetch_dataset("a", on_done);
     reader.locator.remove_record("a", dropped_record->file.revision + 1);
@@ -332,7 +332,7 @@ TEST(Datasets, AreReportedAsDroppedToAClientThatHasLocatedThem) {
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "a"));
   TaskNode& analyst = cluster.add_client();
   ASSERT_FALSE(cluster.wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { analyst.locator.refresh_location("a", on_done); }));
+      [&](const auto& on_done) { analyst.locator.refresh_location("a", on_done); }));
   ASSERT_NE(analyst.locator.find_location("a"), nullptr);
   EXPECT_EQ(analyst.locator.find_location("a")->holders.size(), 2);
   ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
@@ -346,7 +346,7 @@ TEST(Datasets, AreListedByPrefixWithTheRevisionOfTheirFirstPut) {
   for (const char* name : {"p2", "p3"}) ASSERT_FALSE(cluster.drop_dataset(name, "owner"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "p2", "p2"));
   const auto listed = std::get<0>(cluster.wait_for_result<DatasetStore::ListResult>(
-      [&](auto on_done) { cluster.client->datasets.list_datasets("p", on_done); }));
+      [&](const auto& on_done) { cluster.client->datasets.list_datasets("p", on_done); }));
   ASSERT_EQ(listed->size(), 2);
   EXPECT_EQ(listed->front().name, "p1");
   EXPECT_EQ(listed->back().name, "p2");

@@ -290,7 +290,7 @@ TEST(Durability, ReadSucceedsIfTheReplicasMoveAfterItsLookup) {
   ASSERT_TRUE(cluster.wait_for_replicas(3));
   for (TaskNode* server : cluster.servers)
     cluster.network.stall_link(cluster.client->get_id(), server->get_id(), 1s);
-  const auto result = cluster.wait_for_result<FileStore::ReadResult>([&](auto on_done) {
+  const auto result = cluster.wait_for_result<FileStore::ReadResult>([&](const auto& on_done) {
     cluster.client->storage.get_files().read_file("dataset/a", on_done);
     cluster.network.run_for(500ms);
     FileRecord record = list_file_records(cluster.storage).at("dataset/a");
@@ -316,8 +316,8 @@ class UploadTest : public testing::Test {
   }
 
   DurableCluster cluster_{3};
-  UploadPtr upload_ =
-      std::get<UploadPtr>(cluster_.wait_for_result<FileStore::WriteResult>([this](auto on_done) {
+  UploadPtr upload_ = std::get<UploadPtr>(
+      cluster_.wait_for_result<FileStore::WriteResult>([this](const auto& on_done) {
         cluster_.client->storage.get_files().write_file("owner", share_bytes(cluster_.value),
                                                         on_done);
       }));
@@ -494,7 +494,7 @@ TEST(ClusterQuota, RefusesOnlyTheUserWhoseDroppedNamesFillTheShare) {
   cluster.servers[0]->storage_host.catalog_share = 2000;
   cluster.network.run_for(2s);
   EXPECT_THAT(cluster.put_value().value().message, HasSubstr("share of the catalog"));
-  EXPECT_FALSE(cluster.wait_for_result<std::optional<Failure>>([&](auto on_done) {
+  EXPECT_FALSE(cluster.wait_for_result<std::optional<Failure>>([&](const auto& on_done) {
     cluster.client->datasets.put_dataset("a", {}, {"value"}, "other", {}, on_done);
   }));
 }

@@ -18,7 +18,7 @@ class Jobs : public testing::Test {
   Completion submit_job(TaskScript script, bool is_idempotent = false) {
     script.job_number = 1;
     thunk_ = script.encode().bytes + Bytes(2 * kMaxInlineFileSize, 'x');
-    auto failure = cluster_.wait_for_result<Completion>([&](auto on_done) {
+    auto failure = cluster_.wait_for_result<Completion>([&](const auto& on_done) {
       get_client().submit_job({.name = kName, .is_idempotent = is_idempotent}, {thunk_}, on_done);
     });
     network_.run_for(100ms);
@@ -26,14 +26,15 @@ class Jobs : public testing::Test {
   }
   JobClient::QueryResult query_job(Duration max_wait = {}) {
     return cluster_.wait_for_result<JobClient::QueryResult>(
-        [&](auto on_done) { get_client().wait_for_result(kName, max_wait, on_done); });
+        [&](const auto& on_done) { get_client().wait_for_result(kName, max_wait, on_done); });
   }
   JobRecord get_job() { return std::get<JobReport>(query_job()).record; }
   bool has_result() { return std::get<JobReport>(query_job()).result.bytes == thunk_; }
   Bytes read_log() {
-    return *std::get<JobReport>(cluster_.wait_for_result<JobClient::QueryResult>([&](auto on_done) {
-              get_client().read_log(kName, on_done);
-            })).log;
+    return *std::get<JobReport>(
+                cluster_.wait_for_result<JobClient::QueryResult>(
+                    [&](const auto& on_done) { get_client().read_log(kName, on_done); }))
+                .log;
   }
   void write_log(Bytes text) {
     get_runner().jobs.get_runner().find_executing_run(kName)->get_log().set_source(
@@ -41,11 +42,11 @@ class Jobs : public testing::Test {
   }
   Completion cancel_job() {
     return cluster_.wait_for_result<Completion>(
-        [&](auto on_done) { get_client().cancel_job(kName, on_done); });
+        [&](const auto& on_done) { get_client().cancel_job(kName, on_done); });
   }
   Completion drop_job(const std::string& user = "") {
     return cluster_.wait_for_result<Completion>(
-        [&](auto on_done) { get_client().drop_job(kName, user, on_done); });
+        [&](const auto& on_done) { get_client().drop_job(kName, user, on_done); });
   }
   TaskNode& get_runner() { return cluster_.get_node(get_job().run.node); }
   int count_effects() { return cluster_.effect_counts[thunk_]; }
@@ -172,7 +173,7 @@ TEST_F(Jobs, AreNotFencedByACancellationAfterTheyHaveReturned) {
 }
 
 TEST_F(Jobs, DiscloseNoOutcomeBeforeItIsCommitted) {
-  const auto failure = cluster_.wait_for_result<Completion>([&](auto on_done) {
+  const auto failure = cluster_.wait_for_result<Completion>([&](const auto& on_done) {
     get_client().submit_job({.name = kName}, TaskScript{500ms}.encode(), on_done);
   });
   ASSERT_FALSE(failure);
@@ -214,7 +215,8 @@ TEST_F(Jobs, FailWithinFiveSecondsWithoutAQuorum) {
 TEST_F(Jobs, AllEndAlthoughTransactionsHaveUnknownOutcomes) {
   quorum_.failure_probability = 0.3;
   for (int index = 0; index < 50; ++index)
-    get_client().submit_job({.name = std::to_string(index)}, TaskScript().encode(), [](auto) {});
+    get_client().submit_job({.name = std::to_string(index)}, TaskScript().encode(),
+                            [](const auto&) {});
   network_.run_for(2min);
   EXPECT_EQ(quorum_.get_state().list_entries({"job/"}).entries.size(), 0);
   EXPECT_GT(quorum_.get_state().list_entries({"file/job/outcome/"}).entries.size(), 25);
@@ -229,7 +231,7 @@ TEST_F(Jobs, RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode) {
        .run_number = 1,
        .run = {crashed, 1},
        .inline_value = FakeJobHost::encode_bytes(TaskScript().encode().bytes)},
-      {}, {}, [](auto) {});
+      {}, {}, [](const auto&) {});
   network_.run_for(10s);
   EXPECT_EQ(get_job().state, JobState::kReturned);
 }

@@ -45,7 +45,7 @@ bool TaskCluster::wait_for_group(const TaskGroupPtr& group, Duration timeout) {
 std::optional<Failure> TaskCluster::put_dataset(TaskNode& caller, const std::string& name,
                                                 const Bytes& value,
                                                 const std::vector<NodeId>& holders) {
-  return wait_for_result<std::optional<Failure>>([&](auto on_done) {
+  return wait_for_result<std::optional<Failure>>([&](const auto& on_done) {
     caller.datasets.put_dataset(name, compute_content_hash(value), {value}, "owner", holders,
                                 on_done);
   });
@@ -53,12 +53,12 @@ std::optional<Failure> TaskCluster::put_dataset(TaskNode& caller, const std::str
 
 std::optional<Failure> TaskCluster::drop_dataset(const std::string& name, const std::string& user) {
   return wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { client->datasets.drop_dataset(name, user, on_done); });
+      [&](const auto& on_done) { client->datasets.drop_dataset(name, user, on_done); });
 }
 
 std::string TaskCluster::fetch_dataset(TaskNode& caller, const std::string& name) {
   const auto result = wait_for_result<DatasetStore::FetchResult>(
-      [&](auto on_done) { caller.datasets.fetch_dataset(name, on_done); });
+      [&](const auto& on_done) { caller.datasets.fetch_dataset(name, on_done); });
   const auto* failure = std::get_if<Failure>(&result);
   return failure != nullptr ? failure->message : std::get<Payload>(result).bytes;
 }

@@ -78,7 +78,7 @@ TEST(Tasks, AreNotStartedByAFormerHolderOfTheirDataset) {
   ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {former_holder.get_id()}));
   ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
   ASSERT_FALSE(cluster.wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { holder.datasets.drop_dataset("a", "owner", on_done); }));
+      [&](const auto& on_done) { holder.datasets.drop_dataset("a", "owner", on_done); }));
   ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {holder.get_id()}));
   const TaskGroupPtr group = cluster.submit_tasks({.returns_dataset = 1}, 8, "a");
   ASSERT_TRUE(cluster.wait_for_group(group));
