@@ -18,6 +18,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 if(ALATE_SANITIZE)
   add_compile_options(-O1 -fsanitize=${ALATE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # Boost.Asio uses fences, which ThreadSanitizer does not model.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${ALATE_SANITIZE})
 else()
   add_link_options(-static-libstdc++ -static-libgcc)

@@ -2,7 +2,15 @@
 # has its own CMakeLists.txt. Each test case is a CTest test, so that the cases run in parallel.
 find_package(GTest REQUIRED)
 include(GoogleTest)
-foreach(layer ${ALATE_LAYERS})
+set(tested_layers ${ALATE_LAYERS})
+file(GLOB_RECURSE build_files CONFIGURE_DEPENDS tests/CMakeLists.txt bench/CMakeLists.txt)
+# The protocols and their simulator run on one thread, so ThreadSanitizer can find no race there.
+if(ALATE_SANITIZE STREQUAL thread)
+  list(REMOVE_ITEM tested_layers cluster)
+  list(REMOVE_ITEM build_files ${PROJECT_SOURCE_DIR}/tests/simulator/CMakeLists.txt)
+endif()
+
+foreach(layer ${tested_layers})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/unit/${layer}/*.cpp)
   if(sources)
     add_executable(${layer}_test)
@@ -21,7 +29,6 @@ foreach(layer ${ALATE_LAYERS})
   endif()
 endforeach()
 
-file(GLOB_RECURSE build_files CONFIGURE_DEPENDS tests/CMakeLists.txt bench/CMakeLists.txt)
 foreach(build_file ${build_files})
   cmake_path(GET build_file PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -48,29 +48,33 @@ class StageResult:
     failed_tests: list[str] = field(default_factory=list)
 
 
-def create_sanitizer_stage(sanitizer: str, name: str, target: str) -> Stage:
-    return Stage(f"{sanitizer}-{name}", f"make test-{sanitizer} SANITIZED_TARGET={target}")
+def create_sanitizer_stage(sanitizer: str, name: str, options: str = "") -> Stage:
+    target = "build-tests" if name == "build" else f"test-{name}"
+    command = f"make test-{sanitizer} SANITIZED_TARGET={target} {options}"
+    return Stage(f"{sanitizer}-{name}", command)
 
 
-def create_sanitizer_queue(sanitizer: str) -> Queue:
-    return Queue([create_sanitizer_stage(sanitizer, name, f"test-{name}")
-                  for name in ("unit", "cases", "integration")])
-
-
-# `make -o all` does not run Ninja, which another queue may be running in the same directory.
+# The queues of a phase take about equally long on 32 cores. `make -o all` does not run Ninja, which
+# another queue may be running in the same directory.
 PHASES = [
     [Queue([Stage("wire-version", "scripts/check_wire_version.sh"),
             Stage("known-issues", "/usr/bin/python3 scripts/generate_known_issues.py --check"),
             Stage("build", "make build-tests"),
             Stage("shared-libraries", "scripts/check_shared_libraries.sh"),
             Stage("demo", "make demo"),
-            create_sanitizer_stage("thread", "build", "build-tests")])],
-    [Queue([Stage("test", "make --keep-going test")]),
+            create_sanitizer_stage("thread", "build")])],
+    [Queue([Stage("test", "make --keep-going test"),
+            create_sanitizer_stage("thread", "unit")]),
      Queue([Stage("cases", "make -o all test-cases CASE_FLAGS=--skip-exclusive")]),
-     Queue([create_sanitizer_stage("address", "build", "build-tests")], core_fraction=1 / 2)],
-    [create_sanitizer_queue("thread"),
-     create_sanitizer_queue("address"),
-     Queue([Stage("lint", "make lint"), Stage("fuzz", "scripts/fuzz.sh")], core_fraction=1 / 4)],
+     Queue([create_sanitizer_stage("address", "build"), Stage("fuzz", "scripts/fuzz.sh")],
+           core_fraction=1 / 2)],
+    [Queue([create_sanitizer_stage("thread", "integration",
+                                   f"INTEGRATION_JOBS={max(1, len(CORES) * 3 // 8)}"),
+            create_sanitizer_stage("thread", "cases")]),
+     Queue([create_sanitizer_stage("address", "integration"),
+            create_sanitizer_stage("address", "cases")]),
+     Queue([create_sanitizer_stage("address", "unit"), Stage("lint", "make lint")],
+           core_fraction=1 / 4)],
     [Queue([Stage("exclusive-cases", "make test-cases CASE_FLAGS=--only-exclusive")])],
 ]
 
