@@ -334,3 +334,27 @@ def test_interrupt_at_the_end_of_a_form_spares_the_next_form(alate):
 
     wait_until(interrupt_and_check, timeout=120, interval=0.02)
     assert "killed" not in repl.get_errors()
+
+
+def test_unchanged_macro_follows_its_helper_wherever_that_is_defined(alate):
+    def define_library(name, declarations):
+        return f"(define-library ({name}) (import (scheme base)) {declarations}) (import ({name}))"
+
+    def define_util(fee):
+        return define_library("util", f"(export get-fee) (begin (define (get-fee) {fee}))")
+
+    def define_fees(helper):
+        return define_library("fees", f"""(export net) {helper}
+            (begin (define-syntax net (syntax-rules () ((_ amount) (- amount (get-fee))))))""")
+
+    steps = [(define_util(1) + define_fees("(import (util))")
+              + "(define (get-prices) (list (net 100) (get-fee)))"
+              + "(define model (box (lambda () (get-prices))))", "(99 1)"),
+             (define_util(2), "(98 2)"),
+             (define_fees("(begin (define (get-fee) 3))"), "(97 2)"),
+             (define_util(4), "(97 4)"),
+             (define_fees("(import (util))"), "(96 4)"),
+             (define_util(5), "(95 5)")]
+    repl = alate.start_repl()
+    for source, expected in steps:
+        assert repl.evaluate(f"{source} (await (async (lambda () ((unbox model)))))") == expected

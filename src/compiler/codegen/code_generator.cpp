@@ -219,7 +219,8 @@ class LambdaGenerator {
   }
 
   void generate_global(Opcode opcode, const Expression& reference, Context context) {
-    deliver_result(context, opcode, 0, find_or_append(result_.globals, reference.global));
+    GlobalVariable* global = reference.forwarder ? reference.forwarder : reference.global;
+    deliver_result(context, opcode, 0, find_or_append(result_.globals, global));
   }
 
   void generate_if(const Expression& branch, Context context) {

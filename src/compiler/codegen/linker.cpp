@@ -307,7 +307,7 @@ class Namespace::Linker {
     const bool has_source_content =
         source != nullptr && get_binding(*source).get_content() == binding.get_content();
     if (source != nullptr) add_assignment(*source, may_run_later);
-    if (!is_constant(binding) || binding.is_sent()) return;
+    if (!is_constant(binding) || binding.is_sent() || has_sent_alias(variable)) return;
     if (!has_source_content) {
       redefine_aliases(variable);
       bindings_.set_content(heap_, binding,
@@ -315,6 +315,16 @@ class Namespace::Linker {
     } else if (get_binding(*source).is_cell()) {
       bindings_.set_content(heap_, binding, get_binding(*source).get_content());
     }
+  }
+
+  /// Whether the constant `source` has been sent as the content of an alias, such as a forwarder.
+  bool has_sent_alias(GlobalVariable& source) {
+    return std::ranges::any_of(names_.libraries_.aliases, [&](const auto& entry) {
+      GlobalVariable& alias = *entry.first;
+      return find_alias_source(alias) == &source && alias.binding_index &&
+             get_binding(alias).is_sent() &&
+             get_binding(alias).get_content() == get_binding(source).get_content();
+    });
   }
 
   bool is_externally_assigned(const GlobalVariable& variable) const {

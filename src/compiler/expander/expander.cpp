@@ -100,7 +100,9 @@ Expression* Expander::expand_reference(const Syntax& identifier) const {
     reference = builder.make_expression(ExpressionKind::kGlobalReference);
     reference->global = std::get<GlobalVariable*>(denotation);
   }
-  reference->name_scope = resolve_identifier(identifier, *scope_).scope;
+  const Resolution resolution = resolve_identifier(identifier, *scope_);
+  reference->name_scope = resolution.scope;
+  reference->forwarder = resolution.scope->find_forwarder(*resolution.identifier);
   return reference;
 }
 

@@ -75,6 +75,17 @@ GlobalVariable& TopLevelScope::get_variable(const Syntax& identifier) {
   return variable;
 }
 
+GlobalVariable* TopLevelScope::find_forwarder(const Syntax& identifier) {
+  return identifier.alias == nullptr && forwarded_names_.contains(identifier.text)
+             ? &get_variable(identifier)
+             : nullptr;
+}
+
+GlobalVariable& TopLevelScope::add_forwarder(const std::string& name) {
+  forwarded_names_.insert(name);
+  return get_variable(make_identifier(name));
+}
+
 std::vector<std::string> TopLevelScope::list_bound_names() const {
   std::vector<std::string> names;
   for (const auto& [key, entry] : entries_) {

@@ -141,6 +141,9 @@ class Scope {
   virtual Denotation resolve_unbound_identifier(const Syntax& identifier) {
     throw_syntax_error(identifier, "unbound variable");
   }
+  /// Returns the variable through which the expansions of this scope's macros read the imported
+  /// `identifier`, or nullptr. A new version of the library can redefine it.
+  virtual GlobalVariable* find_forwarder(const Syntax& /*identifier*/) { return nullptr; }
   /// Returns the libraries that a top-level scope may import, or nullptr.
   virtual LibraryRegistry* get_libraries() const { return nullptr; }
   Scope* get_parent() const { return parent_; }
@@ -211,6 +214,10 @@ class TopLevelScope final : public Scope {
   /// Returns this scope's own variable for `identifier`, creating it if necessary. Does not bind.
   GlobalVariable& get_variable(const Syntax& identifier);
 
+  GlobalVariable* find_forwarder(const Syntax& identifier) override;
+  /// Makes the own variable of the imported `name` its forwarder, and returns it.
+  GlobalVariable& add_forwarder(const std::string& name);
+
   LibraryRegistry* get_libraries() const override { return &libraries_; }
   const std::string& get_library_name() const { return library_name_; }
   void hide_builtins() { has_all_builtins_ = false; }
@@ -225,6 +232,7 @@ class TopLevelScope final : public Scope {
   bool has_all_builtins_;
   std::map<Key, TopLevelEntry> entries_;
   std::map<Key, GlobalVariable> variables_;
+  std::set<std::string, std::less<>> forwarded_names_;
 };
 
 }  // namespace alate

@@ -82,6 +82,9 @@ struct Expression {
   /// For `global` and `builtin`: the scope in which the source's identifier has that meaning, if
   /// any.
   const Scope* name_scope = nullptr;
+  /// For a kGlobalReference: the variable that the code reads in place of `global`, if any. The
+  /// analyses use `global`; see Scope::find_forwarder.
+  GlobalVariable* forwarder = nullptr;
   const Syntax* datum = nullptr;
   std::string_view name;
   /// For a part of an inlined procedure of lib/, the name of the outermost one.

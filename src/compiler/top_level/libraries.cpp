@@ -250,9 +250,20 @@ void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& bu
   }
 }
 
-/// Sets the `macro_variables` and `macro_rules` of `version`.
-void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMap& exports) {
+/// Sets the `macro_variables` and `macro_rules` of `version`. Returns the imported variable of each
+/// forwarder that this has added to `scope`.
+std::map<std::string, Denotation> record_macros(LibraryVersion& version, TopLevelScope& scope,
+                                                const ExportMap& exports) {
   std::map<std::string, MacroVariable>& variables = version.macro_variables;
+  std::multimap<Denotation, std::string> imported_names;
+  for (const std::string& name : scope.list_bound_names()) {
+    const Syntax identifier = make_identifier(name);
+    const Denotation denotation = scope.find_denotation(identifier);
+    if (get_denoted<GlobalVariable>(denotation) &&
+        denotation != Denotation(&scope.get_variable(identifier)))
+      imported_names.emplace(denotation, name);
+  }
+  std::map<std::string, Denotation> sources;
   std::set<Denotation> visited;
   for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
   for (std::vector<Denotation> pending(visited.begin(), visited.end()); !pending.empty();) {
@@ -263,12 +274,20 @@ void record_macros(LibraryVersion& version, TopLevelScope& scope, const ExportMa
     version.macro_rules.insert(rules);
     for (const Denotation& denotation : macro->list_template_denotations()) {
       if (visited.insert(denotation).second) pending.push_back(denotation);
+      for (auto [entry, end] = imported_names.equal_range(denotation); entry != end; ++entry) {
+        const std::string& name = entry->second;
+        variables[name].variable = &scope.add_forwarder(name);
+        variables[name].rules.insert(rules);
+        variables[name].is_forwarder = true;
+        sources[name] = denotation;
+      }
       auto* variable = get_denoted<GlobalVariable>(denotation);
       if (!variable || variable != &scope.get_variable(make_identifier(variable->name))) continue;
       variables[variable->name].variable = variable;
       variables[variable->name].rules.insert(rules);
     }
   }
+  return sources;
 }
 
 }  // namespace
@@ -367,11 +386,21 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
         new_sources[found->second] = entry.denotation;
     }
   }
-  record_macros(version, scope, exports);
+  for (const auto& [name, source] : record_macros(version, scope, exports)) {
+    GlobalVariable& forwarder = *version.macro_variables.at(name).variable;
+    registry.set_alias(forwarder, source);
+    context.add_expanded_forms({make_alias_definition(builder, forwarder, source)});
+  }
   for (const LibraryVersion& earlier : registry.versions[key]) {
     if (!earlier.has_same_origin(version.path)) continue;
     for (const auto& [name, previous] : earlier.macro_variables) {
       if (!previous.has_unchanged_macro(version.macro_rules)) continue;
+      // An assignment does not use the forwarder, which must therefore keep the assigned variable.
+      if (const auto alias = registry.aliases.find(previous.variable);
+          previous.is_forwarder && alias != registry.aliases.end() &&
+          registry.externally_assigned_variables.contains(
+              get_denoted<GlobalVariable>(alias->second.source)))
+        continue;
       const Denotation source = scope.find_denotation(make_identifier(name));
       // A variable whose export name remains follows that export.
       if (is_bound(source) && !is_keyword_denotation(source))

@@ -20,6 +20,7 @@ using VersionIndexes = std::map<std::string, size_t>;
 struct MacroVariable {
   GlobalVariable* variable = nullptr;
   std::set<std::string> rules;  ///< The text of each macro that names it.
+  bool is_forwarder = false;    ///< See Scope::find_forwarder.
 
   /// Whether one of those macros is unchanged in the version that has `macro_rules`.
   bool has_unchanged_macro(const std::set<std::string>& macro_rules) const {
@@ -31,7 +32,7 @@ struct MacroVariable {
 struct LibraryVersion {
   std::string path;  ///< Canonical; empty if the form is not in a file.
   std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
-  /// Its own variables that the expansions of its exported macros may refer to, by name.
+  /// Its variables that the expansions of its exported macros may refer to, by name.
   std::map<std::string, MacroVariable> macro_variables;
   std::set<std::string> macro_rules;  ///< The text of each macro that its exports reach.
   ExportMap exports;
