@@ -55,7 +55,7 @@ enum class DynamicRegister : uint8_t {
   kParameters,  ///< A list of (ref of the parameter . value), searched when a parameter is called.
   kWinders,
   kProcessLocals,  ///< An association list of per-process state; see CallContext.
-  kReadClock,      ///< The number of reads of shared cells, if any; see node/cell_access_log.h.
+  kReadClock,      ///< The number of reads of shared cells, if any; see CellAccessLog.
 };
 inline constexpr int kDynamicRegisterCount = 5;
 

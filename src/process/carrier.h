@@ -2,7 +2,7 @@
 
 #include "heap/heap.h"
 
-// A *carrier* pairs a value with the encoded reads that it depends on (node/carried_reads.h), and
+// A *carrier* pairs a value with the encoded reads that it depends on (node/race_checks), and
 // with the sender's views (builtins/sharing/view_transfer.h).
 
 namespace alate {

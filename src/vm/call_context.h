@@ -100,7 +100,7 @@ class CallContext {
   /// process need not keep it.
   virtual void drop_argument(size_t index) = 0;
 
-  /// Invariant 3 of node/cell_access_log.h.
+  /// Invariant 3 of node/race_checks/cell_access_log.h.
   void record_cell_sharing();
 
   /// Turns the C++ exception that is being handled into a request, and returns kSignal.

@@ -89,7 +89,7 @@ def generate_program(rng, index, is_repl):
     body, store_definitions = generate_body(rng, is_contended)
     definitions = [*read_definitions, *store_definitions]
     update = f"(let ((old {read_source})) {body})"
-    report = f"""(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
+    report = """(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
                                         (update@) 'stored) READ)"""
     sharing = ["(await (async (lambda () (procedure? update@))))"] * rng.randrange(2)
     if rng.random() < 0.3:

@@ -89,21 +89,17 @@ ValueBuffer list_chains(RestArguments parts) {
   return chains;
 }
 
-void append_sources(std::span<const Value> sources, ValueBuffer& result) {
-  for (const Value source : sources) {
-    if (result.size() < kMaxForwardedCount && std::ranges::count(result, source) == 0)
-      result.push_back(source);
-  }
-}
-
 ValueBuffer list_sources(RestArguments parts) {
-  ValueBuffer reads;
-  std::ranges::copy_if(parts, std::back_inserter(reads),
-                       [](Value part) { return !part.is_false() && !VectorRef::matches(part); });
-  for (const Value part : parts) {
-    if (VectorRef::matches(part)) append_sources(VectorRef(part).get_slots(), reads);
+  ValueBuffer sources;
+  for (const Value& part : parts) {
+    for (const Value source :
+         VectorRef::matches(part) ? VectorRef(part).get_slots() : std::span(&part, 1)) {
+      if (!source.is_false() && sources.size() < kMaxForwardedCount &&
+          std::ranges::count(sources, source) == 0)
+        sources.push_back(source);
+    }
   }
-  return reads;
+  return sources;
 }
 
 /// Replaces the entry for `index`.
@@ -198,12 +194,7 @@ void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Va
 }
 
 Value merge_sources(Heap& heap, RestArguments sources) {
-  ValueBuffer merged;
-  for (const Value& source : sources) {
-    if (source.is_false()) continue;
-    append_sources(
-        VectorRef::matches(source) ? VectorRef(source).get_slots() : std::span(&source, 1), merged);
-  }
+  const ValueBuffer merged = list_sources(sources);
   return heap.make_object(ObjectType::kVector, std::span(merged.data(), merged.size()));
 }
 

@@ -6,6 +6,7 @@
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
+#include "node/race_checks/cell_access_log.h"
 #include "process/accounting/result_backlog.h"
 #include "process/symbols.h"
 
@@ -32,6 +33,8 @@ Value get_task_procedure(CallContext& call) {
   const OwnerId& owner = get_current_owner().get_id();
   get_process(call).flags.uses_client_files =
       !attempt.batch->is_pinned || owner.task == owner.get_job_task();
+  if (attempt.batch->is_idempotent || owner.task == owner.get_job_task())
+    CellAccessLog::inherit_reads(call, kTrue);
   return install_task_procedure(call, attempt.batch->procedure);
 }
 

@@ -40,6 +40,7 @@ enum class CodeOrigin : uint8_t {
 /// What the procedures that a program uses as values may store; see parameter_uses.h.
 struct SetterValues {
   bool stores_argument = false;
+  bool starts_processes = false;         ///< Whether `async`, a spawn or a map is such a value.
   std::set<CellName> overwritten_cells;  ///< With kUnnamedBox for every box.
 
   bool operator==(const SetterValues&) const = default;

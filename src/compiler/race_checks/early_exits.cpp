@@ -8,38 +8,23 @@ namespace {
 
 using enum ExpressionKind;
 
-/// Recognizes stores, and calls of the top-level procedures that overwrite a cell.
-class StoreFinder {
- public:
-  explicit StoreFinder(Expression& root) {
-    visit_expressions(root, [&](const Expression& part) {
-      setter_call_count_ += !list_callee_stores(part).empty();
-    });
-  }
+/// Returns the cells that `expression` overwrites, if it calls a top-level procedure.
+const std::set<CellName>& list_callee_stores(const Expression& expression) {
+  static const std::set<CellName> kNoCells;
+  const GlobalVariable* callee =
+      expression.kind == kCall ? expression.operands[0]->global : nullptr;
+  return callee ? callee->parameter_uses.overwritten_cells : kNoCells;
+}
 
-  const std::set<CellName>& list_callee_stores(const Expression& expression) const {
-    static const std::set<CellName> kNoCells;
-    if (expression.kind != kCall || setter_call_count_ > kMaxSetterCallCount) return kNoCells;
-    const GlobalVariable* callee = expression.operands[0]->global;
-    return callee ? callee->parameter_uses.overwritten_cells : kNoCells;
-  }
-
-  bool operator()(const Expression& expression) const {
-    return is_non_atomic_store(expression) || !list_callee_stores(expression).empty();
-  }
-
- private:
-  /// In a form with more, no call counts, because each may add a level of nesting.
-  static constexpr size_t kMaxSetterCallCount = 256;
-
-  size_t setter_call_count_ = 0;
-};
+bool is_store_or_setter_call(const Expression& expression) {
+  return is_non_atomic_store(expression) || !list_callee_stores(expression).empty();
+}
 
 /// Code cannot move into a loop or a callee, so it goes under a marker of their guards instead.
 class GuardMarking {
  public:
-  GuardMarking(Arena& arena, const ExitGuardAnalysis& analysis, const StoreFinder& stores)
-      : arena_(arena), analysis_(analysis), stores_(stores) {}
+  GuardMarking(Arena& arena, const ExitGuardAnalysis& analysis)
+      : arena_(arena), analysis_(analysis) {}
 
   /// Returns the cells that `expression` stores to, with kUnnamedBox for every box.
   std::set<CellName> rewrite_expression(Expression& expression) {
@@ -59,7 +44,7 @@ class GuardMarking {
     if (is_non_atomic_store(expression)) {
       stored_cells.insert({expression.variable, expression.global, expression.kind == kCall});
     }
-    const std::set<CellName>& callee_stores = stores_.list_callee_stores(expression);
+    const std::set<CellName>& callee_stores = list_callee_stores(expression);
     stored_cells.insert(callee_stores.begin(), callee_stores.end());
     return stored_cells;
   }
@@ -104,14 +89,13 @@ class GuardMarking {
 
   Arena& arena_;
   const ExitGuardAnalysis& analysis_;
-  const StoreFinder& stores_;
   VariableSet scope_;
 };
 
 class ExitNesting {
  public:
-  ExitNesting(Arena& arena, const ExitGuardAnalysis& analysis, const StoreFinder& stores)
-      : arena_(arena), analysis_(analysis), stores_(stores) {}
+  ExitNesting(Arena& arena, const ExitGuardAnalysis& analysis)
+      : arena_(arena), analysis_(analysis) {}
 
   void rewrite_expression(Expression& expression) {
     const bool is_statement_binding = expression.kind == kLet && expression.variables.size() == 1 &&
@@ -146,7 +130,8 @@ class ExitNesting {
   bool may_store(const Expression& statement) const {
     return contains_expression(statement,
                                [&](const Expression& part) {
-                                 return stores_(part) || joins_.contains(part.variable);
+                                 return is_store_or_setter_call(part) ||
+                                        joins_.contains(part.variable);
                                }) &&
            !(statement.kind == kCall && joins_.contains(statement.operands[0]->variable));
   }
@@ -166,18 +151,16 @@ class ExitNesting {
 
   Arena& arena_;
   const ExitGuardAnalysis& analysis_;
-  const StoreFinder& stores_;
   VariableSet joins_;  ///< Each is bound to a thunk of the statements after an exit.
 };
 
 }  // namespace
 
 void nest_stores_after_exits(Arena& arena, Expression& expression) {
-  const StoreFinder stores(expression);
-  if (!contains_expression(expression, stores)) return;
+  if (!contains_expression(expression, is_store_or_setter_call)) return;
   const ExitGuardAnalysis analysis(expression);
-  GuardMarking(arena, analysis, stores).rewrite_expression(expression);
-  ExitNesting nesting(arena, analysis, stores);
+  GuardMarking(arena, analysis).rewrite_expression(expression);
+  ExitNesting nesting(arena, analysis);
   visit_expressions(expression, [&](Expression& part) { nesting.rewrite_expression(part); });
 }
 

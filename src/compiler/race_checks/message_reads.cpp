@@ -10,10 +10,11 @@ namespace {
 
 using enum ExpressionKind;
 
-/// The sends of one procedure follow this many variables in total, which keeps the code linear in
-/// its length. Each later send carries all reads since the entry of the procedure.
-constexpr size_t kVariableBudget = 2048;
-constexpr size_t kUnsharedReadCost = 8;
+/// The sends and pins of one procedure follow this many variables in total, which keeps the code
+/// linear in its length. Each later one carries all reads since the entry of the procedure.
+constexpr size_t kVariableBudget = 8192;
+/// What each send and each of its sources counts as, since they take registers.
+constexpr size_t kSourceCost = 8;
 
 /// Returns the index of the operand that is the message of the call `expression`, or 0.
 size_t find_message_index(const Expression& expression) {
@@ -161,21 +162,23 @@ class MessageRewriter {
         named_reads_(root),
         parameter_uses_(root),
         cells_(cells),
-        pinned_cells_(setter_values.overwritten_cells) {
+        pinned_cells_(setter_values.overwritten_cells),
+        has_starter_values_(setter_values.starts_processes) {
     SetterValues own_values;
     if (!cells.empty()) parameter_uses_.add_setter_values(root, false, own_values);
-    for (const CellName& cell : own_values.overwritten_cells) {
-      if (cell.variable) pinned_cells_.insert(cell);
-    }
+    std::ranges::copy_if(own_values.overwritten_cells,
+                         std::inserter(pinned_cells_, pinned_cells_.end()), &CellName::variable);
     visit_expressions(root, [&](const Expression& part) {
       for (size_t index = part.kind == kCall ? 1 : 0; index < part.operands.size(); ++index)
         value_variables_.insert(part.operands[index]->variable);
     });
   }
 
-  /// Whether a procedure value may overwrite a cell, so that any code may need a pin.
-  bool has_overwriting_values() const { return !pinned_cells_.empty(); }
+  void rewrite_root(Expression& root) {
+    if (!pinned_cells_.empty() || contains_send(root)) rewrite_procedure(root);
+  }
 
+ private:
   /// Whether `expression` sends a value, or passes one to a procedure that does.
   bool contains_send(const Expression& expression) const {
     return contains_expression(expression, [&](const Expression& part) {
@@ -209,7 +212,6 @@ class MessageRewriter {
     procedure_ = outer_procedure;
   }
 
- private:
   struct Initializer {
     Expression* value = nullptr;  ///< Null for a parameter or a free variable.
     Variable* reads = nullptr;    ///< Holds the reads of the value, once a message needs them.
@@ -337,12 +339,6 @@ class MessageRewriter {
     });
   }
 
-  void add_inheriting_variables(Expression& lambda, const Scope& scope) {
-    for (const Variable* variable : list_free_variables(lambda)) {
-      if (may_depend_on_read(variable, scope)) inheriting_variables_.insert(variable);
-    }
-  }
-
   /// Whether a process or task that `branch` starts overwrites a cell that its test reads.
   bool guards_store_in_task(const Expression& branch) const {
     std::set<CellName> cells = named_reads_.summarize_evaluation(*branch.operands[0]).cells;
@@ -396,12 +392,16 @@ class MessageRewriter {
            std::ranges::any_of(std::span(branch.operands).subspan(1), has_opaque_call);
   }
 
-  /// Returns the sources of builtins/race_checks/pins.cpp for the reads of `cells` that `variables`
+  /// Returns the sources of CellAccessLog::get_pins for the reads of `cells` that `variables`
   /// depend on. Those for a closure include each of `cells` that is not shared yet.
   std::vector<Expression*> list_pin_sources(const ExpressionBuilder& builder,
                                             const std::vector<const Variable*>& variables,
                                             const std::set<CellName>& cells, Scope& scope,
-                                            bool is_for_closure = false) const {
+                                            bool is_for_closure = false) {
+    if (entry_clock_)
+      return {builder.make_builtin_call(
+          "cons", {builder.make_reference(entry_clock_),
+                   builder.make_call_on("%encode-reads-since", {entry_clock_})})};
     std::vector<Expression*> sources;
     for (const Variable* variable : list_inputs(variables, scope)) {
       Initializer& input = scope.at(variable);
@@ -421,12 +421,16 @@ class MessageRewriter {
       }
     }
     sort_loads(sources);
+    charge_budget(kSourceCost * sources.size());
     return sources;
   }
 
   /// Pins the reads of the enclosing tests for the extent of the opaque `call`.
   void pin_test_reads(Expression& call, Scope& scope) {
     const ExpressionBuilder builder(arena_, call.position);
+    const auto test = std::ranges::find_if(
+        pinned_tests_, [&](const Variable* variable) { return scope.contains(variable); });
+    if (test == pinned_tests_.end()) return;
     const auto sources = list_pin_sources(builder, pinned_tests_, pinned_cells_, scope);
     if (sources.empty()) return;
     Expression* binding = builder.make_expression(kLet);
@@ -440,8 +444,6 @@ class MessageRewriter {
       operand = builder.make_reference(builder.append_binding(*binding, "argument", operand));
     }
     // Equal tests of one procedure count as one site.
-    const auto test = std::ranges::find_if(
-        pinned_tests_, [&](const Variable* variable) { return scope.contains(variable); });
     const std::string site =
         std::string(procedure_->name) + format_expression(*scope.at(*test).value);
     Expression* pinned_call =
@@ -456,11 +458,12 @@ class MessageRewriter {
   }
 
   /// If `procedure` overwrites a cell and captures a read of it, makes it adopt that read in any
-  /// process that calls it. The kLet `binding` gets the variable for that.
-  void capture_reads(Expression& procedure, Scope& scope, Expression& binding) const {
+  /// process that calls it, if the compiler cannot see every start of one. The kLet `binding` gets
+  /// the variable for that.
+  void capture_reads(Expression& procedure, Scope& scope, Expression& binding) {
     const ExpressionBuilder builder(arena_, procedure.position);
     const auto cells = parameter_uses_.summarize_procedure(procedure).overwritten_cells;
-    if (cells.empty()) return;
+    if (cells.empty() || !has_starter_values_) return;
     const auto sources = list_pin_sources(builder, list_free_variables(procedure), cells, scope,
                                           /*is_for_closure=*/true);
     if (sources.empty()) return;
@@ -554,7 +557,7 @@ class MessageRewriter {
   /// `lambda` is an operand of `parent`, which the kLet `binding` will enclose.
   void rewrite_closure(Expression& parent, Expression*& lambda, Scope& scope, Expression& binding) {
     const bool has_send = contains_send(*lambda);
-    if (!has_send && !has_overwriting_values()) return;
+    if (!has_send && pinned_cells_.empty()) return;
     const size_t index = &lambda - parent.operands.data();
     const bool is_body = index + 1 == parent.operands.size() && !parent.variables.empty();
     const bool is_bound = !is_body && (parent.kind == kLet || parent.kind == kFix);
@@ -566,7 +569,10 @@ class MessageRewriter {
     is_in_task_ |= starts_processes(parent);
     if (has_send && starts_processes(parent))  // The parameters are elements of the lists of a map.
       inheriting_variables_.insert(lambda->variables.begin(), lambda->variables.end());
-    if (has_send && is_in_task_) add_inheriting_variables(*lambda, scope);
+    for (const Variable* variable : list_free_variables(*lambda)) {
+      if (has_send && is_in_task_ && may_depend_on_read(variable, scope))
+        inheriting_variables_.insert(variable);
+    }
     rewrite_procedure(*lambda);
     is_in_task_ = was_in_task;
     lambda = ExpressionBuilder(arena_, lambda->position)
@@ -850,7 +856,6 @@ class MessageRewriter {
         load = make_shared_cell_filter(builder, load);
       loads.push_back(make_unshared_read(builder, load, end));
     }
-    variable_budget_ -= std::min(variable_budget_, kUnsharedReadCost * loads.size());
     sort_loads(loads);
     append_elements(sources.arguments, loads);
   }
@@ -868,14 +873,18 @@ class MessageRewriter {
     }
   }
 
+  void charge_budget(size_t cost) {
+    variable_budget_ -= std::min(variable_budget_, cost);
+    if (variable_budget_ == 0 && !entry_clock_)
+      entry_clock_ = arena_.create(Variable{.name = "clock"});
+  }
+
   /// Returns an expression for each source that `sent_value` or one of `inputs` depends on.
   std::vector<Expression*> list_sources(Initializer& sent_value, Scope& scope, Sources sources,
                                         const std::vector<const Variable*>& inputs = {}) {
     const ExpressionBuilder builder(arena_, sent_value.value->position);
     std::vector<const Variable*> pending = list_free_variables(*sent_value.value);
     append_elements(pending, inputs);
-    if (!entry_clock_ && procedure_->is_lambda() && variable_budget_ == 0)
-      entry_clock_ = builder.make_variable("clock");
     if (entry_clock_) pending.assign(procedure_->variables.begin(), procedure_->variables.end());
     add_initializer(sent_value, scope, sources);
     VariableSet visited;
@@ -899,7 +908,6 @@ class MessageRewriter {
         sources.arguments.push_back(make_reads_reference(builder, initializer));
       }
     }
-    variable_budget_ -= std::min(variable_budget_, visited.size() + 1);
     if (entry_clock_)
       sources.arguments.push_back(builder.make_call_on("%encode-reads-since", {entry_clock_}));
     if (!sources.loop_depth) add_definitions(sources);
@@ -923,6 +931,7 @@ class MessageRewriter {
                                               : load);
     }
     add_unshared_reads(builder, sources);
+    charge_budget(visited.size() + kSourceCost * (sources.arguments.size() + 1));
     return std::move(sources.arguments);
   }
 
@@ -987,7 +996,8 @@ class MessageRewriter {
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;
   std::set<CellName> pinned_cells_;  ///< Those that a procedure value may overwrite.
-  VariableSet value_variables_;      ///< Those that are used other than by calling them.
+  const bool has_starter_values_;
+  VariableSet value_variables_;  ///< Those that are used other than by calling them.
 };
 
 }  // namespace
@@ -1001,6 +1011,10 @@ bool starts_processes(const Expression& expression) {
   return find_procedure_index(expression) != 0;
 }
 
+bool is_process_starter(const Expression& expression) {
+  return is_always_builtin(expression, is_spawn_name) || is_always_builtin(expression, is_map_name);
+}
+
 const Expression* find_awaited_call(const Expression& expression) {
   if (get_called_builtin_name(expression) != "await" || expression.get_arguments().size() != 1)
     return nullptr;
@@ -1011,9 +1025,7 @@ const Expression* find_awaited_call(const Expression& expression) {
 
 void attach_message_reads(Arena& arena, Expression& root, const VariableSet& cells,
                           const SetterValues& setter_values) {
-  MessageRewriter rewriter(arena, root, cells, setter_values);
-  if (rewriter.contains_send(root) || rewriter.has_overwriting_values())
-    rewriter.rewrite_procedure(root);
+  MessageRewriter(arena, root, cells, setter_values).rewrite_root(root);
 }
 
 }  // namespace alate

@@ -10,6 +10,9 @@ std::span<Expression*> get_sent_operands(Expression& expression);
 /// Whether `expression` is a call that runs a procedure in new processes or tasks.
 bool starts_processes(const Expression& expression);
 
+/// Whether `expression` is the built-in of such a call.
+bool is_process_starter(const Expression& expression);
+
 /// Returns the call of `async` whose task `expression` awaits without a timeout, or nullptr.
 const Expression* find_awaited_call(const Expression& expression);
 

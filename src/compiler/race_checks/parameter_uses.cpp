@@ -53,30 +53,23 @@ ParameterSummary summarize_definition(Expression& form, Expression& procedure,
   return summary;
 }
 
-/// Whether `expression` is a literal that has the name of a store.
-bool quotes_store(const Expression& expression) {
-  if (expression.kind != kLiteral) return false;
-  std::unordered_set<const Syntax*> visited;
-  for (std::vector pending{expression.datum}; !pending.empty();) {
+/// Whether `forms` may create a setter with `eval`, which a running call of theirs could receive.
+bool may_evaluate_store(const std::vector<Expression*>& forms) {
+  bool has_eval = false;
+  std::vector<const Syntax*> pending;
+  for (Expression* form : forms) {
+    visit_expressions(*form, [&](const Expression& part) {
+      has_eval |= part.kind == kBuiltin && part.builtin->name == "eval";
+      if (part.kind == kLiteral) pending.push_back(part.datum);
+    });
+  }
+  for (std::unordered_set<const Syntax*> visited; has_eval && !pending.empty();) {
     const Syntax* datum = pending.back();
     pending.pop_back();
     if (datum->is_identifier() && (datum->text == "set!" || datum->text == "set-box!")) return true;
-    if (!datum->items.empty() && visited.insert(datum).second)
-      append_elements(pending, datum->items);
+    if (visited.insert(datum).second) append_elements(pending, datum->items);
   }
   return false;
-}
-
-/// Whether `forms` may create a setter with `eval`, after their own calls have been compiled.
-bool may_evaluate_store(const std::vector<Expression*>& forms) {
-  const auto contains = [&](const auto& predicate) {
-    return std::ranges::any_of(
-        forms, [&](const Expression* form) { return contains_expression(*form, predicate); });
-  };
-  return contains([](const Expression& part) {
-           return part.kind == kBuiltin && part.builtin->name == "eval";
-         }) &&
-         contains(quotes_store);
 }
 
 std::vector<Expression*> make_key_arguments(const ExpressionBuilder& builder,
@@ -371,6 +364,7 @@ void ParameterUseAnalysis::add_setter_values(Expression& expression, bool is_esc
   if (is_escaping && !is_binding) {
     const ParameterSummary summary = summarize_procedure(expression);
     add_overwritten_cells(summary);
+    values.starts_processes |= is_process_starter(expression);
     for (const auto& [index, use] : summary.uses)
       values.stores_argument |= use.stored_cells.size() > use.stored_cells.count(kAnyCell);
   }

@@ -95,6 +95,7 @@ void PendingSummaries::record_definition(const GlobalVariable* variable) {
 }
 
 void PendingSummaries::record_alias(const GlobalVariable& variable, const GlobalVariable& source) {
+  source.alias = &variable;
   set_summaries(const_cast<GlobalVariable&>(variable), merge_definitions(variable, source));
 }
 

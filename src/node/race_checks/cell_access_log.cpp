@@ -465,7 +465,9 @@ TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins) 
 }
 
 std::optional<int64_t> CellAccessLog::find_pinned_version() const {
-  const TaskReads reads = list_pinned_reads(call_, get_pins(call_));
+  const Value pins = get_pins(call_);
+  if (pins.is_null()) return std::nullopt;
+  const TaskReads reads = list_pinned_reads(call_, pins);
   const auto read = reads.find(entry_->cell_hash);
   return read == reads.end() ? std::nullopt : std::optional(read->second);
 }

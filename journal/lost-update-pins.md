@@ -1,0 +1,106 @@
+# Lost updates: pins, and summaries that cover every definition
+
+This follows [lost-updates.md](lost-updates.md). It supersedes the "open" parts of the `bug-lost-update-*` entries.
+
+## The problem
+
+In 0.3.0, seven cases overwrote another process's update with no error, and six raised with no race. Each earlier fix followed one more
+syntactic path, and several were undone because they raised in correct programs or wrapped a procedure that was then compared or redefined.
+
+Model reviewers had evaluated removing the analysis, on 3,414 traced stores, 16 ordinary idioms and 7 races (now `cell_idioms_test.scm`):
+
+| Rule | Stores that raise in 0.3.0 and would be silent | New errors | Idioms broken | Races missed |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | | | 1 | 0 |
+| Oldest read, passed on with every message | 17 | 569 | 12 | 2 |
+| The same with three exemptions | 26 | 436 | 5 | 1 |
+| Happens-before | 753 | 186 | 3 | 6 |
+| Last read | 376 | 55 | 3 | 5 |
+
+Programs with the same reads and writes can differ only in data flow, so no rule on versions separates them. The analysis stays, and the aim
+was to fail closed where it loses track, with no more lines, no further broken idiom, and no cost for unshared cells.
+
+## Three mechanisms
+
+**A test pins its reads** around each call that may reach a procedure value or start a task. A store with no read of its own is checked against
+the innermost pin, and a task that is awaited at once inherits the pins. No procedure is wrapped, so identity and redefinition are unaffected.
+
+The earlier attempts failed on `(when (= progress 0) (price-all) (call-thunk reset!))`, where the branch's own tasks write the cell.
+`guarded_thunks` therefore gave up after any message or call. The difference from a race is visible at run time: a task's outcome now lists the cells
+that it wrote, and receiving it releases the earlier pins of those cells. A write by a server or a spawned process does not. So
+`(when (eq? state 'idle) (ask-server-to-start!) (call-thunk finish!))` raises, as it always did with `(finish!)` in place of the thunk.
+
+**A closure carries its reads** if it overwrites a cell and captures a value that was read from it. They are one more free variable, and the closure
+adopts them at its entry, in whichever process it runs. This covers `async` and the maps as values, with no hook in the start of a task.
+
+**A summary covers every definition that may be in effect:** the value, and each compiled definition that has not run. It narrows when the definition has run.
+Each form that reaches a changed summary and a cell is then compiled again, and replaced if its code differs. The tracker used to predict which
+forms would differ, from stores of literals and a flag per update; the seeded test found a redefined getter that this missed.
+
+| Option | Why not |
+| --- | --- |
+| Pins as a parameter binding | Every descendant inherits it, so a server that a branch spawns would raise for ever. It would also enter job digests. |
+| Pins for the tasks of a map | Siblings that store `running` and `done` would conflict, and a version cannot say who wrote. |
+| Pins as clock intervals, resolved at the store | The log keeps five read times per cell, so an unrelated cell that was polled since would count as tested. The reads are encoded right after the test. |
+| Releasing by versions and not by time | An own atomic write after the task's write makes the versions equal. |
+| Pinning a call's arguments, to delete `parameter_uses` | `(set-both! old new)` must succeed and `(set-both! new old)` must raise, which needs the use of each parameter. |
+| Pins in place of the guard reads of calls by name | Existing tests require those to raise after an awaited task's write. |
+| A frame for each pinned call | A loop of tail calls would grow. A second pin of the same test replaces the first, with no frame. |
+| Carrying reads in every such closure | Built first: an undo closure over an unshared variable took 70 ns in place of 8. Now only a program that uses `async`, a spawn or a map as a value pays that. |
+| Instrumenting every call of a procedure value, for a setter that the REPL defines later | It changes the digest of most higher-order procedures. The first setter value compiles the session's procedures again. |
+
+Wrong guesses. `%call-pinned` first ran between a caller's put of argument reads and the callee's take, and its new process-local entry hid them.
+Two failures of the seeded test both had `let-values`, which was innocent: the tracker kept no source for a procedure that names no variable, such as
+`(define (call-with procedure value) (procedure value))`.
+
+## Smaller changes
+
+- The end test of an inlined `for-each` no longer guards a store of a literal or a callee. It still counts for assigned variables and computed values.
+- After a failed `import`, an export that gets its previous value covers the previous summary too. That summary names the previous version's variables, so each of those now points to its alias.
+- Changes are applied only before an input that runs code. A chain of 300 updating procedures, entered callers first, takes 0.10 s in place of 3.0 s, and
+  one of 1,000 takes 0.45 s in place of 82 s. With an expression after every definition it is still cubic, and slower: 5.9 s in place of 3.1 s for 300.
+  Stopping at a caller whose merged summary is unchanged would fix that; it was not built.
+- Three caps dropped a check, and now fail closed. Past its budget of variables a procedure carries all reads since its entry; an operand with over 1,024 values counts as dependent;
+  and an escaping test reaches any number of setter calls. One procedure with 1,500 such tests compiles in 1.9 s in place of 0.09 s.
+
+## Paths that stay open
+
+In each pair, the compiler and the log see the same reads, writes and data flow, and only the values or the intent differ. A check that rejects the first rejects the second.
+
+| Path | Loses an update | Is correct |
+| --- | --- | --- |
+| An operand of `+` that is a parameter | `(add-to-total! (* rate old))` with a `rate` of 1, which is meant to double the total | The same text with a `rate` of -1, which removes what was consumed and keeps the concurrent additions |
+| An operand of `max` or `min` that is a parameter or a loop variable | `(raise-total! (+ old 1))`, to allocate the next identifier | The same call, where `(+ old 1)` is a bound that was verified meanwhile; any order gives the best bound (`monotonic_bound_in_loop_raises`) |
+| A `box-cas!` test | `(when (box-cas! state 0 0) ... (set-box! state 1))`, while another process adds | `(when (box-cas! lock #f #t) ... (set-box! lock #f))`, while a waiter spins with `(box-swap! lock #t)` |
+| A message, and then a read by its receiver | It receives `(list 'total old)`, reads the cell and stores `(+ old 1)` | It receives `(list 'result value old)`, logs the cell and stores `value`. A message has one set of reads; separating its parts needs a mark on every value. |
+
+The first is `lost_update_through_added_parameter`, and the others are `lost_update_through_untracked_paths`. Only the exact case `(add-to-total! old)` could be
+rejected, by a special case that leaves its kind open.
+
+Three false errors remain. In `parameterize_rejects_second_task_of_callee`, the second task stores a value from a read that the first task has outdated, and
+`captured_reads_test.scm` requires that shape to raise. `unrelated_test_rejects_callee_literal_store` needs the time of an unshared read, and
+`unrelated_string_port_rejects_atomic_update` an analysis of ports.
+
+These bounds still drop a read silently: 64 cells behind one captured variable, unless it names the cell; 16 sources or forwarding calls of one argument; the first 64 boxes of a
+list that were read before their first send; and the last read of a cell that the log of 4,096 has evicted. Counting each as a read of every cell would make plain
+stores raise in any large program. A running call, and code from `eval`, is not compiled again, and a pin ignores an earlier test that escapes.
+
+## Results
+
+Of the seven silent cases, five pass, as do 8 of the 12 paths of a sixth. Three of the six false errors are gone. No further idiom raises.
+`test_lost_updates.py` fails 20 of its 24 seeds on 0.3.0, and passes 400 now.
+
+The aim of no more lines was missed: the sources grew by 184 lines from 7,949, net of the tracker. `guarded_thunks`, the tracker's decisions and the escape analysis
+of called parameters went, but `parameter_uses` could not, and stored code keeps every old built-in alive.
+
+In ns per iteration, as the minimum of 30 runs, in three alternating pairs on a loaded machine:
+
+| Loop body | 0.3.0 | Now |
+| --- | --- | --- |
+| A test of an unshared variable around a procedure value | 2.4, 2.4, 2.6 | 2.5, 2.3, 2.5 |
+| A closure that restores an unshared variable | 10.7, 7.6, 8.0 | 7.7, 8.0, 15.6 |
+| The same test of a shared variable, which pins | 97, 91, 92 | 456, 377, 359 |
+| A store of a literal in a shared variable | 130, 124, 111 | 144, 135, 116 |
+| `box-add!` on a shared box | 98, 95, 94 | 97, 94, 101 |
+
+40,000 tasks that each write a cell took 2.78, 2.33 and 2.73 s of CPU time before, and 2.74, 2.50 and 2.92 s now.
