@@ -19,6 +19,11 @@
         (%clear-box-read-flag box)
         content)))
 
+;;; The entry point of a remote update. `arguments` is a list in the capture of its request.
+(define (%apply-captured procedure arguments)
+  (%adopt-capture! arguments)
+  (apply procedure arguments))
+
 ;;; The home of a proxy runs this, in a process that continues the caller's default random source.
 (define (%report-box-update update! box procedure generator-state)
   (%set-rng-state! (%default-rng) generator-state)

@@ -67,6 +67,10 @@ void detach_from_node(Value copy) {
   }
 }
 
+bool is_data_object(Value pointer) {
+  return !is_number(pointer) && !pointer.is_closure() && !EnvironmentRef::matches(pointer);
+}
+
 template <typename Table>
 void clear_table(Table& table) {
   if (table.bucket_count() > 1024) {
@@ -115,6 +119,13 @@ void GraphCopy::set_size_limit(size_t size) {
 
 const GraphCopy::Findings& GraphCopy::get_findings() const { return buffers_.findings; }
 
+const SegmentInstance& GraphCopy::get_held_segment(const SegmentInstance& segment) const {
+  for (const auto& [closed, held] : buffers_.findings.closed_segments) {
+    if (closed == &segment) return *held;
+  }
+  return segment;
+}
+
 const boost::unordered_flat_map<Value, Value>& GraphCopy::get_segment_object_copies() const {
   return buffers_.segment_object_copies;
 }
@@ -147,6 +158,7 @@ GraphCopy::Findings& GraphCopy::add_finding() {
 void GraphCopy::release_buffers() {
   discard_copy();
   buffers_.findings.large_segments.clear();
+  buffers_.findings.closed_segments.clear();
   clear_table(buffers_.segment_visits);
 }
 
@@ -262,7 +274,11 @@ Value GraphCopy::copy_environment(Value object) {
     return pointer;
   }
   if (const auto replacement = plan_ ? plan_->find_replacement(*segment, pointer) : std::nullopt) {
-    segment = SegmentInstance::find_containing(*replacement);
+    const SegmentInstance* held =
+        std::exchange(segment, SegmentInstance::find_containing(*replacement));
+    const ClosedSegment* closed = held->find_closed_segment();
+    if (closed != nullptr && closed->instance == segment && &get_held_segment(*segment) != held)
+      add_finding().closed_segments.emplace_back(segment, held);
     if (buffers_.segment_visits.try_emplace(segment).second) {
       add_finding().large_segments.push_back(segment);
     }
@@ -277,6 +293,8 @@ Value GraphCopy::copy_environment(Value object) {
   // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
   const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
   const bool is_referenced = policy_.referenced_kinds.contains(segment->get_kind()) ||
+                             (policy_.references_captured_data &&
+                              is_captured(segment->get_kind()) && is_data_object(pointer)) ||
                              (reference_filter_ != nullptr && (*reference_filter_)(*segment));
   if (!is_referenced || is_small_number || is_migrated_overlay ||
       (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
@@ -317,7 +335,7 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
       (size < kMinReferencedSize && segment.get_kind() != SegmentKind::kCopyOnWrite))
     return false;
   // The first object of a task's capture refers to further segments, which must not stay read-only.
-  if (segment.get_kind() == SegmentKind::kTaskCapture && segment.get_first_object().is_closure()) {
+  if (is_captured(segment.get_kind()) && segment.get_first_object().is_closure()) {
     return false;
   }
   // Only a copy has the new definitions in place of the stubs.
@@ -345,9 +363,8 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
     segment.large_part_root.store(visit.first_pointer, std::memory_order_relaxed);
   }
   // A dataset or a cell's content is shared in place, so a copy would lose its identity.
-  visit.has_forced_promise = policy_.resolves_promises &&
-                             segment.get_kind() == SegmentKind::kTaskCapture &&
-                             has_forced_promise(segment);
+  visit.has_forced_promise =
+      policy_.resolves_promises && is_captured(segment.get_kind()) && has_forced_promise(segment);
   if (visit.has_forced_promise) return false;
   visit.is_referenced = true;
   needs_restart_ |= has_copied_objects;

@@ -28,8 +28,12 @@ class SegmentKindSet {
   constexpr bool intersects(SegmentKindSet other) const { return (bits_ & other.bits_) != 0; }
 
  private:
-  uint8_t bits_ = 0;
+  uint16_t bits_ = 0;
 };
+
+/// The kinds of the segments whose objects have names; see segments/excerpt.h.
+inline constexpr SegmentKindSet kDivisibleKinds = {SegmentKind::kDataset,
+                                                   SegmentKind::kCellContent};
 
 /// Each atomic `cons` onto a shared cell adds a segment, so a list may span very many. At most this
 /// number travel separately.
@@ -65,6 +69,8 @@ struct alignas(8) CopyPolicy {
   /// Whether the copy of a read-only promise has the value that the running process computed, and
   /// that of a stub is the procedure that it calls in that process.
   bool resolves_promises = false;
+  /// Whether captured objects other than numbers, procedures and environments are never copied.
+  bool references_captured_data = false;
 };
 
 /// The one traversal of value graphs: Cheney's algorithm into a FlatGraph, without recursion. It
@@ -86,6 +92,8 @@ class GraphCopy {
     std::vector<Value> stale_environments;  ///< Those whose snapshot entry is out of date.
     /// Copy-on-write segments that the copy refers to, and those of which it reaches a large part.
     std::vector<const SegmentInstance*> large_segments;
+    /// Each ClosedSegment among those, with the segment that it stands for.
+    std::vector<std::pair<const SegmentInstance*, const SegmentInstance*>> closed_segments;
     std::vector<Value> kept_objects;
   };
   /// The address of each private object that was copied, and its byte offset in the copy.
@@ -133,6 +141,8 @@ class GraphCopy {
   bool has_exceeded_limit() const { return has_exceeded_limit_; }
   bool has_findings() const { return has_findings_; }
   const Findings& get_findings() const;
+  /// The segment that the source graph points to where the copy points to `segment`.
+  const SegmentInstance& get_held_segment(const SegmentInstance& segment) const;
   CopyPolicy get_policy() const { return policy_; }
   /// The value in the flat graph of each object that was copied from a segment.
   const boost::unordered_flat_map<Value, Value>& get_segment_object_copies() const;

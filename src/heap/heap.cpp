@@ -157,8 +157,29 @@ void Heap::remember_slot(Value* slot) {
   lower_soft_limit(1);
 }
 
+void Heap::map_shared_pointers(RootScanner& roots) {
+  SegmentUse& use = *old_->segment_use_;
+  const auto map_value = [map = std::exchange(use.shared_pointer_map, nullptr)](Value value) {
+    return is_shared_pointer(value) ? map(value) : value;
+  };
+  // This puts every value of the process in the old generation or in a root.
+  if (overlay_ != nullptr) use.segments_to_copy.insert(&overlay_->get_instance());
+  collect(CollectionKind::kMajor, roots);
+  for (Chunk* chunk : {old_->chunks_, old_->large_objects_}) {
+    for (; chunk != nullptr; chunk = chunk->next)
+      scan_slots(chunk->get_begin(), chunk->get_end(),
+                 [&](Value& slot) { slot = map_value(slot); });
+  }
+  collector_.replace_roots(roots, map_value);
+  // A copying collection makes the `eq?` tables rebuild their indexes.
+  has_forwarded_old_object_ = true;
+  collect(CollectionKind::kMajor, roots);
+}
+
 void Heap::collect(CollectionKind kind, RootScanner& roots) {
   SegmentUse* use = old_->segment_use_.get();
+  if (use != nullptr && use->shared_pointer_map) [[unlikely]]
+    return map_shared_pointers(roots);
   if (use == nullptr || use->segments_to_copy.empty()) return collect_generations(kind, roots);
   auto segments = std::exchange(use->segments_to_copy, {});
   // The instance of an overlay that has overflowed holds pointers that no collection would update.

@@ -226,6 +226,7 @@ class Heap {
     if (!old_->segment_use_) old_->segment_use_ = std::make_unique<SegmentUse>();
     return *old_->segment_use_;
   }
+  const SegmentUse* find_segment_use() const { return old_->segment_use_.get(); }
 
   // For the VM.
 
@@ -323,6 +324,7 @@ class Heap {
   Value allocate_long_object(ObjectType type, size_t length);
   Value make_boxed_float(double number);
   void collect_generations(CollectionKind kind, RootScanner& roots);
+  void map_shared_pointers(RootScanner& roots);
   void reset_nursery();
 
   // referrer_index.cpp

@@ -24,6 +24,8 @@ class ObjectIdentities {
     return hash;
   }
 
+  bool has_hash(Value object) const { return hashes_.contains(object); }
+
   void add_hash(Value object, uint64_t hash) {
     if (hashes_.size() < kMaxObjectCount) hashes_.emplace(object, hash);
   }

@@ -3,9 +3,10 @@
 #include <array>
 #include <boost/container/flat_set.hpp>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
 
-#include <memory>
 #include "heap/object_identities.h"
 #include "heap/referrer_index.h"
 #include "heap/segment_overlay.h"
@@ -26,9 +27,13 @@ struct SegmentUse {
   /// Of the objects in large task captures.
   ObjectIdentities young_identities;
   ObjectIdentities old_identities;
-  /// For the held segments that have needed one; see codec/segments/distinct_copies.h.
+  /// For the held segments that have needed one; see codec/segments/receipts.h.
   boost::unordered_flat_map<const NodeObject*, uint64_t> receipt_ids;
-  uint64_t creator_id = 0;  ///< That of the segments into which the process has moved objects.
+  /// An object of the task's capture, until the task switches to the copies of its receipts.
+  Pinned capture;
+  uint64_t checked_copy_count = 0;  ///< get_receipt_copy_count at the task's last read of a cell.
+  /// Unless empty, the next collection replaces each shared pointer of the process with its result.
+  std::function<Value(Value)> shared_pointer_map;
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};

@@ -2,7 +2,7 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
-#include "codec/segments/distinct_copies.h"
+#include "codec/segments/receipts.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
 #include "process/messaging/watch_quota.h"

@@ -4,6 +4,7 @@
 #include "builtins/sharing/view_transfer.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "codec/segments/receipts.h"
 #include "heap/unlimited_allocation.h"
 #include "node/proxy/drain_wait.h"
 #include "node/proxy/messages.h"
@@ -41,6 +42,7 @@ struct CellRef : BoxRef {
 Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
   const CellState state = read_cell_at_home(call, cell);
+  switch_receipts_for_read(call.get_heap(), state.content);
   if (state.content != kSignal) log.record_read(state.version);
   return apply_message_views(call, cell.get_value(), state.content);
 }
@@ -55,7 +57,7 @@ Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation
   const int64_t version = get_cdr(versioned_result).get_fixnum();
   log.record_write(version);
   if (operation.kind == kSwap || operation.kind == kAdd) log.record_result(version);
-  return apply_message_views(call, cell.get_value(), result);
+  return return_content(call, apply_message_views(call, cell.get_value(), result));
 }
 
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
@@ -266,7 +268,8 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   }
   const UnlimitedAllocation allocation(call.get_heap());  // The update has been applied.
   detach_reads(call, report);
-  return version.is_fixnum() ? apply_message_views(call, box, value) : call.raise(value);
+  if (!version.is_fixnum()) return call.raise(value);
+  return return_content(call, apply_message_views(call, box, value));
 }
 
 /// Ends the process that runs a remote update. `box` is #f if it has raised `value`.
@@ -303,7 +306,9 @@ Value begin_update(CallContext& call, CellRef box) {
 }
 
 Value get_updated_content(CallContext& call, CellRef box) {
-  return apply_message_views(call, box, get_home_cell(box).get_content());
+  const Value content = get_home_cell(box).get_content();
+  switch_receipts_for_read(call.get_heap(), content);
+  return apply_message_views(call, box, content);
 }
 
 Value commit_update(CallContext& call, CellRef box, Value content) {

@@ -1,4 +1,5 @@
 #include "codec/segments/freeze.h"
+#include "codec/segments/receipts.h"
 #include "objects/shared_cell.h"
 #include "vm/invoke_builtin.h"
 
@@ -11,6 +12,9 @@ Value copy_update_result(Heap& heap, Value box, Value procedure, Value result) {
 }
 
 constexpr Builtin kUpdateResultBuiltins[] = {
+    {"(%adopt-capture! object)",
+     "Makes this process the holder of the receipts of the capture that contains `object`.",
+     invoke_builtin<adopt_capture>},
     {"(%freeze-update-result box procedure result)",
      "Returns a content for `box` that keeps no large capture of the remote `procedure` alive.",
      invoke_builtin<copy_update_result>},

@@ -28,7 +28,7 @@ Value apply_to_table(CallContext& call, WeakTableRef table, std::optional<Value>
   const Operation operation = {kKind, key.value_or(kFalse), value.value_or(kFalse)};
   if (PrivateWeakTable::matches(table))
     return PrivateWeakTable(table.get_value()).apply(call.get_heap(), operation);
-  return perform_operation(call, BoundObject::from_value(table), operation);
+  return return_content(call, perform_operation(call, BoundObject::from_value(table), operation));
 }
 
 /// The running process's entries, for all of its weak tables, under keys in its heap.

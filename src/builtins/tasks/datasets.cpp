@@ -110,7 +110,7 @@ void start_put(PutRequest request, RequestToken token) {
 void remove_type_qualifiers(Heap& heap, Value value, PutRequest& request) {
   request.digest.has_qualified_type = false;
   try {
-    const Value unqualified = decode_frozen(
+    const Value unqualified = decode_for_storage(
         decode_unqualified_dataset(encode_stored_value(request.payload), request.name),
         SegmentKind::kDataset);
     // Distinct keys of a hash table may have become `equal?`.

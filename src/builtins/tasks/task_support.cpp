@@ -6,6 +6,7 @@
 #include "builtins/sharing/view_transfer.h"
 #include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/receipts.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "data/printer.h"
@@ -103,6 +104,7 @@ Value install_task_procedure(CallContext& call, const Payload& payload) {
   if (fields.size() < 2) throw_type_error("a task's procedure and context", start);
   call.set_dynamic(DynamicRegister::kParameters, fields[1]);
   if (fields.size() == 4 && fields[2] == get_views_tag()) install_start_views(call, fields[3]);
+  adopt_capture(call.get_heap(), fields[0]);
   return fields[0];
 }
 

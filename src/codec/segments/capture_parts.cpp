@@ -7,6 +7,7 @@
 
 #include "base/mix_bits.h"
 #include "codec/graph_copy.h"
+#include "codec/path_limits.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 
@@ -22,6 +23,13 @@ constexpr uint32_t kMinSplitPathCount = uint32_t{1} << 24;
 /// by the next store, and a reader gets each segment whole.
 constexpr size_t kMinSplitChainSize = 1024;
 constexpr size_t kMaxPartSize = 4096;
+/// The elements of a large list or vector are spread over up to this many segments of at least this
+/// size, so that a later content that reuses one element keeps only a fraction alive.
+constexpr size_t kMaxElementGroupCount = 16;
+constexpr size_t kMinElementGroupSize = size_t{128} << 10;
+/// A send of a content in groups copies each object through a hash table, which for smaller objects
+/// would take several times as long as the send of one segment.
+constexpr size_t kMinGroupedObjectSize = 128;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
@@ -55,8 +63,7 @@ const SegmentInstance& obtain_segment(const std::vector<Value>& words, uint64_t 
 
 bool points_to_large_segment(Value value) {
   const SegmentInstance* segment = SegmentInstance::find_containing(value);
-  return segment != nullptr && (segment->get_size() >= kMinReferencedSize ||
-                                segment->get_kind() >= SegmentKind::kCopyOnWrite);
+  return segment != nullptr && segment->get_size() >= kMinReferencedSize;
 }
 
 bool points_into_cell_chain(Value value) {
@@ -105,7 +112,8 @@ class CaptureSplitter {
     const bool has_large_links =
         splits_links && !has_links &&
         try_freeze_parts(subject, cell_segment_count + has_parts, PartSelection::kDirectLinks);
-    return has_links || has_parts || has_large_links ? copy_remainder() : graph_;
+    const bool has_groups = try_freeze_element_groups(subject, cell_segment_count);
+    return has_links || has_parts || has_large_links || has_groups ? copy_remainder() : graph_;
   }
 
  private:
@@ -194,13 +202,57 @@ class CaptureSplitter {
           candidates.push_back(slot);
       });
     }
+    return try_create_part(subject, cell_segment_count);
+  }
+
+  /// Returns false if the elements of the root fill no group.
+  bool try_freeze_element_groups(std::string_view subject, uint32_t cell_segment_count) {
+    const size_t group_size = std::max(select_path_limit(kMinElementGroupSize),
+                                       graph_.words.size_bytes() / kMaxElementGroupCount);
+    if (graph_.words.size_bytes() < 2 * group_size || !is_worth_grouping()) return false;
+    words_.clear();
+    words_.reserve(graph_.words.size());
+    copied_indexes_.clear();
+    bool has_group = false;
+    const auto add_element = [&](Value element) {
+      append_objects(element);
+      if (words_.size() * sizeof(Value) < group_size) return;
+      has_group |= try_create_part(subject, cell_segment_count);
+    };
+    // A cycle has at most as many pairs as the graph, and an element may reach the root.
+    Value rest = graph_.root;
+    const auto is_unplaced = [&] {
+      return is_offset(rest) && replacements_[get_unit_index(rest)] == kAbsent;
+    };
+    for (size_t count = replacements_.size(); count > 0 && is_unplaced() && rest.is_pair();
+         --count, rest = get_object_words(rest)[1])
+      add_element(get_object_words(rest)[0]);
+    if (is_unplaced() && VectorRef::matches(resolve_offset(rest, graph_.words.data())))
+      scan_slots(get_object_words(rest), add_element);
+    return try_create_part(subject, cell_segment_count) || has_group;
+  }
+
+  /// Whether the mean size of the objects is kMinGroupedObjectSize, and none is a continuation's.
+  bool is_worth_grouping() const {
+    size_t budget = graph_.words.size_bytes() / (1 + select_path_limit(kMinGroupedObjectSize - 1));
+    for (size_t index = 0; index < graph_.words.size();
+         index += get_object_word_count(graph_.words[index])) {
+      const uint8_t tag = get_pointer_tag(graph_.words[index]);
+      if (budget-- == 0 || is_frames(Value::from_bits(index * sizeof(Value) + tag))) return false;
+    }
+    return true;
+  }
+
+  /// Moves the objects in `words_` to a new segment. Returns false if there are none.
+  bool try_create_part(std::string_view subject, uint32_t cell_segment_count) {
     if (words_.empty()) return false;
     SegmentInstance& segment = SegmentInstance::create(words_, SegmentKind::kCellContent, subject);
-    segment.has_identity = true;
     segment.is_content_part = true;
     segment.reached_cell_segment_count = cell_segment_count;
     for (const size_t index : copied_indexes_)
       replacements_[index] = resolve_offset(replacements_[index], segment.get_base());
+    words_.clear();
+    copied_indexes_.clear();
     return true;
   }
 
@@ -242,8 +294,14 @@ class CaptureSplitter {
     words_.reserve(words_.size() + graph_.words.size());
     copied_indexes_.clear();
     is_self_contained_ = true;
+    return append_objects(root);
+  }
+
+  /// `words_` must have capacity for all of the graph.
+  Value append_objects(Value root) {
+    size_t index = words_.size();
     root = translate_value(root);
-    for (size_t index = 0; index < words_.size();) {
+    while (index < words_.size()) {
       const size_t start = std::exchange(index, words_.size());
       scan_slots(std::span(words_).subspan(start),
                  [&](Value& slot) { slot = translate_value(slot); });
@@ -319,8 +377,8 @@ FlatGraph split_content(const FlatGraph& graph, std::string_view subject,
   const bool splits_links = cell_segment_count >= kMinSplitPathCount ||
                             (cell_segment_count != 0 && !reuses_whole_content(graph));
   const size_t min_size = splits_links ? kMinSplitChainSize : kMinReferencedSize;
-  bool needs_split =
-      graph.words.size_bytes() >= min_size || cell_segment_count >= kMinSplitPathCount;
+  bool needs_split = graph.words.size_bytes() >= select_path_limit(min_size) ||
+                     cell_segment_count >= kMinSplitPathCount;
   if (!needs_split)
     scan_slots(graph.words, [&](Value slot) { needs_split |= points_to_large_segment(slot); });
   if (!needs_split || graph.words.size_bytes() > kMaxContentSize) return graph;

@@ -8,6 +8,7 @@
 #include "bytecode/procedure_stub.h"
 #include "codec/graph_copy.h"
 #include "codec/segments/large_graph.h"
+#include "codec/segments/receipts.h"
 #include "codec/segments/snapshot.h"
 #include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
@@ -188,7 +189,6 @@ class ContentSegments {
   static const SegmentInstance& create_segment(std::span<const Value> words,
                                                std::string_view subject) {
     auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent, subject);
-    segment.has_identity = true;
     return segment;
   }
 
@@ -230,6 +230,9 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   }
   for (const auto& [object, replacement] : stubs) add_move(object, replacement);
   copy.restore_source();
+  for (const Value root_object : roots)
+    switch_receipts_for_store(heap, {root_object}, SegmentKind::kCellContent);
+  switch_receipts_for_store(heap, {kFalse, copy.get_words()}, SegmentKind::kCellContent);
   std::erase_if(moves, [&](const auto& move) {
     return is_in_shared_space(move.first) || !is_redirected(apply_replacement(stubs, move.first));
   });

@@ -49,7 +49,6 @@ std::unique_ptr<ClosedSegment> ClosedSegment::create(const SegmentInstance& segm
     mark_if_collecting(slot);
   });
   instance.has_identity = true;
-  instance.obtain_extension().creator_id = segment.obtain_extension().creator_id;
   instance.is_in_traversal_order = false;
   instance.set_closed_segment(nullptr);
   return closed;

@@ -7,12 +7,14 @@
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
 #include "codec/segments/closed_segment.h"
-#include "codec/segments/distinct_copies.h"
 #include "codec/segments/read_only_error.h"
+#include "codec/segments/receipts.h"
 #include "codec/segments/segment_rebinding.h"
 #include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
 #include "codec/wire/reply_segments.h"
+#include "codec/wire/request_excerpts.h"
+#include "codec/wire/segment_blob.h"
 #include "data/arithmetic.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
@@ -84,82 +86,10 @@ Value freeze_dataset(Value value, std::string_view subject) {
   return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
 }
 
-bool may_reach_shared_cell(const FlatGraph& graph) {
-  bool is_found = false;
-  scan_slots(graph.words, [&](Value slot) {
-    if (is_found || !is_shared_pointer(slot)) return;
-    const SegmentInstance* segment = SegmentInstance::find_containing(slot);
-    is_found = segment != nullptr ? segment->get_reach().has_shared_cell : is_shared_cell(slot);
-  });
-  return is_found;
-}
-
-using InstanceSet = boost::container::flat_set<const SegmentInstance*>;
-
-/// Implements freeze_flat_graph. None of `segments` is rebound to one of `used_instances`.
-Value freeze_and_rebind(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
-                        InstanceSet used_instances, SegmentKind kind, std::string_view subject,
-                        uint32_t cell_segment_count) {
-  SegmentRebinding rebinding;
-  used_instances.insert(segments.begin(), segments.end());
-  for (const SegmentInstance* segment : segments) {
-    // A ClosedSegment has the kind of its first use, which may have been `freeze`.
-    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen &&
-        !stays_read_only_when_sent(segment->get_kind())) {
-      continue;
-    }
-    const SegmentInstance& instance = segment->obtain_instance(
-        kind,
-        [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });
-    used_instances.insert(&instance);
-    rebinding.add_replacement(*segment, instance);
-  }
-  if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
-
-  SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
-  segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent;
-  if (kind == SegmentKind::kDataset && !subject.empty()) segment.assign_dataset_identity(subject);
-  segment.reached_cell_segment_count = cell_segment_count;
-  const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
-                                            segment.get_incomplete_words());
-  if (kind == SegmentKind::kTaskCapture) name_captured_segments(segment);
-  return root;
-}
-
-/// Makes `graph` refer to distinct copies of the receipts among `segments`, and removes those.
-/// Returns the copies.
-InstanceSet separate_receipts(Heap& heap, FlatGraph& graph,
-                              std::vector<const SegmentInstance*>& segments, SegmentKind kind,
-                              bool is_speculative) {
-  SegmentRebinding rebinding;
-  InstanceSet copies;
-  std::erase_if(segments, [&](const SegmentInstance* segment) {
-    if (segment->get_kind() < SegmentKind::kCopyOnWrite) return false;
-    const SegmentInstance* copy = obtain_receipt_copy(heap, *segment, kind, is_speculative);
-    if (copy == nullptr) return false;
-    rebinding.add_replacement(*segment, *copy);
-    copies.insert(copy);
-    return true;
-  });
-  graph.root = rebinding.rebind_graph(graph.root,
-                                      {const_cast<Value*>(graph.words.data()), graph.words.size()});
-  return copies;
-}
-
-/// Adds the parts that split_capture has made for `graph` to `instances`. A part may be that of an
-/// earlier capture, and `graph` may also refer to a receipt of it, which must stay distinct.
-void add_capture_parts(const FlatGraph& graph, InstanceSet& instances) {
-  scan_slots(graph.words, [&](Value slot) {
-    const SegmentInstance* part = SegmentInstance::find_containing(slot);
-    if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) instances.insert(part);
-  });
-}
-
 /// A task capture of at least `min_distinct_size` bytes stays distinct from an equal one that is
-/// made from other objects. `is_update` is for the request of a remote `box-update!`.
+/// made from other objects.
 Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kind,
-                       std::string_view subject, size_t min_distinct_size = SIZE_MAX,
-                       bool is_update = false) {
+                       std::string_view subject, size_t min_distinct_size = SIZE_MAX) {
   GraphCopy::SourceLog source_log;
   if (min_distinct_size != SIZE_MAX) copy.set_source_log(&source_log);
   const Value root = kind == SegmentKind::kCellContent
@@ -171,26 +101,22 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     identities = list_source_identities(heap, copy, source_log);
   heap.charge_fuel(copy.get_words().size());
   FlatGraph graph{root, copy.get_words()};
+  const bool may_be_stored = kind == SegmentKind::kCellContent || kind == SegmentKind::kTaskCapture;
+  if (may_be_stored) switch_receipts_for_store(heap, graph, kind);
   uint32_t cell_segment_count = copy.get_cell_segment_count();
   std::vector<Value> storage;
   if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, identities, storage);
+  const bool inherits_capture = copy.get_policy().references_captured_data &&
+                                copy.get_referenced_kinds().intersects(
+                                    {SegmentKind::kTaskCapture, SegmentKind::kCapturedReceipt});
+  const std::vector<const SegmentInstance*> segments =
+      may_be_stored ? separate_receipts(heap, copy, kind, inherits_capture, graph, storage)
+                    : copy.get_findings().large_segments;
   if (kind == SegmentKind::kCellContent) {
     graph = split_content(graph, subject, cell_segment_count, storage);
     cell_segment_count += !storage.empty();
   }
-  std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
-  InstanceSet used_instances;
-  if (!segments.empty() &&
-      (kind == SegmentKind::kCellContent ||
-       (kind == SegmentKind::kTaskCapture && (is_update || may_reach_shared_cell(graph))))) {
-    used_instances =
-        separate_receipts(heap, graph, segments, kind,
-                          /*is_speculative=*/kind == SegmentKind::kTaskCapture && !is_update);
-  }
-  if (kind == SegmentKind::kTaskCapture && !segments.empty() && !storage.empty())
-    add_capture_parts(graph, used_instances);
-  const Value frozen = freeze_and_rebind(graph, segments, std::move(used_instances), kind, subject,
-                                         cell_segment_count);
+  const Value frozen = freeze_flat_graph(graph, segments, kind, subject, cell_segment_count);
   if (!identities.empty()) {
     uint64_t id = 0;
     for (const SourceIdentity& identity : identities)
@@ -201,12 +127,51 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
   return frozen;
 }
 
-Value freeze_capture(Heap& heap, Value value, size_t min_distinct_size,
-                     const SegmentFilter* update_filter = nullptr) {
-  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  copy.set_reference_filter(update_filter);
-  return freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, min_distinct_size,
-                          /*is_update=*/update_filter != nullptr);
+/// The result stays distinct from an equal capture that is made from other objects.
+Value freeze_distinct_capture(Heap& heap, GraphCopy& copy, Value value) {
+  // A larger capture is named by its content and its originals, so that it is not transferred each
+  // time.
+  constexpr size_t kMaxDistinctSize = 4096;
+  const Value frozen =
+      freeze_with_copy(heap, copy, value, SegmentKind::kTaskCapture, {}, kMinCapturePartSize);
+  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
+  // Such a segment is new: the capture of the running task is copied, never referenced.
+  if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&
+      segment->get_size() <= kMaxDistinctSize && &segment->get_primary() == segment) {
+    const_cast<SegmentInstance*>(segment)->has_identity = true;
+  }
+  return frozen;
+}
+
+/// The request of a remote `box-update!` keeps the identity of all read-only data, which the cell
+/// may hold, and of the procedures in the segments that satisfy `is_in_reply`.
+Value freeze_request(Heap& heap, Value request, const SegmentFilter& is_in_reply) {
+  using enum SegmentKind;
+  CopyPolicy policy = make_freeze_policy(kTaskCapture);
+  policy.referenced_kinds =
+      SegmentKindSet::all_except({kTaskCapture, kCapturedReceipt, kCopyOnWrite});
+  policy.references_captured_data = true;
+  GraphCopy copy(policy);
+  copy.set_reference_filter(&is_in_reply);
+  return freeze_distinct_capture(heap, copy, request);
+}
+
+/// Whether the procedures or the parameter bindings of the frozen `request` reach data in its
+/// segment. A program cannot reach its other objects.
+bool has_captured_data(const SegmentInstance& segment, Value request) {
+  const auto is_procedure_part = [](Value object) {
+    return object.is_closure() || EnvironmentRef::matches(object);
+  };
+  const auto is_own_data = [&](Value slot) {
+    return slot.is_pointer() && segment.get_offset(slot) < segment.get_size() &&
+           !is_procedure_part(slot) && !is_number(slot);
+  };
+  bool is_found = is_own_data(get_car(get_cdr(request)));
+  scan_slots(segment.get_words(), [&](Value slot) {
+    is_found = is_found ||
+               (is_procedure_part(slot) && std::ranges::any_of(get_sent_slots(slot), is_own_data));
+  });
+  return is_found;
 }
 
 /// Whether `id` may be that of `box` or of one of its successors.
@@ -222,7 +187,31 @@ bool may_identify_cell(GlobalId id, BoundObject& box) {
 
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
                         SegmentKind kind, std::string_view subject, uint32_t cell_segment_count) {
-  return freeze_and_rebind(graph, segments, {}, kind, subject, cell_segment_count);
+  SegmentRebinding rebinding;
+  boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
+                                                                    segments.end());
+  for (const SegmentInstance* segment : segments) {
+    // A ClosedSegment has the kind of its first use, which may have been `freeze`.
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen &&
+        !stays_read_only_when_sent(segment->get_kind())) {
+      continue;
+    }
+    const SegmentInstance& instance = segment->obtain_instance(
+        kind,
+        [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });
+    used_instances.insert(&instance);
+    rebinding.add_replacement(*segment, instance);
+  }
+  if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
+
+  SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
+  segment.has_identity |= kind == SegmentKind::kFrozen;
+  if (kind == SegmentKind::kDataset && !subject.empty()) segment.assign_dataset_identity(subject);
+  segment.reached_cell_segment_count = cell_segment_count;
+  const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
+                                            segment.get_incomplete_words());
+  if (kind == SegmentKind::kTaskCapture) name_captured_segments(segment);
+  return root;
 }
 
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject) {
@@ -240,17 +229,8 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 }
 
 Value freeze_task_procedure(Heap& heap, Value procedure) {
-  // A larger capture is named by its content and its originals, so that it is not transferred each
-  // time.
-  constexpr size_t kMaxDistinctSize = 4096;
-  const Value frozen = freeze_capture(heap, procedure, kMinCapturePartSize);
-  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
-  // Such a segment is new: the capture of the running task is copied, never referenced.
-  if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&
-      segment->get_size() <= kMaxDistinctSize && &segment->get_primary() == segment) {
-    const_cast<SegmentInstance*>(segment)->has_identity = true;
-  }
-  return frozen;
+  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
+  return freeze_distinct_capture(heap, copy, procedure);
 }
 
 bool contains_frames(Value frozen) {
@@ -263,11 +243,16 @@ bool contains_frames(Value frozen) {
 }
 
 Value freeze_update_request(Heap& heap, Value request, BoundObject& box) {
-  // A part of another cell's content is copied, or else it would bring all of its segment.
   const SegmentFilter is_in_reply =
       make_reply_segment_filter([&](GlobalId id) { return may_identify_cell(id, box); });
-  const Value frozen = freeze_capture(heap, request, kMinReferencedSize, &is_in_reply);
-  return contains_frames(frozen) ? freeze_capture(heap, request, 0, &is_in_reply) : frozen;
+  const Value frozen = freeze_request(heap, request, is_in_reply);
+  // record_stored_continuations replaces the id, so such a request has no blob yet.
+  if (contains_frames(frozen)) return frozen;
+  auto& segment = *const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen));
+  // Equal requests then have one hash, and are transferred once.
+  if (!has_captured_data(segment, frozen)) segment.has_identity = false;
+  encode_request_with_excerpts(segment, is_in_reply);
+  return frozen;
 }
 
 Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string_view subject) {
@@ -277,10 +262,13 @@ Value freeze_update_result(Heap& heap, Value value, Value procedure, std::string
   // The caller recognizes a stored continuation by its address in the capture.
   if (contains_frames(procedure)) return value;
   boost::container::flat_set<const SegmentInstance*> segments{capture};
-  scan_slots(capture->get_words(), [&](Value slot) {
-    const SegmentInstance* part = SegmentInstance::find_containing(slot);
-    if (part != nullptr && part->get_kind() == SegmentKind::kTaskCapture) segments.insert(part);
-  });
+  // The caller holds the objects of an inherited capture, so they must keep their identity.
+  if (!has_inherited_capture(*capture)) {
+    scan_slots(capture->get_words(), [&](Value slot) {
+      const SegmentInstance* part = SegmentInstance::find_containing(slot);
+      if (part != nullptr && is_captured(part->get_kind())) segments.insert(part);
+    });
+  }
   const SegmentFilter is_in_reply = make_reply_segment_filter([](GlobalId) { return true; });
   const SegmentFilter filter = [&](const SegmentInstance& segment) {
     return segments.contains(&segment) && !is_in_reply(segment);

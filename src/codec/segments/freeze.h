@@ -31,8 +31,8 @@ Value freeze_task_procedure(Heap& heap, Value procedure);
 /// Whether the segment of `frozen` holds a continuation.
 bool contains_frames(Value frozen);
 
-/// As freeze_task_procedure for the `request` of a remote `box-update!` of `box`, if
-/// freeze_update_result may refer to it.
+/// As freeze_task_procedure for the `request` of a remote `box-update!` of `box`, a new list
+/// (procedure parameters . arguments). The read-only objects that it reaches keep their identity.
 Value freeze_update_request(Heap& heap, Value request, BoundObject& box);
 
 /// For the result `value` of the `procedure` of a remote `box-update!`. Returns a value whose

@@ -9,10 +9,12 @@
 #include "codec/concurrent_pass.h"
 #include "codec/flatten.h"
 #include "codec/page_prefault.h"
+#include "codec/path_limits.h"
 #include "codec/segments/cell_sharing.h"
 #include "codec/segments/closed_segment.h"
-#include "codec/segments/distinct_copies.h"
+#include "codec/segments/receipts.h"
 #include "codec/segments/snapshot.h"
+#include "codec/segments/source_identities.h"
 
 namespace alate {
 namespace {
@@ -116,6 +118,10 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
   // It would also keep the definitions that a stub calls now.
   if (copy.get_referenced_kinds().contains(kCellContent) && refers_to_stub(copy.get_words()))
     return false;
+  // A switch to the copies of captured receipts redirects only the pointers in the heap.
+  if (copy.get_referenced_kinds().contains(kCapturedReceipt) ||
+      (has_captured_receipts(heap) && copy.get_referenced_kinds().contains(kTaskCapture)))
+    return false;
   // A write redirects only the pointers in the writer's heap, so no segment may point into a
   // copy-on-write one. Such a segment is merged with these objects, unless it is far larger.
   for (const SegmentInstance* segment : copy.get_findings().large_segments) {
@@ -138,10 +144,10 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   }
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
   segment.has_identity = true;  // It may also become a frozen value or the content of a cell.
-  record_segment_creator(heap, segment);
   segment.truncate(copy.get_words().size());
   auto resolution = start_concurrent_pass(segment.get_size(), [&] { segment.resolve_offsets(); });
   heap.get_segment_use().held_segments.insert(&segment);
+  record_segment_creator(heap, segment);
   if (!copy.get_referenced_kinds().intersects(
           {SegmentKind::kLiteral, SegmentKind::kTaskCapture, SegmentKind::kCellContent}))
     segment.set_closed_segment(nullptr);
@@ -213,10 +219,27 @@ std::optional<size_t> measure_movable_size(std::span<const Value> parts) {
   return copy.get_size();
 }
 
+/// Records the middle and the last object of `copy`, and returns whether an earlier call or a
+/// capture has recorded one of them.
+bool record_sample_objects(Heap& heap, const GraphCopy& copy) {
+  const std::span<const GraphCopy::CopiedObject> objects = copy.get_copied_objects();
+  const auto after_middle = std::ranges::partition_point(objects, [&](const auto& object) {
+    return GraphCopy::get_copy_offset(object.source) < copy.get_size() / 2;
+  });
+  const auto get_source = [](const GraphCopy::CopiedObject& object) {
+    return Value::from_address(object.source, get_pointer_tag(object.first_word));
+  };
+  const Value samples[] = {get_source(*(after_middle - 1)), get_source(objects.back())};
+  const bool is_known = std::ranges::any_of(
+      samples, [&](Value sample) { return get_identities(heap, sample).has_hash(sample); });
+  for (const Value sample : samples) get_identities(heap, sample).obtain_hash(sample);
+  return is_known;
+}
+
 }  // namespace
 
 size_t get_immediate_move_size(Heap& heap) {
-  return std::max(kImmediateMoveSize, get_amortized_move_size(heap));
+  return select_path_limit(std::max(kImmediateMoveSize, get_amortized_move_size(heap)));
 }
 
 bool is_worth_moving(Heap& heap, size_t size) {
@@ -279,7 +302,9 @@ void move_repeated_graph(Heap& heap, Value value) {
   if (!value.is_pointer() || is_node_object(value)) return;
   GraphCopy copy({});
   copy.add_root(value);
-  if (copy.get_size() >= kMinMovedSize && is_worth_moving(heap, copy.get_size())) {
+  // A moved content is not split, so one that only has the size of an earlier one stays private.
+  if (copy.get_size() >= kMinMovedSize && record_sample_objects(heap, copy) &&
+      is_worth_moving(heap, copy.get_size())) {
     copy.clear();
     move_large_parts(heap, value);
     copy.add_root(value);

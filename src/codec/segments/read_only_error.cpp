@@ -33,6 +33,7 @@ std::string format_message(const SegmentInstance& segment, Value object) {
       return "a literal constant is read-only; build the value with a constructor such as list, "
              "vector or string-copy, or copy it with thaw";
     case SegmentKind::kTaskCapture:
+    case SegmentKind::kCapturedReceipt:
       if (subject.empty()) subject = describe_capturing_variable(segment, object);
       return fmt::format(
           "{} is captured by a task or a remote box-update!, so its value is read-only; return the "
@@ -76,9 +77,8 @@ void name_captured_segments(const SegmentInstance& capture) {
   scan_slots(words, [&](Value slot) {
     if (capture.get_offset(slot) < capture.get_size()) return;
     const SegmentInstance* segment = SegmentInstance::find_containing(slot);
-    if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&
-        segment->get_subject().empty() && !segment->get_first_object().is_closure() &&
-        named_segments.insert(segment).second) {
+    if (segment != nullptr && is_captured(segment->get_kind()) && segment->get_subject().empty() &&
+        !segment->get_first_object().is_closure() && named_segments.insert(segment).second) {
       segment->set_subject(describe_capturing_variable(capture, slot));
     }
   });

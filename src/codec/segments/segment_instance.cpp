@@ -11,7 +11,7 @@
 #include "base/mix_bits.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/closed_segment.h"
-#include "codec/segments/distinct_copies.h"
+#include "codec/segments/object_directory.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
 #include "objects/shared_cell.h"
@@ -71,6 +71,10 @@ SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, Segm
                                          std::string_view subject) {
   SegmentInstance& segment = allocate(flat_words.size(), kind);
   place_words(flat_words, segment.get_incomplete_words().data());
+  if (kind == SegmentKind::kCellContent) {
+    segment.has_identity = true;
+    segment.naming = Naming::kId;
+  }
   if (!subject.empty()) segment.set_subject(subject);
   return segment;
 }
@@ -131,7 +135,7 @@ const SegmentInstance* SegmentInstance::get_original() const {
 }
 
 SegmentInstance::~SegmentInstance() {
-  if (get_original() != nullptr) unregister_receipt_copy(*this);
+  if (registration != Registration::kNone) unregister_segment(*this);
   if (const Extension* extension = extension_) delete extension->closure_exits.load();
   delete extension_.load();
   delete blob_.load();
@@ -161,7 +165,7 @@ void SegmentInstance::trace() const {
 
 size_t SegmentInstance::get_memory_size() const {
   const SegmentBlob* blob = get_attached_blob();
-  return sizeof(*this) + get_size() +
+  return sizeof(*this) + get_size() + get_directory_size(*this) +
          (blob != nullptr ? sizeof(*blob) + 4 * kOverheadSize + blob->get_manifest().head.size()
                           : 0);
 }

@@ -106,6 +106,9 @@ class alignas(16) SegmentInstance final : public Segment {
   /// content if there is none.
   const SegmentInstance& obtain_instance(
       SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const;
+  const SegmentInstance& obtain_instance(SegmentKind kind) const {
+    return obtain_instance(kind, [](const SegmentInstance&) { return false; });
+  }
 
   /// Creates the ClosedSegment of this content if it needs one, unless is_examined().
   void examine() const;
@@ -122,18 +125,17 @@ class alignas(16) SegmentInstance final : public Segment {
   /// Makes this a part of the dataset `name`, distinct from the equal parts of any other.
   void assign_dataset_identity(std::string_view name);
 
-  /// Creates a primary with the same content and an identity of its own. Its blob refers to that of
-  /// this segment, so the content is not transferred again.
+  /// Creates a primary with the same content, and no blob.
   SegmentInstance& create_copy(SegmentKind kind) const;
-  /// The limit for create_copy: a node that receives such a blob makes the copy in one step.
-  static constexpr size_t kMaxCopySize = size_t{16} << 20;
 
   /// State that few segments have, kept apart because each store in a cell creates a segment.
   struct Extension {
-    /// For a result of create_copy, the primary that supplies the content.
+    /// For a copy of another segment, the primary that supplies the content.
     const SegmentInstance* original = nullptr;
-    /// SegmentUse::creator_id of the process whose objects were moved into this instance, or 0.
-    uint64_t creator_id = 0;
+    std::vector<bool> object_starts;  ///< A cache of object_directory.cpp, which has its lock.
+    // A cache of receipts.cpp.
+    std::once_flag receipt_referrers_flag;
+    std::vector<bool> receipt_referrers;
     // A cache of codec/mutation_fingerprint.cpp, which has its lock.
     std::map<uint64_t, std::vector<Value>> part_hashes;
     size_t hashed_size = 0;
@@ -160,6 +162,21 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<bool> exceeds_bundle_limits = false;
   /// GraphCopy::get_cell_segment_count of a segment that was made here or arrived in a bundle.
   uint32_t reached_cell_segment_count = 0;
+
+  /// Where the names of the objects come from; see excerpt.h. Part of the wire format.
+  enum class Naming : uint8_t {
+    kHash,     ///< The hash of the blob, if there is one, and the offset.
+    kId,       ///< The origin id and the offset. Each new kCellContent segment has this.
+    kExcerpt,  ///< The table at the end of the segment.
+  };
+  Naming naming = Naming::kHash;  ///< For the primary.
+  /// For a received primary: whether it points to a copy that is no representative.
+  bool has_unresolved_pointer = false;
+  // The state of object_directory.cpp.
+  enum class Registration : uint8_t { kNone, kWhole, kExcerpt };
+  mutable std::atomic<Registration> registration = Registration::kNone;
+  mutable uint64_t registered_id = 0;
+
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;

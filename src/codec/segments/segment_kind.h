@@ -15,6 +15,7 @@ enum class SegmentKind : uint8_t {
   kTaskCapture,
   kDataset,
   kCellContent,
+  kCapturedReceipt,  ///< Stands for any receipt of its content in a capture; see receipts.h.
 
   kCopyOnWrite,  ///< A write gives the writer a private copy.
   kUnassigned,   ///< It is received or is a ClosedSegment, and no process refers to it yet.
@@ -22,6 +23,10 @@ enum class SegmentKind : uint8_t {
 
 constexpr bool stays_read_only_when_sent(SegmentKind kind) {
   return kind == SegmentKind::kFrozen || kind == SegmentKind::kSnapshot;
+}
+
+constexpr bool is_captured(SegmentKind kind) {
+  return kind == SegmentKind::kTaskCapture || kind == SegmentKind::kCapturedReceipt;
 }
 
 }  // namespace alate

@@ -12,6 +12,9 @@ struct SourceIdentity {
   uint64_t hash;
 };
 
+/// The table for the generation of the private `object`.
+ObjectIdentities& get_identities(Heap& heap, Value object);
+
 /// For a `copy` whose source log is `log`. Omits numbers, closures and environments, which a send
 /// may merge with equal ones.
 std::vector<SourceIdentity> list_source_identities(Heap& heap, const GraphCopy& copy,

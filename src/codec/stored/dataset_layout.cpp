@@ -58,7 +58,7 @@ Value freeze_in_stored_layout(Heap& heap, Value value, std::string_view name) {
   if (segment == nullptr || has_stored_layout(*segment)) return frozen;
   try {
     const Bytes bytes = encode_stored_value(encode_frozen(frozen));
-    return decode_frozen(decode_stored_value(bytes, kKind, name), kKind);
+    return decode_for_storage(decode_stored_value(bytes, kKind, name), kKind);
   } catch (const DecodeError& error) {
     throw SchemeError(ErrorKind::kDataset,
                       format_dataset_subject(name) + " cannot be stored: " + error.what());

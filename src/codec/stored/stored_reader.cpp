@@ -2,12 +2,12 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
-#include "codec/segments/segment_instance.h"
+#include "codec/segments/object_directory.h"
 #include "codec/segments/source_identities.h"
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
-#include "codec/wire/node_blob.h"
 #include "codec/wire/object_validation.h"
+#include "codec/wire/segment_blob.h"
 #include "codec/wire/wire.h"
 #include "codec/zigzag.h"
 #include "heap/condition.h"
@@ -143,6 +143,11 @@ class StoredReader {
     switch (tag) {
       case StoredDefinition::kSymbol: {
         const ByteView key = reader_.read_bytes();
+        if (key.starts_with(kExcerptAnnotation)) {
+          if (default_kind_ == SegmentKind::kTaskCapture)
+            annotated_names_ = key.substr(kExcerptAnnotation.size());
+          return kFalse;
+        }
         if (!key.starts_with(kDatasetAnnotation)) return intern_symbol(key);
         if (default_kind_ == SegmentKind::kTaskCapture)
           annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
@@ -209,7 +214,8 @@ class StoredReader {
     const SegmentKind kinds[] = {default_kind_, SegmentKind::kFrozen, SegmentKind::kLiteral};
     SegmentKind kind = get_element(kinds, reader_.read_byte());
     const std::optional<uint64_t> dataset_id = std::exchange(annotated_id_, std::nullopt);
-    if (dataset_id) kind = SegmentKind::kDataset;
+    const ByteView encoded_names = std::exchange(annotated_names_, {});
+    if (dataset_id || !encoded_names.empty()) kind = SegmentKind::kDataset;
     const size_t object_count = reader_.read_count();
     const ByteReader shapes = reader_;
     const auto visit_shapes = [&](Value* words, const auto& visit) {
@@ -221,7 +227,10 @@ class StoredReader {
       }
     };
 
-    SegmentInstance& segment = SegmentInstance::allocate(read_word_count(object_count), kind);
+    size_t word_count = read_word_count(object_count);
+    const std::optional<NameTableWriter> names = read_names(encoded_names, shapes, object_count);
+    if (names) word_count += names->get_word_count();
+    SegmentInstance& segment = SegmentInstance::allocate(word_count, kind);
     segment.is_in_traversal_order = false;
     segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kTaskCapture;
     if (kind == SegmentKind::kFrozen) segment.id = definitions_.size();  // The same at each read.
@@ -231,6 +240,7 @@ class StoredReader {
       segment.assign_dataset_identity(subject);
     }
     if (dataset_id) assign_source_identity(segment, *dataset_id);
+    if (names) names->write_table(segment);
     Value* const base = segment.get_incomplete_words().data();
     const size_t first_index = definitions_.size();
     next_index_ = first_index + 1;
@@ -253,16 +263,29 @@ class StoredReader {
     }
     if (kind != SegmentKind::kDataset || !segment.has_identity) return;
     // The writer's order is that of a FlatGraph, except that a table's storage follows it directly.
-    segment.is_in_traversal_order = !has_hash_table && next_index_ == definitions_.size();
-    intern_dataset_segment(segment, std::span(definitions_).subspan(first_index));
+    segment.is_in_traversal_order = !names && !has_hash_table && next_index_ == definitions_.size();
+    const SegmentInstance& interned = intern_segment(segment);
+    const std::span<Value> results = std::span(definitions_).subspan(first_index);
+    for (Value& object : results) object = interned.get_object(segment.get_offset(object));
+    // The thunk points to these objects directly. A dataset is resolved when its payload is
+    // decoded.
+    if (default_kind_ == SegmentKind::kTaskCapture && !try_register_segment(interned))
+      resolve_objects(results, {SegmentKind::kDataset});
   }
 
-  /// Redirects `objects`, those of `segment`, to this node's earlier copy of it, if there is one.
-  static void intern_dataset_segment(const SegmentInstance& segment, std::span<Value> objects) {
-    const BlobPtr blob = NodeBlob::find_published(obtain_blob(segment).get_hash());
-    const SegmentInstance& interned = NodeBlob::from_pointer(blob).find_segment()->obtain_instance(
-        SegmentKind::kDataset, [](const SegmentInstance&) { return false; });
-    for (Value& object : objects) object = interned.get_object(segment.get_offset(object));
+  /// Returns nothing if `encoded_names` is empty.
+  static std::optional<NameTableWriter> read_names(ByteView encoded_names, ByteReader shapes,
+                                                   size_t object_count) {
+    if (encoded_names.empty()) return std::nullopt;
+    NameTableWriter names;
+    ByteReader reader(encoded_names);
+    for (size_t index = 0, word_index = 0; index < object_count; ++index) {
+      const ObjectName name{reader.read_fixed<uint64_t>(), reader.read_varint()};
+      if (name.unit_index > UINT32_MAX) throw DecodeError("a stored object name is out of range");
+      names.add_object(name, word_index / 2);
+      word_index += ObjectShape::read(shapes).get_word_count();
+    }
+    return names;
   }
 
   size_t read_word_count(size_t object_count) {
@@ -335,6 +358,7 @@ class StoredReader {
   bool omits_type_qualifiers_;
   std::vector<Value> definitions_;
   std::optional<uint64_t> annotated_id_;  ///< From a kDatasetAnnotation, for the next graph.
+  ByteView annotated_names_;              ///< Likewise from a kExcerptAnnotation.
   size_t next_index_ = 0;                 ///< What StoredReference::kNextObject names.
 };
 

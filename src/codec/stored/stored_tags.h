@@ -32,6 +32,10 @@ inline constexpr size_t kStoredAlignment = 8;
 /// A kSymbol whose key is this, which is not UTF-8, and a little-endian SegmentInstance::id is an
 /// annotation that nothing refers to: the kGraph after it is the whole of that dataset segment.
 inline constexpr std::string_view kDatasetAnnotation = "\xFF-dataset";
+/// Likewise, but the kGraph has only some objects of datasets. The key continues with the
+/// ObjectName of each: a little-endian segment id and a unit index. A name that no longer matches
+/// is harmless.
+inline constexpr std::string_view kExcerptAnnotation = "\xFF-excerpt";
 
 enum class StoredDefinition : uint8_t {
   kRoot = 0,

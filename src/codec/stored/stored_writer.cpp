@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
-#include "codec/segments/segment_instance.h"
+#include "codec/segments/excerpt.h"
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/buffered_writer.h"
@@ -134,12 +134,14 @@ class DefinitionSet {
   }
 
   /// Lists the dataset segments to store whole. Their unreachable objects take at most
-  /// kMaxUnreachableSize more than the reachable ones.
+  /// kMaxUnreachableSize more than the reachable ones. A rerun that also loads such a dataset needs
+  /// no copy of it, as it does for an excerpt.
   std::vector<const SegmentInstance*> select_whole_datasets() const {
     constexpr size_t kMaxUnreachableSize = size_t{16} << 20;
     std::vector<const SegmentInstance*> segments;
     size_t budget = kMaxUnreachableSize;
     for (const Definition* definition : datasets_) {
+      if (definition->segment->get_primary().naming == SegmentInstance::Naming::kExcerpt) continue;
       size_t size = 0;
       for (const Value object : definition->objects) {
         size +=
@@ -180,9 +182,11 @@ class DefinitionSet {
 
 class StoredWriter {
  public:
-  /// Each of `whole_datasets` is written as in its own file, after a kDatasetAnnotation.
-  StoredWriter(Value root, std::span<const SegmentInstance* const> whole_datasets, Bytes& output)
-      : root_(root), whole_datasets_(whole_datasets), output_(output) {
+  /// Each of `whole_datasets` is written as in its own file, after a kDatasetAnnotation. The parts
+  /// of other datasets get a kExcerptAnnotation if `is_thunk`.
+  StoredWriter(Value root, bool is_thunk, std::span<const SegmentInstance* const> whole_datasets,
+               Bytes& output)
+      : root_(root), is_thunk_(is_thunk), whole_datasets_(whole_datasets), output_(output) {
     for (const SegmentInstance* segment : whole_datasets)
       definitions_.add_root(segment->get_first_object());
     definitions_.add_root(root);
@@ -196,8 +200,12 @@ class StoredWriter {
       current_ = definition;
       next_position_ = 1;
       if (definition->segment != nullptr) {
-        if (std::ranges::count(whole_datasets_, definition->segment) != 0)
+        if (std::ranges::count(whole_datasets_, definition->segment) != 0) {
           write_dataset_annotation(*definition->segment);
+        } else if (is_thunk_ && definition->segment->get_kind() == SegmentKind::kDataset &&
+                   is_divisible(*definition->segment)) {
+          write_excerpt_annotation(*definition);
+        }
         definition->first_index = std::exchange(count_, count_ + definition->objects.size());
         write_graph(*definition);
       } else {
@@ -264,6 +272,18 @@ class StoredWriter {
   void write_dataset_annotation(const SegmentInstance& segment) {
     Bytes key(kDatasetAnnotation);
     ByteWriter(key).write_fixed(obtain_blob(segment.get_primary()).read_origin_id());
+    write_text_definition(StoredDefinition::kSymbol, key);
+    ++count_;
+  }
+
+  void write_excerpt_annotation(const Definition& graph) {
+    Bytes key(kExcerptAnnotation);
+    ByteWriter names(key);
+    for (const Value object : graph.objects) {
+      const ObjectName name = get_object_name(*graph.segment, object);
+      names.write_fixed(name.segment_id);
+      names.write_varint(name.unit_index);
+    }
     write_text_definition(StoredDefinition::kSymbol, key);
     ++count_;
   }
@@ -412,6 +432,7 @@ class StoredWriter {
   }
 
   const Value root_;
+  const bool is_thunk_;
   const std::span<const SegmentInstance* const> whole_datasets_;
   DefinitionSet definitions_;
   Bytes& output_;
@@ -439,15 +460,16 @@ bool is_task_procedure(Value root) {
 
 Bytes encode_stored_value(const Payload& payload) {
   const MutatorScope scope;
-  Value root = decode_frozen(payload, SegmentKind::kDataset);
+  Value root = decode_for_storage(payload, SegmentKind::kDataset);
   std::vector<const SegmentInstance*> whole_datasets;
-  if (is_task_procedure(root)) {
+  const bool is_thunk = is_task_procedure(root);
+  if (is_thunk) {
     // With this kind, the mutable parts of `payload` are not taken for datasets.
-    root = decode_frozen(payload, SegmentKind::kTaskCapture);
+    root = decode_for_storage(payload, SegmentKind::kTaskCapture);
     whole_datasets = select_whole_datasets(root);
   }
   Bytes output;
-  StoredWriter(root, whole_datasets, output).write_file();
+  StoredWriter(root, is_thunk, whole_datasets, output).write_file();
   return output;
 }
 

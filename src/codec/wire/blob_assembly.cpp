@@ -5,6 +5,7 @@
 #include "codec/wire/code_blob.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/object_validation.h"
+#include "codec/wire/receipt_copy.h"
 #include "codec/wire/segment_bundle.h"
 #include "codec/wire/segment_image.h"
 #include "value/error.h"
@@ -83,6 +84,7 @@ class ImageAssembler final : public BlobAssembler {
         }
         break;
       case Phase::kPublish:
+        read_segment_naming(segment_, manifest_, has_unregistered_content_);
         return &segment_.attach_blob(std::make_unique<SegmentImageBlob>(
             segment_, NodeBlob::Content{manifest_, hash_, dependencies}, std::move(layout_),
             std::move(imports_)));
@@ -107,7 +109,9 @@ class ImageAssembler final : public BlobAssembler {
 
   void read_imports(const Dependencies& dependencies) {
     ByteReader bytes(imports_.encoding);
-    import_values_ = GraphReader(bytes, dependencies).read_external_values();
+    GraphReader reader(bytes, dependencies);
+    import_values_ = reader.read_external_values(get_resolved_kinds(manifest_));
+    has_unregistered_content_ = reader.has_unregistered_content();
     for (const Value value : import_values_) {
       pins_.emplace_back(value);
       if ((!value.is_pointer() && !value.is_pid() && !value.is_ref()) ||
@@ -194,6 +198,7 @@ class ImageAssembler final : public BlobAssembler {
   std::vector<Value> import_values_;
   std::vector<uint8_t> tags_;  ///< Per unit of two words, the tag of the object that starts there.
   bool needs_content_check_ = false;
+  bool has_unregistered_content_ = false;
   Phase phase_ = Phase::kReadImports;
   size_t index_ = 0;
   std::atomic<size_t> next_relocated_chunk_ = 0;
@@ -206,7 +211,7 @@ class ImageAssembler final : public BlobAssembler {
 std::unique_ptr<BlobAssembler> make_blob_assembler(const ContentHash& hash,
                                                    const BlobManifest& manifest) {
   ByteReader head(manifest.head);
-  switch (head.read_fixed<BlobFormat>()) {
+  switch (get_blob_format(head.read_byte())) {
     case BlobFormat::kCode:
       return std::make_unique<HeadAssembler>(hash, manifest, decode_code_blob);
     case BlobFormat::kCompactSegment:
@@ -215,6 +220,8 @@ std::unique_ptr<BlobAssembler> make_blob_assembler(const ContentHash& hash,
       return std::make_unique<HeadAssembler>(hash, manifest, decode_segment_copy_blob);
     case BlobFormat::kSegmentBundle:
       return std::make_unique<HeadAssembler>(hash, manifest, decode_segment_bundle);
+    case BlobFormat::kReceiptCopy:
+      return make_receipt_copy_assembler(hash, manifest);
     case BlobFormat::kSegmentImage:
       break;
     default:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bytecode/named_procedure.h"
+#include "codec/segments/object_directory.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
 #include "codec/wire/segment_blob.h"
@@ -159,10 +160,21 @@ Value GraphReader::read_external_value(Token token) {
                                                           : read_identity(token));
 }
 
-std::vector<Value> GraphReader::read_external_values() {
+std::vector<Value> GraphReader::read_external_values(SegmentKindSet kinds) {
   std::vector<Value> values(reader_.read_count());
-  for (Value& value : values) value = read_external_value();
+  for (Value& value : values) value = read_external_value(read_token());
+  return resolve_external_values(std::move(values), kinds);
+}
+
+std::vector<Value> GraphReader::resolve_external_values(std::vector<Value> values,
+                                                        SegmentKindSet kinds) {
+  if (unresolved_kinds_.intersects(kinds)) resolve_objects(values, kinds);
   return values;
+}
+
+void GraphReader::register_segment(const SegmentInstance& segment) {
+  if (is_divisible(segment) && !try_register_segment(segment))
+    unresolved_kinds_.insert(segment.get_kind());
 }
 
 [[gnu::noinline]] Value GraphReader::read_identity(Token token) {
@@ -193,7 +205,10 @@ std::vector<Value> GraphReader::read_external_values() {
           static_cast<const SegmentInstance&>(read_blob_owner(ObjectType::kSegment))
               .get_first_object();
       if (!VectorRef::matches(vector)) throw DecodeError("a bundle has no vector");
-      return read_element(reader_, VectorRef(vector).get_slots());
+      const Value object = read_element(reader_, VectorRef(vector).get_slots());
+      if (const SegmentInstance* member = SegmentInstance::find_containing(object))
+        register_segment(*member);
+      return object;
     }
     default:
       throw DecodeError("a value starts with an unknown token");
@@ -220,12 +235,14 @@ Value GraphReader::read_segment_object() {
         static_cast<const SegmentInstance&>(read_blob_owner(ObjectType::kSegment));
     auto kind = reader_.read_fixed<SegmentKind>();
     if (kind > SegmentKind::kCopyOnWrite) throw DecodeError("a segment has an invalid kind");
-    if (kind == SegmentKind::kCopyOnWrite) kind = mutable_kind_;
+    const bool is_mutable = kind == SegmentKind::kCopyOnWrite;
+    if (is_mutable) kind = mutable_kind_;
     // Objects that are distinct at the sender stay distinct, even if their segments are equal.
     segments_.push_back(&primary.obtain_instance(kind, [this](const SegmentInstance& candidate) {
       return used_instances_.contains(&candidate);
     }));
     used_instances_.insert(segments_.back());
+    if (!is_mutable) register_segment(*segments_.back());
     if (kind == SegmentKind::kCopyOnWrite) mutable_segments_.push_back(segments_.back());
   }
   const SegmentInstance& segment = *segments_[number];

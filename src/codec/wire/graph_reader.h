@@ -8,7 +8,7 @@
 
 #include "base/payload.h"
 #include "codec/flat_graph.h"
-#include "codec/segments/segment_instance.h"
+#include "codec/segments/object_directory.h"
 #include "codec/wire/wire_format.h"
 
 namespace alate {
@@ -35,8 +35,22 @@ class GraphReader {
     base_ = words.data();
   }
 
-  Value read_external_value() { return read_external_value(read_token()); }
-  std::vector<Value> read_external_values();
+  /// Makes `root` and the objects that have been read refer to representatives for the segments of
+  /// `kinds`, and returns the root; see object_directory.h.
+  Value resolve_graph(Value root, SegmentKindSet kinds = kDivisibleKinds) {
+    return unresolved_kinds_.intersects(kinds) ? resolve_graph_objects(root, words_, kinds) : root;
+  }
+  /// Whether a value that has been read referred to an unregistered kCellContent segment.
+  bool has_unregistered_content() const {
+    return unresolved_kinds_.contains(SegmentKind::kCellContent);
+  }
+
+  /// The result is resolved.
+  Value read_external_value() {
+    return resolve_external_values({read_external_value(read_token())}, kDivisibleKinds).front();
+  }
+  /// The results are resolved for the segments of `kinds`.
+  std::vector<Value> read_external_values(SegmentKindSet kinds = kDivisibleKinds);
 
   /// The copy-on-write segments that the values read so far refer to.
   std::span<const SegmentInstance* const> get_mutable_segments() const { return mutable_segments_; }
@@ -56,10 +70,13 @@ class GraphReader {
   const NodeObject& read_blob_owner(ObjectType type);
   const Code& read_code();
   Value read_segment_object();
+  void register_segment(const SegmentInstance& segment);
+  std::vector<Value> resolve_external_values(std::vector<Value> values, SegmentKindSet kinds);
 
   ByteReader& reader_;
   const Dependencies& dependencies_;
   const SegmentKind mutable_kind_;
+  SegmentKindSet unresolved_kinds_;
   bool needs_content_check_ = false;
   size_t introduced_word_count_ = 0;
   std::span<Value> words_;

@@ -143,6 +143,10 @@ void GraphWriter::write_external_value(Value value) {
 }
 
 [[gnu::noinline]] void GraphWriter::write_shared_pointer(Value pointer) {
+  if (substitutions_ != nullptr) {
+    if (const auto entry = substitutions_->find(pointer); entry != substitutions_->end())
+      pointer = entry->second;
+  }
   const NodeObject& owner = find_owner(pointer);
   if (const auto entry = bundle_indexes_.find(pointer); entry != bundle_indexes_.end()) {
     write_token(writer_, Token::kBundledObject);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
 #include "base/payload.h"
@@ -10,6 +11,9 @@
 #include "codec/wire/wire_format.h"
 
 namespace alate {
+
+/// Maps objects to their copies in an excerpt, which are written in their place.
+using Substitutions = boost::unordered_flat_map<Value, Value>;
 
 /// Writes the format of wire_format.h. The bytes depend only on the structure of the values, never
 /// on addresses. Each method throws SchemeError for a value that cannot leave this node.
@@ -23,6 +27,8 @@ class GraphWriter {
 
   /// The objects in the vector of `bundle` are written as references to it; see segment_bundle.h.
   void set_bundle(const SegmentInstance& bundle);
+  /// `substitutions` may be null, and must outlive the writer.
+  void set_substitutions(const Substitutions* substitutions) { substitutions_ = substitutions; }
 
   void write_graph(const FlatGraph& graph);
   /// Writes the objects of a segment, with no root.
@@ -55,6 +61,7 @@ class GraphWriter {
   ValueNumbering identities_;
   ValueNumbering segments_;
   ValueNumbering blobs_;
+  const Substitutions* substitutions_ = nullptr;
   const SegmentInstance* bundle_ = nullptr;
   boost::unordered_flat_map<Value, size_t> bundle_indexes_;
 };

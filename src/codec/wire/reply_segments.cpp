@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
+#include "codec/path_limits.h"
 #include "codec/wire/segment_blob.h"
 
 namespace alate {
@@ -23,7 +24,8 @@ bool try_add_first_reply(const NodeBlob& blob, GlobalId cell_id) {
     return reply.cell_id == cell_id || reply.cell_id == kAnyCell;
   });
   if (is_new)
-    replies.push_back({replies.size() < kMaxCellCount ? cell_id : kAnyCell, recorded_reply_count});
+    replies.push_back({replies.size() < select_path_limit(kMaxCellCount) ? cell_id : kAnyCell,
+                       recorded_reply_count});
   return is_new;
 }
 
@@ -34,7 +36,7 @@ std::vector<NodeBlob::FirstReply> copy_first_replies(const NodeBlob& blob) {
 
 /// Whether a reference to the segment of `blob` costs about as much as a copy of a part.
 bool is_small_leaf(const NodeBlob& blob) {
-  return blob.find_segment()->get_size() <= kMaxSmallLeafSize &&
+  return blob.find_segment()->get_size() <= select_path_limit(kMaxSmallLeafSize) &&
          std::ranges::none_of(blob.get_dependencies().blobs, [](const BlobPtr& dependency) {
            return NodeBlob::from_pointer(dependency).find_segment() != nullptr;
          });

@@ -4,8 +4,8 @@
 #include "base/payload.h"
 #include "codec/graph_copy.h"
 
-// A segment that has been in a reply to a proxy is one object for the home and for the reader. A
-// remote `box-update!` refers to it, so its procedure gets the home's objects instead of copies.
+// The home of a cell has each segment that has been in a reply to a proxy, so a remote
+// `box-update!` refers to such a segment whole and needs no excerpt; see request_excerpts.h.
 
 namespace alate {
 

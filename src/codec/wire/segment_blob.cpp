@@ -1,9 +1,11 @@
 #include "codec/wire/segment_blob.h"
 
 #include "codec/segments/capture_parts.h"
+#include "codec/segments/object_directory.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/segment_image.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -14,23 +16,31 @@ constexpr size_t kMaxCompactEncodingSize = size_t{192} << 10;
 /// A capture is short-lived, and a job waits for it at every hop.
 constexpr size_t kCaptureSizeFactor = 3;
 
-void encode_segment_content(const SegmentInstance& segment) {
+using Naming = SegmentInstance::Naming;
+
+Naming read_naming(const BlobManifest& manifest) {
+  const auto naming =
+      static_cast<Naming>(ByteReader(manifest.head).read_byte() >> kBlobFormatBitCount);
+  if (naming > Naming::kExcerpt) throw DecodeError("a segment has an unknown naming");
+  return naming;
+}
+
+void encode_segment_content(const SegmentInstance& segment, const Substitutions* substitutions) {
   const size_t factor = segment.get_kind() == SegmentKind::kTaskCapture ? kCaptureSizeFactor : 1;
   if (segment.is_in_traversal_order && segment.get_size() <= factor * kMaxCompactSegmentSize) {
-    NodeBlob::Content content = encode_compact_segment(segment);
+    NodeBlob::Content content = encode_compact_segment(segment, substitutions);
     if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
       content.compute_hashes(&segment);
       attach_head_blob(segment, std::move(content));
       return;
     }
   }
-  encode_segment_image(segment);
+  encode_segment_image(segment, substitutions);
 }
 
 /// Returns the blob that supplies the content of `segment`, or null if its own blob does. Equal
 /// captures have distinct identities, but the same such blob.
-BlobPtr obtain_content_blob(const SegmentInstance& segment) {
-  if (segment.get_original() != nullptr) return &obtain_blob(*segment.get_original());
+BlobPtr obtain_content_blob(const SegmentInstance& segment, const Substitutions* substitutions) {
   if (segment.get_kind() != SegmentKind::kTaskCapture || !segment.has_identity ||
       !segment.is_in_traversal_order || segment.get_size() < kMinCapturePartSize ||
       segment.get_size() > kMaxSplitCaptureSize) {
@@ -39,7 +49,7 @@ BlobPtr obtain_content_blob(const SegmentInstance& segment) {
   auto& anonymous = SegmentInstance::allocate(segment.get_words().size(), segment.get_kind());
   segment.mark();
   relocate_objects(segment.get_words(), anonymous.get_incomplete_words().data());
-  encode_segment_content(anonymous);
+  encode_segment_content(anonymous, substitutions);
   return NodeBlob::find_published(anonymous.get_attached_blob()->get_hash());
 }
 
@@ -85,10 +95,32 @@ const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Conte
       segment, std::move(content), SegmentLayout::compute(segment.get_words())));
 }
 
-NodeBlob::Content encode_compact_segment(const SegmentInstance& segment) {
+void write_segment_format(Bytes& head, BlobFormat format, const SegmentInstance& segment) {
+  ByteWriter(head).write_byte(static_cast<int>(format) | static_cast<int>(segment.naming)
+                                                             << kBlobFormatBitCount);
+}
+
+SegmentKindSet get_resolved_kinds(const BlobManifest& manifest) {
+  // A content that points to an unregistered one stays unregistered itself. If it
+  // were resolved in place, the sender's pin on its blob would keep the representatives alive.
+  if (read_naming(manifest) != Naming::kHash) return {SegmentKind::kDataset};
+  return kDivisibleKinds;
+}
+
+void read_segment_naming(SegmentInstance& segment, const BlobManifest& manifest,
+                         bool has_unregistered_content) {
+  if (read_naming(manifest) == Naming::kExcerpt) check_name_table(segment.get_words());
+  segment.naming = read_naming(manifest);
+  segment.has_unresolved_pointer = has_unregistered_content && segment.naming != Naming::kHash;
+}
+
+NodeBlob::Content encode_compact_segment(const SegmentInstance& segment,
+                                         const Substitutions* substitutions) {
   NodeBlob::Content content;
-  ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
-  GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
+  write_segment_format(content.manifest.head, BlobFormat::kCompactSegment, segment);
+  GraphWriter writer(content.manifest.head, content.dependencies);
+  writer.set_substitutions(substitutions);
+  writer.write_segment(segment.get_words());
   return content;
 }
 
@@ -97,9 +129,23 @@ uint64_t obtain_origin_id(const SegmentInstance& segment) {
   return primary.has_identity ? primary.id : obtain_blob(primary).read_origin_id();
 }
 
-void encode_segment_blob(const SegmentInstance& segment) {
-  BlobPtr content_blob = obtain_content_blob(segment);
-  if (!content_blob) return encode_segment_content(segment);
+const NodeBlob* try_obtain_blob(const SegmentInstance& segment) {
+  try {
+    return &obtain_blob(segment);
+  } catch (const SchemeError&) {
+    return nullptr;
+  }
+}
+
+const SegmentInstance& intern_segment(const SegmentInstance& segment) {
+  const BlobPtr blob = NodeBlob::find_published(obtain_blob(segment).get_hash());
+  return NodeBlob::from_pointer(blob).find_segment()->obtain_instance(segment.get_kind());
+}
+
+void encode_segment_blob(const SegmentInstance& segment, const Substitutions* substitutions) {
+  if (segment.naming == Naming::kId) try_register_segment(segment);
+  BlobPtr content_blob = obtain_content_blob(segment, substitutions);
+  if (!content_blob) return encode_segment_content(segment, substitutions);
   NodeBlob::Content content;
   ByteWriter(content.manifest.head).write_fixed(BlobFormat::kSegmentCopy);
   content.dependencies.blobs.push_back(std::move(content_blob));
@@ -112,8 +158,7 @@ const NodeBlob& decode_segment_copy_blob(NodeBlob::Content content) {
   const SegmentInstance* original =
       blobs.size() == 1 ? NodeBlob::from_pointer(blobs.front()).find_segment() : nullptr;
   if (original == nullptr) throw DecodeError("a segment copy does not depend on one segment");
-  if (original->get_size() > SegmentInstance::kMaxCopySize)
-    throw DecodeError("a segment copy is too large");
+  if (original->get_size() > kMaxSplitCaptureSize) throw DecodeError("a segment copy is too large");
   return attach_head_blob(original->create_copy(SegmentKind::kUnassigned), std::move(content));
 }
 
@@ -123,7 +168,10 @@ SegmentInstance& decode_compact_segment(const NodeBlob::Content& content) {
   GraphReader reader(bytes, content.dependencies);
   const std::span<const Value> words = reader.read_objects();
   if (words.empty()) throw DecodeError("a segment is empty");
-  return SegmentInstance::create(words, SegmentKind::kUnassigned);
+  reader.resolve_graph(kFalse, get_resolved_kinds(content.manifest));
+  SegmentInstance& segment = SegmentInstance::create(words, SegmentKind::kUnassigned);
+  read_segment_naming(segment, content.manifest, reader.has_unregistered_content());
+  return segment;
 }
 
 const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "base/blob_store.h"
-#include "codec/segments/segment_instance.h"
+#include "codec/graph_copy.h"
+#include "codec/wire/graph_writer.h"
 #include "codec/wire/node_blob.h"
 #include "codec/wire/wire_format.h"
 
@@ -34,6 +35,7 @@ class SegmentBlob : public NodeBlob {
   bool is_object_start(uint64_t unit_index) const {
     return unit_index < layout_.object_starts.size() && layout_.object_starts[unit_index];
   }
+  const SegmentLayout& get_layout() const { return layout_; }
   /// Whether trace() marks everything that the segment refers to.
   virtual bool has_import_table() const { return false; }
   void trace() const override;
@@ -58,11 +60,21 @@ class SegmentBlob : public NodeBlob {
 };
 
 inline bool has_format(const BlobManifest& manifest, BlobFormat format) {
-  return manifest.head.starts_with(static_cast<char>(format));
+  return !manifest.head.empty() && get_blob_format(manifest.head.front()) == format;
 }
 
+/// Appends the first byte of the head of a blob for the primary `segment`.
+void write_segment_format(Bytes& head, BlobFormat format, const SegmentInstance& segment);
+/// The kinds of the objects that are resolved when a segment with `manifest` is decoded; see
+/// object_directory.h. Throws DecodeError.
+SegmentKindSet get_resolved_kinds(const BlobManifest& manifest);
+/// Completes the decoded `segment` with what the first byte of its head says. Throws DecodeError.
+void read_segment_naming(SegmentInstance& segment, const BlobManifest& manifest,
+                         bool has_unregistered_content);
+
 /// The head and dependencies of `segment` in BlobFormat::kCompactSegment, without hashes.
-NodeBlob::Content encode_compact_segment(const SegmentInstance& segment);
+NodeBlob::Content encode_compact_segment(const SegmentInstance& segment,
+                                         const Substitutions* substitutions = nullptr);
 /// The inverse. The segment is kUnassigned and has no blob. Throws DecodeError.
 SegmentInstance& decode_compact_segment(const NodeBlob::Content& content);
 /// Gives the primary `segment` a blob of `content`, which has no body.
@@ -72,7 +84,15 @@ const NodeBlob& attach_head_blob(const SegmentInstance& segment, NodeBlob::Conte
 uint64_t obtain_origin_id(const SegmentInstance& segment);
 
 /// Gives the primary `segment` its blob. Prefer obtain_blob.
-void encode_segment_blob(const SegmentInstance& segment);
+void encode_segment_blob(const SegmentInstance& segment,
+                         const Substitutions* substitutions = nullptr);
+
+/// As obtain_blob, but returns null if `segment` reaches an object that cannot leave this node.
+const NodeBlob* try_obtain_blob(const SegmentInstance& segment);
+
+/// Returns the instance, of the kind of the new `segment`, that its hash names on this node: an
+/// earlier one if there is one. Throws as obtain_blob does.
+const SegmentInstance& intern_segment(const SegmentInstance& segment);
 
 /// Creates a kUnassigned segment from BlobFormat::kCompactSegment. Throws DecodeError.
 const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content);

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "codec/graph_copy.h"
+#include "codec/path_limits.h"
 #include "codec/wire/graph_writer.h"
 #include "objects/bound_object.h"
 
@@ -53,6 +54,9 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
   enum class Visit : uint8_t { kNew, kExpanded, kListed };
   boost::unordered_flat_map<const SegmentInstance*, Visit> visits;
   SegmentList segments;
+  const size_t max_segment_count = select_path_limit(kMaxTotalSegmentCount);
+  const size_t max_size = select_path_limit(kMaxTotalSegmentSize);
+  const size_t max_pointer_count = select_path_limit(kMaxTotalPointerCount);
   for (size_t total_size = 0, pointer_count = 0; !pending.empty();) {
     const SegmentInstance& segment = *pending.back();
     Visit& visit = visits[&segment];
@@ -63,7 +67,7 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
     }
     visit = Visit::kExpanded;
     total_size += segment.get_size();
-    if (visits.size() > kMaxTotalSegmentCount || total_size > kMaxTotalSegmentSize ||
+    if (visits.size() > max_segment_count || total_size > max_size ||
         segment.exceeds_bundle_limits) {
       return std::nullopt;
     }
@@ -71,7 +75,7 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
       pending.push_back(other);
       ++pointer_count;
     });
-    if (pointer_count > kMaxTotalPointerCount) return std::nullopt;
+    if (pointer_count > max_pointer_count) return std::nullopt;
   }
   return segments;
 }
@@ -80,7 +84,7 @@ std::optional<SegmentList> list_segments(SegmentList pending, bool stops_at_chec
 bool is_mostly_unreachable(const SegmentList& segments, const SegmentList& roots) {
   size_t total_size = 0;
   for (const SegmentInstance* segment : segments) total_size += segment->get_size();
-  if (total_size <= kMaxUncheckedSize) return false;
+  if (total_size <= select_path_limit(kMaxUncheckedSize)) return false;
 
   const boost::unordered_flat_set<const SegmentInstance*> root_set(roots.begin(), roots.end());
   boost::unordered_flat_set<Value> visited;
@@ -107,7 +111,7 @@ SegmentList select_checkpoint_segments(const SegmentList& segments) {
   for (const SegmentInstance* segment : segments) {
     size_t weight = 1 + segment->get_size() / kBytesPerWeightUnit;
     visit_dependencies(*segment, [&](const SegmentInstance* other) { weight += weights[other]; });
-    if (weight < kMaxCellSegmentCount || !is_in_cell_chain(*segment)) {
+    if (weight < select_path_limit(kMaxCellSegmentCount) || !is_in_cell_chain(*segment)) {
       weights[segment] = weight;
     } else {
       selected.push_back(segment);
@@ -229,7 +233,7 @@ const SegmentInstance* try_encode_bundle(std::span<const Value> objects, const S
   const auto& segment = SegmentInstance::create(words, SegmentKind::kCellContent);
   const NodeBlob::Content vector = encode_compact_segment(segment);
   writer.write_member(nullptr, vector.manifest.head, vector.dependencies);
-  if (bundle.manifest.head.size() > kMaxHeadSize) return nullptr;
+  if (bundle.manifest.head.size() > select_path_limit(kMaxHeadSize)) return nullptr;
   bundle.compute_hashes();
   attach_head_blob(segment, std::move(bundle));
   return &segment;
@@ -240,7 +244,8 @@ bool try_create_checkpoints(const SegmentList& roots) {
   if (!segments) return false;
   const SegmentList selected = select_checkpoint_segments(*segments);
   if (selected.empty()) return true;
-  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() > kMaxNodeEntryCount)
+  if (SegmentBlob::get_checkpoint_entry_count() + segments->size() >
+      select_path_limit(kMaxNodeEntryCount))
     return false;
   const auto all_segments = list_segments(roots, /*stops_at_checkpoints=*/false);
   if (!all_segments || is_mostly_unreachable(*all_segments, roots)) return false;
@@ -259,7 +264,7 @@ const SegmentInstance* try_create_bundle(std::span<const Value> objects) {
   std::ranges::transform(objects, std::back_inserter(roots), find_member_primary);
   const SegmentInstance* bundle =
       try_create_checkpoints(roots) ? try_encode_bundle(objects, roots) : nullptr;
-  // Later encodings of this content must give the same objects, also once the node has room.
+  // Later encodings of this content then give the same excerpt, which is transferred once.
   if (bundle == nullptr && roots.size() == 1) roots.front()->exceeds_bundle_limits = true;
   return bundle;
 }

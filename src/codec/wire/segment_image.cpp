@@ -18,7 +18,8 @@ bool is_import(const SegmentInstance& segment, Value slot) {
                            : slot.is_pid() || slot.is_ref();
 }
 
-ImportTable build_import_table(const SegmentInstance& segment, Dependencies& dependencies) {
+ImportTable build_import_table(const SegmentInstance& segment, const Substitutions* substitutions,
+                               Dependencies& dependencies) {
   ImportTable table;
   std::vector<Value> values;
   // Equal code is one object at the receiver, which must compute the same image for its own peers.
@@ -40,7 +41,9 @@ ImportTable build_import_table(const SegmentInstance& segment, Dependencies& dep
       table.indexes.emplace(slot, assign_index(slot));
     }
   });
-  GraphWriter(table.encoding, dependencies).write_external_values(values);
+  GraphWriter writer(table.encoding, dependencies);
+  writer.set_substitutions(substitutions);
+  writer.write_external_values(values);
   return table;
 }
 
@@ -101,16 +104,15 @@ void SegmentImageBlob::trace() const {
   for (const auto& [value, index] : imports_.indexes) mark_if_collecting(value);
 }
 
-void encode_segment_image(const SegmentInstance& segment) {
+void encode_segment_image(const SegmentInstance& segment, const Substitutions* substitutions) {
   NodeBlob::Content content;
   BlobManifest& manifest = content.manifest;
-  ByteWriter head(manifest.head);
-  head.write_fixed(BlobFormat::kSegmentImage);
-  head.write_varint(segment.get_words().size());
+  write_segment_format(manifest.head, BlobFormat::kSegmentImage, segment);
+  ByteWriter(manifest.head).write_varint(segment.get_words().size());
 
   auto pending_layout = start_concurrent_pass(
       segment.get_size(), [&] { return SegmentLayout::compute(segment.get_words()); });
-  ImportTable imports = build_import_table(segment, content.dependencies);
+  ImportTable imports = build_import_table(segment, substitutions, content.dependencies);
   SegmentLayout layout = pending_layout.get();
   manifest.body_size = segment.get_size() + imports.encoding.size();
   manifest.chunk_hashes.resize((manifest.body_size - 1) / BlobManifest::kChunkSize + 1);

@@ -38,6 +38,6 @@ class SegmentImageBlob final : public SegmentBlob {
 };
 
 /// Gives the primary `segment` a SegmentImageBlob.
-void encode_segment_image(const SegmentInstance& segment);
+void encode_segment_image(const SegmentInstance& segment, const Substitutions* substitutions);
 
 }  // namespace alate

@@ -2,9 +2,10 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "base/mix_bits.h"
 #include "codec/flatten.h"
+#include "codec/path_limits.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/object_directory.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/node_blob.h"
@@ -23,7 +24,8 @@ constexpr ByteView kIndirectMarker = "\x01";
 constexpr char kRefusalMessage[] =
     "a value does not fit in this client's share of the receiving node's --max-memory";
 
-bool try_write_with_bundle(const GraphCopy& copy, Value root, Bytes& output,
+/// For a graph that reaches too many cell contents to send a blob for each.
+void write_with_long_chain(const GraphCopy& copy, Value root, Bytes& output,
                            Dependencies& dependencies) {
   const std::vector<const SegmentInstance*>& mutable_segments = copy.get_findings().large_segments;
   std::vector<Value> objects;
@@ -37,46 +39,28 @@ bool try_write_with_bundle(const GraphCopy& copy, Value root, Bytes& output,
   };
   add_object(root);
   scan_slots(copy.get_words(), add_object);
-  const SegmentInstance* bundle = try_create_bundle(objects);
-  if (bundle == nullptr) return false;
   GraphWriter writer(output, dependencies, mutable_segments);
-  writer.set_bundle(*bundle);
+  Substitutions substitutions;
+  if (const SegmentInstance* bundle = try_create_bundle(objects)) {
+    writer.set_bundle(*bundle);
+  } else {
+    std::vector<Value> copies = objects;
+    // A stored receipt is large, and the receiver often has its original.
+    create_sent_excerpt(copies, SegmentKind::kCellContent, [](const SegmentInstance& segment) {
+      return segment.get_primary().naming != SegmentInstance::Naming::kHash;
+    });
+    for (size_t index = 0; index < objects.size(); ++index)
+      substitutions.emplace(objects[index], copies[index]);
+    writer.set_substitutions(&substitutions);
+  }
   writer.write_graph({root, copy.get_words()});
-  return true;
-}
-
-void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
-                                     Dependencies& dependencies) {
-  std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());
-  const std::vector<const SegmentInstance*> mutable_segments = copy.get_findings().large_segments;
-  copy.clear();
-
-  GraphCopy contents({.referenced_kinds = SegmentKindSet::all_except({SegmentKind::kCellContent}),
-                      .references_large_parts = false});
-  std::vector<Value*> merged_slots;
-  uint64_t merged_id = 0;  // The same for each encoding of the same objects.
-  const auto merge_slot = [&](Value& slot) {
-    if (!is_shared_pointer(slot)) return;
-    if (const SegmentInstance* source = SegmentInstance::find_containing(slot);
-        source != nullptr && source->get_kind() == SegmentKind::kCellContent) {
-      merged_id = mix_bits(merged_id + source->id);
-    }
-    slot = contents.add_root(slot);
-    merged_slots.push_back(&slot);
-  };
-  merge_slot(root);
-  scan_slots(words, merge_slot);
-  auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
-  segment.has_identity = true;
-  segment.id = merged_id;
-  for (Value* slot : merged_slots) *slot = resolve_offset(*slot, segment.get_base());
-  GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});
 }
 
 [[gnu::noinline]] MessagePtr decode_graph(ByteView bytes, const Dependencies& dependencies) {
   ByteReader input(resolve_encoding(bytes, dependencies));
   GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
-  const FlatGraph graph = reader.read_graph();
+  FlatGraph graph = reader.read_graph();
+  graph.root = reader.resolve_graph(graph.root);
   return Message::create(graph, reader.get_mutable_segments());
 }
 
@@ -90,7 +74,7 @@ size_t read_word_count(ByteView encoding) {
   ByteReader input(encoding);
   GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
   reader.set_destination(words);
-  const Value root = reader.read_graph().root;
+  const Value root = reader.resolve_graph(reader.read_graph().root);
   if (NodeObject::is_collecting()) {
     mark_if_collecting(root);
     scan_slots(words, mark_if_collecting);
@@ -110,6 +94,15 @@ inline Value decode_in_nursery(Heap& heap, ByteView encoding, const Dependencies
   return place_graph(heap, encoding, dependencies, words);
 }
 
+Value decode_to_segment(const Payload& payload, SegmentKind kind, std::string_view subject,
+                        SegmentKindSet resolved_kinds) {
+  ByteReader input(resolve_encoding(payload.bytes, payload.dependencies));
+  GraphReader reader(input, payload.dependencies, kind);
+  FlatGraph graph = reader.read_graph();
+  graph.root = reader.resolve_graph(graph.root, resolved_kinds);
+  return freeze_flat_graph(graph, {}, kind, subject);
+}
+
 ByteView resolve_accepted_encoding(const Payload& payload) {
   if (payload.dependencies.is_refused) throw_refusal_error();
   return resolve_encoding(payload.bytes, payload.dependencies);
@@ -123,11 +116,12 @@ ByteView resolve_accepted_encoding(const Payload& payload) {
   const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
   heap.charge_fuel(2 * copy.get_words().size());
   try {
-    if (copy.get_cell_segment_count() <= kMaxCellSegmentCount) [[likely]] {
+    if (const uint32_t count = copy.get_cell_segment_count();
+        count == 0 || count <= select_path_limit(kMaxCellSegmentCount)) [[likely]] {
       GraphWriter(output, dependencies, copy.get_findings().large_segments)
           .write_graph({root, copy.get_words()});
-    } else if (!try_write_with_bundle(copy, root, output, dependencies)) {
-      write_with_merged_cell_contents(copy, root, output, dependencies);
+    } else {
+      write_with_long_chain(copy, root, output, dependencies);
     }
     if (output.size() - start_offset > kMaxInlineSize) {
       copy.clear();
@@ -201,10 +195,12 @@ Value decode_surviving_value(Heap& heap, const Payload& payload, size_t& live_si
   return root;
 }
 
+Value decode_for_storage(const Payload& payload, SegmentKind kind) {
+  return decode_to_segment(payload, kind, {}, {SegmentKind::kCellContent});
+}
+
 Value decode_frozen(const Payload& payload, SegmentKind kind, std::string_view subject) {
-  ByteReader input(resolve_encoding(payload.bytes, payload.dependencies));
-  GraphReader reader(input, payload.dependencies, kind);
-  const Value root = freeze_flat_graph(reader.read_graph(), {}, kind, subject);
+  const Value root = decode_to_segment(payload, kind, subject, kDivisibleKinds);
   const SegmentInstance* segment = SegmentInstance::find_containing(root);
   if (!subject.empty() && segment != nullptr && segment->get_kind() == kind &&
       segment->get_subject() != subject) {

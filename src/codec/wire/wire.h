@@ -41,6 +41,9 @@ Value decode_surviving_value(Heap& heap, const Payload& payload, size_t& live_si
 /// read-only segment, as by freeze_value. For a result of encode_frozen it takes constant time.
 Value decode_frozen(const Payload& payload, SegmentKind kind = SegmentKind::kFrozen,
                     std::string_view subject = {});
+/// As decode_frozen, but a dataset keeps the layout of its file, so its objects may not be `eq?` to
+/// those that processes hold. The result must not reach a program.
+Value decode_for_storage(const Payload& payload, SegmentKind kind);
 
 /// Puts the bytes of `payload` in a blob if they are large, as encode_value does.
 void move_large_encoding_to_blob(Payload& payload);

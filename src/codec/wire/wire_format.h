@@ -42,13 +42,20 @@ enum class Token : uint8_t {
 
 inline constexpr int64_t kSmallFixnumCount = 256 - static_cast<int>(Token::kFirstSmallFixnum);
 
-/// The first byte of a blob's head.
+/// The low bits of the first byte of a blob's head. The others have the SegmentInstance::Naming of
+/// a compact segment or an image.
 enum class BlobFormat : uint8_t {
   kCode,
   kCompactSegment,  ///< The head continues with a graph that has no root.
   kSegmentImage,    ///< The head continues with a word count; see segment_image.h.
   kSegmentCopy,     ///< The head continues with an id. The only dependency has the content.
   kSegmentBundle,   ///< See segment_bundle.h.
+  kReceiptCopy,     ///< See receipt_copy.h.
 };
+inline constexpr int kBlobFormatBitCount = 6;
+
+constexpr BlobFormat get_blob_format(uint8_t first_byte) {
+  return static_cast<BlobFormat>(first_byte % (1 << kBlobFormatBitCount));
+}
 
 }  // namespace alate

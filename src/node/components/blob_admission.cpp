@@ -2,6 +2,7 @@
 
 #include "cluster/membership/membership.h"
 #include "codec/wire/blob_assembly.h"
+#include "codec/wire/receipt_copy.h"
 #include "node/node.h"
 #include "process/accounting/memory_quota.h"
 
@@ -16,6 +17,10 @@ constexpr std::chrono::seconds kMaxWaitTime{3};
 /// Above this, downloads are spaced out, so that the tasks that consume them have room to run.
 constexpr double kMaxUndelayedPressure = 0.6;
 constexpr std::chrono::seconds kDelayedAdmissionInterval{1};
+
+/// Each store of a receipt costs its sender no transfer, and leaves a copy that the sender pins
+/// until its own is collected. After this many bytes of copies, the next one waits.
+constexpr int64_t kMaxUncollectedCopySize = 64 << 20;
 
 /// Charges a share for what an assembler allocates, which can be many times the blob's size.
 class ChargedAssembler final : public BlobAssembler {
@@ -74,16 +79,28 @@ MemorySharePtr BlobAdmission::find_client_share(NodeId sender) {
 
 void BlobAdmission::request_census() {
   if (std::exchange(is_census_requested_, true)) return;
-  get_runtime().request_census([this] { is_census_requested_ = false; });
+  get_runtime().request_census([this] {
+    is_census_requested_ = false;
+    uncollected_copy_size_ = 0;
+  });
 }
 
 BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest& manifest,
                                                Duration wait_time) {
-  const auto size = static_cast<int64_t>(manifest.get_size());
+  const auto copy_size = static_cast<int64_t>(read_receipt_copy_size(manifest));
+  const auto size = static_cast<int64_t>(manifest.get_size()) + copy_size;
   const MemorySharePtr share = find_client_share(sender);
-  if (!share) return manifest.body_size == 0 ? kAccept : admit_from_server(size, wait_time);
-  return manifest.body_size == 0 ? admit_small_blob(sender, *share)
-                                 : admit_large_blob(*share, size, wait_time);
+  if (manifest.body_size == 0) return share ? admit_small_blob(sender, *share) : kAccept;
+  // A wait also makes the sender release its pins.
+  if (copy_size > 0 && uncollected_copy_size_ >= kMaxUncollectedCopySize &&
+      wait_time < kMaxWaitTime) {
+    request_census();
+    return kWait;
+  }
+  const BlobStore::Admission admission =
+      share ? admit_large_blob(*share, size, wait_time) : admit_from_server(size, wait_time);
+  if (admission == kAccept) uncollected_copy_size_ += copy_size;
+  return admission;
 }
 
 BlobStore::Admission BlobAdmission::admit_from_server(int64_t size, Duration wait_time) {

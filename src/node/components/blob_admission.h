@@ -42,6 +42,7 @@ class BlobAdmission {
   NodeId flow_signal_node_ = kNoNode;
   /// Each download from a server holds a copy, so its use count counts them.
   const std::shared_ptr<void> download_token_ = std::make_shared<char>();
+  int64_t uncollected_copy_size_ = 0;  ///< Of the receipt copies since the last requested census.
   Instant next_machine_read_time_;
   bool is_machine_full_ = false;
   bool is_census_requested_ = false;

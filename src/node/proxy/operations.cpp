@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "bytecode/named_procedure.h"
 #include "cluster/membership/membership.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/large_graph.h"
+#include "codec/segments/receipts.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
 #include "node/profiling/sampler.h"
@@ -237,6 +239,11 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   return make_shared_result(heap, operation.kind, {state, state.content});
 }
 
+Value return_content(CallContext& call, Value content) {
+  return schedule_switch_for_read(call.get_heap(), content) ? call.collect_and_return(content)
+                                                            : content;
+}
+
 CellState read_cell_at_home(CallContext& call, BoundObject& original) {
   BoundObject& cell = original.resolve_moves();
   if (!cell.is_proxy() && (&cell == &original || !has_started_request())) {
@@ -328,7 +335,8 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
   const auto answer = await_request([&](RequestToken token) {
     Heap& heap = call.get_heap();
     const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
-    const Value request = heap.make_pair(procedure, heap.make_pair(parameters, arguments));
+    static const Value kEntryPoint = find_named_procedure("%apply-captured").value();
+    const Value request = heap.make_list({kEntryPoint, parameters, procedure, arguments});
     const Value start = freeze_update_request(heap, request, box);
     record_stored_continuations(call, request, start);
     OwnerId owner = get_current_owner().get_id();

@@ -14,6 +14,11 @@ namespace alate {
 /// See also returns_version.
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
 
+/// Completes a built-in procedure whose result `content` has been in a cell or weak table, and may
+/// therefore reach a copy of a receipt that the process has captured; see
+/// codec/segments/receipts.h.
+Value return_content(CallContext& call, Value content);
+
 /// The content of the result may be kSignal.
 CellState read_cell_at_home(CallContext& call, BoundObject& original);
 

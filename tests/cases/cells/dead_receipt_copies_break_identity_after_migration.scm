@@ -1,8 +1,5 @@
-;; Migration is invisible: one receipt of 1.6 MB that a process stores before and after `migrate!` is
-;; one object in both cells. Only 2 copies are reachable at a time, far below the 64 MB of
-;; docs/sending.md#limits, but the 42nd process fails. The control does not migrate.
-;; Cause: unreachable copies count toward kMaxTotalSize in obtain_receipt_copy until they are freed,
-;; some seconds later. n1 then stores the receipt itself, while n0 has stored a distinct copy.
+;; One receipt of 1.6 MB that a process stores before and after `migrate!` is one object in both
+;; cells, however many unreachable copies the nodes have yet to free. The control does not migrate.
 ;; case: severity=1 nodes=2
 (define is-control (get-environment-variable "CASE_CONTROL"))
 (define prices (make-vector 200000 0))

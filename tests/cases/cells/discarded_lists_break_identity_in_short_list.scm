@@ -1,5 +1,5 @@
 ;; An element of a remote read of a list of 100 stores is in the next read. Only 101 stores are alive at
-;; a time, far below the 15,000 "that are still alive" of docs/sending.md#limits.
+;; a time.
 ;; The control collects on the home after every 10 lists.
 ;; case: severity=1 nodes=1
 (define is-control (get-environment-variable "CASE_CONTROL"))

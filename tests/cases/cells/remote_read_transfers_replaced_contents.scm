@@ -1,5 +1,5 @@
 ;; A cell holds (curve . history), where each store replaces the curve of 24 KB and conses a number.
-;; A remote read brings the content, 29 KB (docs/sending.md#limits), and not the 299 replaced curves.
+;; A remote read brings the content, 29 KB, and not the 299 replaced curves.
 ;; The control copies the history at each store.
 ;; case: severity=2 nodes=2
 (define is-control (get-environment-variable "CASE_CONTROL"))

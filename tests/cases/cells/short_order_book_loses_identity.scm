@@ -1,5 +1,5 @@
 ;; A cell holds 50 open orders. Each step conses one, and a remote `box-update!` deletes the oldest by
-;; `eq?`. The 1,010 stores are below the 2,000 of docs/sending.md#limits, and 51 are reachable.
+;; `eq?`. Of the 1,010 stores, 51 are reachable.
 ;; The control takes 100 steps.
 ;; case: severity=1 nodes=1
 (define step-count (if (get-environment-variable "CASE_CONTROL") 100 480))

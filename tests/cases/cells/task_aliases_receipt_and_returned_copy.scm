@@ -1,8 +1,5 @@
 ;; Sharing inside one send is preserved: distinct vectors that a task captures are distinct in the task.
 ;; No vector is stored in a cell; the tasks only add to a counter. The control has no counter.
-;; Cause (from reading): at kMaxSpeculativeTotalSize, separate_receipts replaces `prices` by its existing
-;; copy C, but leaves a task's result, a receipt of C. freeze_flat_graph binds that to C too, because
-;; its `used_instances` lacks the copies that separate_receipts has chosen.
 ;; case: severity=1 nodes=1
 (define progress
   (and (not (get-environment-variable "CASE_CONTROL")) (await (async 'n0 (lambda () (box 0))))))
