@@ -20,7 +20,8 @@ The rule: where the runtime chooses the node, a relative path names a file of th
 - The compiler reads files synchronously. Blocking its worker would stall the node collector, and expanding the file on the client fails if it uses the task's earlier macros.
   So the compilation ends at the first unknown relative path, the file is fetched, and it starts again, as after a failed `load`.
 
-The test runs 400 random operations on the client alone and in six kinds of task, and compares the results.
+The test runs 400 random operations on the client alone and in six kinds of task, and compares the results. Its first version used files of the checkout as
+the servers' files, and overwrote them when it ran against 0.3.0.
 
 ## --load
 

@@ -24,6 +24,9 @@ so both routers and both processes forget it by the paths that any `down` or `un
 | What refuses a link? | `exit` with a failure; or `unlink` with a failure | `unlink`. Its tag already protects a later link, and the router removes its entry only if the process has. |
 | A target migrates with more than fits | Refuse the migration; overcommit; refuse the excess on arrival | On arrival. The first lets a flood block a drain, and with the second one client can collect the quotas of all nodes on one. |
 
+My first version left these watches in the migration's snapshot graph, at 48 bytes each, where they counted toward the target's share at the destination. The seeded flood test
+refused a migration in one of five runs. They now travel beside the graph.
+
 A killed client withdraws nothing, and its share would stay charged for ever. So a client with watches on a node counts as hosted there, and its monitors are removed when it
 has exited or is abandoned. The monitors of daemons on a crashed server still stay until their targets exit, now at the expense of their own user.
 

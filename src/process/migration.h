@@ -41,6 +41,8 @@ struct ProcessSnapshot {
   std::vector<const Message*> incoming_messages;
   const Message* answer = nullptr;  ///< Of its request.
   const Message* exit_reason = nullptr;
+  /// See encode_paid_watches. They are not in `state`, which counts toward its owner's share.
+  Bytes paid_watches;
   size_t memory_size = 0;   ///< Its private memory, with garbage.
   size_t overlay_size = 0;  ///< The size of the segment that its SegmentOverlay covers.
 };
@@ -53,6 +55,7 @@ struct RestoredState {
   std::vector<MessagePtr> incoming_messages;
   MessagePtr answer;
   MessagePtr exit_reason;
+  ByteView paid_watches;
 };
 
 /// Calls `on_snapshot` on a worker with the state of a paused or snapshotted process, which is

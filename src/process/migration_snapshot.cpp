@@ -19,8 +19,8 @@ enum StateSlot : uint8_t {
   kScalars,  ///< A bytevector that holds a Scalars.
   kMachineState,
   kEntries,  ///< The examined messages.
-  kWatches,  ///< A vector with the key, the kind, the peer, two tags and the payer index of each.
-  kPayers,   ///< A bytevector of PayerNames. Their indexes start at 1.
+  kWatches,  ///< A vector with the key, the kind, the peer and the two tags of each without a
+             ///< payer.
   kLosses,   ///< A vector with the target and the node name of each.
   kRequestRef,
   kRequestTarget,
@@ -61,21 +61,15 @@ void export_request(const Request& request, Instant now, StateSlots& slots, Scal
   slots[kFailedNode] = request.answer->failed_node;
 }
 
-void export_watches(Heap& heap, const WatchMap& watches, StateSlots& slots) {
+Value export_own_watches(Heap& heap, const WatchMap& watches) {
   std::vector<Value> fields;
-  std::map<const MemoryShare*, int64_t> payer_indexes{{nullptr, 0}};
-  Bytes payer_names;
-  ByteWriter writer(payer_names);
   watches.visit_watches([&](Value key, const Watch& watch) {
-    const auto [entry, is_new] = payer_indexes.try_emplace(watch.payer, std::ssize(payer_indexes));
-    if (is_new) watch.payer->get_name().write(writer);
+    if (watch.payer != nullptr) return;
     fields.insert(fields.end(),
                   {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer,
-                   Value::from_fixnum(watch.own_tag), Value::from_fixnum(watch.peer_tag),
-                   Value::from_fixnum(entry->second)});
+                   Value::from_fixnum(watch.own_tag), Value::from_fixnum(watch.peer_tag)});
   });
-  slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
-  slots[kPayers] = heap.make_bytevector(payer_names);
+  return heap.make_object(ObjectType::kVector, fields);
 }
 
 /// The snapshot leaves the process intact, because the migration may abort.
@@ -107,7 +101,8 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
       .memory_size = process.get_memory_size() + process.mailbox.get_incoming_bytes(),
       .overlay_size = heap.get_overlay_size()};
 
-  export_watches(heap, process.watches, slots);
+  slots[kWatches] = export_own_watches(heap, process.watches);
+  snapshot.paid_watches = encode_paid_watches(process);
   std::vector<Value> fields;
   for (const Loss& loss : extension.losses)
     fields.insert(fields.end(), {loss.target, loss.node_name.get_value()});
@@ -187,27 +182,14 @@ std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,
   return VectorRef(vector).get_slots();
 }
 
-std::vector<MemorySharePtr> read_payers(const StateSlots& state) {
-  check_state(BytevectorRef::matches(state[kPayers]));
-  std::vector<MemorySharePtr> payers{nullptr};
-  for (ByteReader reader(get_bytes(BytevectorRef(state[kPayers]))); !reader.is_at_end();) {
-    const PayerName name = PayerName::read(reader);
-    payers.push_back(get_runtime().owners.obtain_share(name.client, name.user));
-  }
-  return payers;
-}
-
-std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state,
-                                                  std::span<const MemorySharePtr> payers) {
-  constexpr size_t kFieldCount = 6;
+std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state) {
+  constexpr size_t kFieldCount = 5;
   auto fields = get_fields(state, kWatches, kFieldCount);
   std::vector<std::pair<Value, Watch>> watches;
   for (; !fields.empty(); fields = fields.subspan(kFieldCount)) {
-    const auto payer_index = static_cast<size_t>(fields[5].get_fixnum());
-    check_state(payer_index < payers.size());
     const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2],
                       static_cast<WatchTag>(fields[3].get_fixnum()),
-                      static_cast<WatchTag>(fields[4].get_fixnum()), payers[payer_index].get()};
+                      static_cast<WatchTag>(fields[4].get_fixnum())};
     check_state(watch.kind == Watch::Kind::kLink ? fields[0].is_pid() : fields[0].is_ref());
     check_state(watch.kind == Watch::Kind::kNodeMonitor ? is_symbol(watch.peer)
                                                         : watch.peer.is_pid());
@@ -283,8 +265,8 @@ void restore_process(Value pid, const OwnerId& owner, RestoredState restored) {
   const StateSlots root =
       read_slots((restored.summary ? restored.summary : restored.state)->get_graph());
   const Scalars scalars = read_scalars(root[kScalars]);
-  const std::vector<MemorySharePtr> payers = read_payers(root);
-  auto watches = read_watches(root, payers);
+  auto watches = read_watches(root);
+  const std::vector<MemorySharePtr> payers = decode_paid_watches(restored.paid_watches, watches);
   auto losses = read_losses(root);
   auto request = read_request(root, scalars);
   if (request && request->answer) request->answer->message = std::move(restored.answer);

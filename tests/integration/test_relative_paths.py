@@ -8,7 +8,7 @@ import pytest
 from harness import DEFAULT_TIMEOUT, EXECUTABLE
 
 # The servers' directory has other files with the first two names.
-PATHS = ("README.md", "docs/tasks.md", "only-on-client", "docs")
+PATHS = ("price", "model/rates.scm", "only-on-client", "model")
 OPERATIONS = (
     "(call-with-input-file {path} (lambda (port) (read-string 1000 port)))",
     "(with-input-from-file {path} read)",
@@ -41,16 +41,28 @@ CONTEXTS = (
 )
 
 
+def write_files(directory, texts):
+    for name, text in texts.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+
+
+@pytest.fixture
+def cluster(alate, tmp_path, monkeypatch):
+    """Three servers in a directory of their own."""
+    write_files(tmp_path, {"price": "90", "model/rates.scm": "(define loaded 0)",
+                           "only-on-server": ""})
+    monkeypatch.chdir(tmp_path)
+    return alate.start_cluster(3)
+
+
 def run_in_directory(runner, source):
     """Returns the output of `source` on a client whose current directory is new."""
     directory = runner.alate.create_path("client")
-    for name, text in {
-            "README.md": "105", "docs/tasks.md": "(define loaded 7)",
-            "desk/rates.sld": '(define-library (desk rates) (import (scheme base)) (export rate) '
-                              '(include "rate.scm"))',
-            "desk/rate.scm": "(define rate 3)"}.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text(text)
+    write_files(directory, {
+        "price": "105", "model/rates.scm": "(define loaded 7)", "desk/rate.scm": "(define rate 3)",
+        "desk/rates.sld": """(define-library (desk rates) (import (scheme base)) (export rate)
+                               (include "rate.scm"))"""})
     result = subprocess.run([EXECUTABLE, "eval", *runner.client_options, source], cwd=directory,
                             env=runner.alate.environment, capture_output=True, text=True,
                             timeout=DEFAULT_TIMEOUT)
@@ -81,7 +93,7 @@ def test_random_file_operations_agree_with_those_on_the_client(cluster, alate):
 
 def test_pinned_tasks_spawned_processes_and_absolute_paths_use_the_node(cluster):
     assert run_in_directory(cluster, """
-        (define (has-server-files?) (file-exists? "CMakeLists.txt"))
+        (define (has-server-files?) (file-exists? "only-on-server"))
         (define (ask-process node)
           (let ((parent (self))) (spawn node (lambda () (send parent (has-server-files?)))) (recv)))
         (list (await (async has-server-files?))
@@ -90,7 +102,7 @@ def test_pinned_tasks_spawned_processes_and_absolute_paths_use_the_node(cluster)
               (ask-process 'n1)
               (await (async (lambda () (ask-process (current-node)))))
               (job-result (job-submit 'pinned (lambda () (await (async 'n1 has-server-files?)))))
-              (await (async (lambda () (file-exists? "/proc/self/cwd/CMakeLists.txt")))))
+              (await (async (lambda () (file-exists? "/proc/self/cwd/only-on-server")))))
         """) == "(#f #t #t #t #t #t #t)"
 
 
@@ -115,7 +127,7 @@ def test_relative_path_raises_without_a_client(cluster):
 
 def test_task_submits_a_program_of_the_client(cluster):
     assert run_in_directory(cluster, """
-        (job-result (await (async (lambda () (job-submit-file 'report "README.md")))))""") == "105"
+        (job-result (await (async (lambda () (job-submit-file 'report "price")))))""") == "105"
 
 
 def test_output_that_a_task_leaves_open_is_in_the_file_when_it_returns(cluster):
@@ -127,7 +139,7 @@ def test_output_that_a_task_leaves_open_is_in_the_file_when_it_returns(cluster):
 
 
 @pytest.mark.parametrize("operation, outcome", [
-    ('(with-input-from-file "README.md" read)', "105"), ('(delete-file "README.md")', "unknown")])
+    ('(with-input-from-file "price" read)', "105"), ('(delete-file "price")', "unknown")])
 def test_only_a_change_is_an_outside_effect(cluster, operation, outcome):
     """The node of the first attempt is killed after the operation."""
     marker = cluster.alate.create_path("first-attempt")
@@ -139,8 +151,7 @@ def test_only_a_change_is_an_outside_effect(cluster, operation, outcome):
                      result))))
         (guard (raised ((node-down-error? raised) (error-outcome raised))) (await task))"""
     directory = cluster.alate.create_path("client")
-    directory.mkdir()
-    (directory / "README.md").write_text("105")
+    write_files(directory, {"price": "105"})
     with subprocess.Popen([EXECUTABLE, "eval", *cluster.client_options, client_source], text=True,
                           cwd=directory, env=cluster.alate.environment,
                           stdout=subprocess.PIPE) as client:

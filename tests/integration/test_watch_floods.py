@@ -114,6 +114,18 @@ def test_each_watch_that_follows_a_limit_error_raises_again(scenario, watch, nod
         """) == "((refused refused refused) #f empty)"
 
 
+def test_floods_of_several_clients_do_not_prevent_a_migration(scenario):
+    _, owner, connect = scenario
+    for index in range(3):
+        connect(f"flooder{index}").evaluate("""
+            (for-each (lambda (pid)
+                        (guard (raised ((limit-error? raised) #f))
+                          (for-each monitor (make-list 60000 pid))
+                          (sleep 10)))
+                      (cdr targets))""")
+    assert owner.evaluate("(migrate! (caddr targets) 'n0) (node-of (caddr targets))").endswith("n0")
+
+
 def test_watches_that_do_not_fit_after_a_migration_raise_in_the_watcher(scenario):
     _, owner, connect = scenario
     watcher = connect("watcher")

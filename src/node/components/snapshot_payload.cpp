@@ -140,6 +140,7 @@ Payload encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
   write_owner_id(writer, owner);
   writer.write_varint(snapshot.memory_size);
   writer.write_byte(get_current_owner().may_cause_effects());
+  writer.write_bytes(snapshot.paid_watches);
 
   Heap& heap = Worker::get_current().get_heap();
   // A summary that is too large to be inline is omitted, because the state contains it.
@@ -169,6 +170,7 @@ SnapshotReader::SnapshotReader(const Payload& snapshot) : dependencies_(snapshot
   owner_ = read_owner_id(reader);
   source_memory_size_ = reader.read_varint();
   may_cause_effects_ = reader.read_byte() != 0;
+  paid_watches_ = reader.read_bytes();
   summary_ = reader.read_bytes();
   const auto resolve_part = [this](ByteView bytes, const Dependencies& dependencies) {
     const ByteView encoding = resolve_encoding(bytes, dependencies);
@@ -211,7 +213,8 @@ RestoredState SnapshotReader::decode_state() const {
           .taken_messages = decode_messages(reader.read_bytes(), dependencies_),
           .incoming_messages = decode_messages(reader.read_bytes(), dependencies_),
           .answer = decode_optional_message(reader.read_bytes(), dependencies_),
-          .exit_reason = decode_optional_message(reader.read_bytes(), dependencies_)};
+          .exit_reason = decode_optional_message(reader.read_bytes(), dependencies_),
+          .paid_watches = paid_watches_};
 }
 
 }  // namespace alate

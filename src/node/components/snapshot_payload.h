@@ -31,6 +31,7 @@ class SnapshotReader {
   OwnerId owner_;
   size_t source_memory_size_ = 0;
   bool may_cause_effects_ = false;
+  ByteView paid_watches_;
   ByteView summary_;
   ByteView state_;
   Dependencies state_dependencies_;

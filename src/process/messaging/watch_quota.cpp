@@ -2,6 +2,7 @@
 
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -70,6 +71,44 @@ bool apply_watch_refusal(Runtime& runtime, Process& watcher, const Signal& refus
   stop_watcher(runtime, watcher, *watch);
   watcher.remove_watch(key);
   return true;
+}
+
+// Each record has the index of its payer, followed by the payer's name if that index is new.
+Bytes encode_paid_watches(const Process& target) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  std::map<const MemoryShare*, size_t> payer_indexes;
+  target.watches.visit_watches([&](Value key, const Watch& watch) {
+    if (watch.payer == nullptr) return;
+    const auto [entry, is_new] = payer_indexes.try_emplace(watch.payer, payer_indexes.size());
+    writer.write_varint(entry->second);
+    if (is_new) watch.payer->get_name().write(writer);
+    writer.write_fixed(get_global_id(watch.peer));
+    writer.write_fixed(watch.peer_tag);
+    writer.write_byte(key.is_ref());
+    if (key.is_ref()) writer.write_fixed(get_global_id(key));
+  });
+  return bytes;
+}
+
+std::vector<MemorySharePtr> decode_paid_watches(ByteView bytes,
+                                                std::vector<std::pair<Value, Watch>>& watches) {
+  std::vector<MemorySharePtr> payers;
+  for (ByteReader reader(bytes); !reader.is_at_end();) {
+    const uint64_t payer_index = reader.read_varint();
+    if (payer_index > payers.size()) throw DecodeError("a watch has an invalid payer index");
+    if (payer_index == payers.size()) {
+      const PayerName name = PayerName::read(reader);
+      payers.push_back(get_runtime().owners.obtain_share(name.client, name.user));
+    }
+    const Value peer = make_pid(reader.read_fixed<GlobalId>());
+    const auto peer_tag = reader.read_fixed<WatchTag>();
+    const bool is_monitor = reader.read_byte() != 0;
+    watches.emplace_back(is_monitor ? make_ref(reader.read_fixed<GlobalId>()) : peer,
+                         Watch(is_monitor ? Watch::Kind::kWatcher : Watch::Kind::kLink, peer, 0,
+                               peer_tag, payers[payer_index].get()));
+  }
+  return payers;
 }
 
 void refuse_excess_watches(Runtime& runtime, Process& target) {

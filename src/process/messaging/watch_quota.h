@@ -23,6 +23,13 @@ inline bool is_watch_refusal(const Signal& signal) {
 /// Called under the lock of `watcher`. Returns false if `refusal` names none of its watches.
 bool apply_watch_refusal(Runtime& runtime, Process& watcher, const Signal& refusal);
 
+/// The watches of the locked `target` that have a payer, for its migration.
+Bytes encode_paid_watches(const Process& target);
+/// Appends those watches and their keys to `watches`. Returns their payers, which the caller must
+/// keep until it has added them. Throws DecodeError.
+std::vector<MemorySharePtr> decode_paid_watches(ByteView bytes,
+                                                std::vector<std::pair<Value, Watch>>& watches);
+
 /// Refuses the watches that do not fit on the node to which the claimed `target` has migrated.
 void refuse_excess_watches(Runtime& runtime, Process& target);
 
