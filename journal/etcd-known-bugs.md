@@ -43,6 +43,12 @@ etcd drops the notice of a compaction if the stream's queue of 128 responses is 
 Wrong guess: the first test let the queue fill and then read steadily, and passed without the fix in 5 of 5 runs. The queue must accept the
 delayed response and then stay full for etcd's 100 ms tick. That took values of 400 KB, which one read of the socket does not finish, and pauses of 150 ms.
 
+## Defragmentation
+
+`alate cluster defragment` needs a clean stop, so that the digest of the files proves them intact before a new digest covers them. It works on a copy,
+and clears the digest around the rename, so a crash at any step looks like an ordinary crash. It also works on a learner, which refuses the online request.
+Defragmenting at every start was rejected: it would add minutes to the restart of a large catalog.
+
 ## Version and quota
 
 A server runs `alate-etcd --version` before it touches the store, because 3.5 converts the files on its first start. The version in a status

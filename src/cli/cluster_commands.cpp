@@ -143,6 +143,11 @@ int run_cluster_reset(const ClusterCommandOptions& options) {
   return 0;
 }
 
+int run_cluster_defragment(const ClusterCommandOptions& options) {
+  defragment_store(ClusterDirectory(options.directory));
+  return 0;
+}
+
 int run_cluster_recover(const ClusterCommandOptions& options) {
   recover_store(ClusterDirectory(options.directory), options.follows_recovery);
   return 0;
@@ -200,6 +205,8 @@ void add_cluster_commands(Command root) {
       .add_option("MACHINE", options->machines, "Labels of the machines that they wait for")
       .set_required();
   add_command("reset", "Delete the stored data of this stopped machine", run_cluster_reset);
+  add_command("defragment", "Reclaim the free space in the catalog of this stopped machine",
+              run_cluster_defragment);
   add_command("recover",
               "Make a new cluster from this stopped machine after a quorum is lost for good",
               run_cluster_recover)

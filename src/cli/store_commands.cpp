@@ -9,6 +9,7 @@
 
 #include "base/format_size.h"
 #include "cluster/catalog/store_registry.h"
+#include "etcd/defragmentation.h"
 #include "etcd/gateway_status.h"
 #include "etcd/recovery.h"
 #include "etcd/resume_request.h"
@@ -97,6 +98,13 @@ std::set<StoreId> select_waived_stores(const CatalogStatus& catalog,
   if (std::ranges::count(catalog.members, true, &Member::is_awaited) > std::ssize(store_ids))
     throw std::runtime_error("name every machine: " + notice);
   return store_ids;
+}
+
+StoreDirectory find_store(const ClusterDirectory& directory) {
+  StoreDirectory store(directory.get_path());
+  if (!store.has_store())
+    throw std::runtime_error(directory.get_path().string() + " has no stored data");
+  return store;
 }
 
 /// Gives the files that root creates in a directory to its owner. The systemd unit has a dynamic
@@ -192,10 +200,17 @@ void reset_store(const ClusterDirectory& directory) {
   fmt::print("Deleted {}\n", data_path.string());
 }
 
+void defragment_store(const ClusterDirectory& directory) {
+  const StoreDirectory store = find_store(directory);
+  const OwnerRestorer owner_restorer(directory.get_path());
+  const FileDescriptor lock = directory.lock_store();
+  const DefragmentationReport report = defragment_catalog(store);
+  fmt::print("The catalog on this machine took {}, and now takes {}.\n",
+             format_size(report.previous_bytes), format_size(report.current_bytes));
+}
+
 void recover_store(const ClusterDirectory& directory, bool follows_recovery) {
-  const StoreDirectory store(directory.get_path());
-  if (!store.has_store())
-    throw std::runtime_error(directory.get_path().string() + " has no stored data");
+  const StoreDirectory store = find_store(directory);
   const OwnerRestorer owner_restorer(directory.get_path());
   const FileDescriptor lock = directory.lock_store();
   if (follows_recovery) {

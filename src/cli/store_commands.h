@@ -18,6 +18,7 @@ void warn_of_awaited_members(const ClusterDirectory& directory);
 /// Lets the restarted members vote without an answer from `machines`, and waits for a quorum.
 void resume_catalog(const ClusterDirectory& directory, const std::vector<std::string>& machines);
 void reset_store(const ClusterDirectory& directory);
+void defragment_store(const ClusterDirectory& directory);
 void recover_store(const ClusterDirectory& directory, bool follows_recovery);
 
 }  // namespace alate

@@ -9,6 +9,7 @@
 #include <array>
 #include <charconv>
 #include <csignal>
+#include <thread>
 
 #include "net/private_files.h"
 
@@ -25,7 +26,7 @@ static_assert(kQuotaBytes <= uint64_t{8} << 30, "etcd supports no larger databas
 
 /// Above its quota etcd also refuses reads, and release 0.3.0 let a database grow to 10 GiB.
 uint64_t compute_quota_bytes(const fs::path& etcd_path) {
-  const fs::path database = etcd_path / "member/snap/db";
+  const fs::path database = get_database_path(etcd_path);
   const uint64_t size = fs::exists(database) ? fs::file_size(database) : 0;
   return size > kQuotaBytes ? size + kDeletionReserveBytes : kQuotaBytes;
 }
@@ -161,6 +162,18 @@ std::optional<int> EtcdProcess::poll_exit_status() {
   if (int status = 0; !exit_status_ && ::waitpid(pid_, &status, WNOHANG) != 0)
     exit_status_ = status;
   return exit_status_;
+}
+
+void throw_etcd_error(const StoreDirectory& directory) {
+  throw std::runtime_error("etcd cannot read this replica of the catalog; see " +
+                           directory.get_etcd_log_path().string());
+}
+
+void run_control_program(const StoreDirectory& directory, std::vector<std::string> arguments) {
+  constexpr std::chrono::milliseconds kPollInterval{20};
+  EtcdProcess process(directory, EtcdProcess::kControlProgram, std::move(arguments));
+  while (!process.poll_exit_status()) std::this_thread::sleep_for(kPollInterval);
+  if (process.poll_exit_status() != 0) throw_etcd_error(directory);
 }
 
 }  // namespace alate

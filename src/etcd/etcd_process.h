@@ -57,6 +57,15 @@ class EtcdProcess {
   std::optional<int> exit_status_;
 };
 
+/// Reports that one of etcd's programs has failed on the files of the stopped store `directory`.
+[[noreturn]] void throw_etcd_error(const StoreDirectory& directory);
+/// Runs EtcdProcess::kControlProgram to its end, and calls throw_etcd_error() if it fails.
+void run_control_program(const StoreDirectory& directory, std::vector<std::string> arguments);
+
+inline std::filesystem::path get_database_path(const std::filesystem::path& etcd_path) {
+  return etcd_path / "member/snap/db";
+}
+
 /// The options of every etcd server, without those of make_membership_arguments().
 std::vector<std::string> make_server_arguments(const std::filesystem::path& etcd_path);
 

@@ -21,13 +21,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 20ms;
 constexpr const char* kMetricsSocketName = "metrics:0";
 
-fs::path get_database_path(const fs::path& etcd_path) { return etcd_path / "member/snap/db"; }
-
-[[noreturn]] void throw_etcd_error(const StoreDirectory& directory) {
-  throw std::runtime_error("etcd cannot read this replica of the catalog; see " +
-                           directory.get_etcd_log_path().string());
-}
-
 /// Copies etcd's files to `path`, and commits the whole log there. Returns commit_log_tail().
 /// A member learns that an entry has committed only after the writer has got its confirmation.
 std::optional<uint64_t> copy_with_committed_log(const StoreDirectory& directory,
@@ -89,9 +82,7 @@ void restore_database(const StoreDirectory& directory, const CatalogMember& self
   std::vector<std::string> arguments = make_membership_arguments(self, {.members = {self}});
   arguments.insert(arguments.begin(), {"snapshot", "restore", database, "--skip-hash-check",
                                        "--data-dir=" + path.string()});
-  EtcdProcess restoration(directory, EtcdProcess::kControlProgram, std::move(arguments));
-  while (!restoration.poll_exit_status()) std::this_thread::sleep_for(kPollInterval);
-  if (restoration.poll_exit_status() != 0) throw_etcd_error(directory);
+  run_control_program(directory, std::move(arguments));
 }
 
 /// The saved address of each store that is or was a member, including this one.
