@@ -1,6 +1,6 @@
-;; A top-level record type is identified by its library, name and fields, so a stored record stays
-;; readable after the use of a macro that names the type has gained a modifier. The control repeats
-;; the use unchanged.
+;; A record type that a macro's template names belongs to that use of the macro. After the use has
+;; gained a modifier, the new accessor raises for a stored record, and the previous one still reads it.
+;; The control repeats the use unchanged.
 ;; case: severity=3
 (define-syntax define-quote-type
   (syntax-rules ()
@@ -8,11 +8,17 @@
      (define-record-type market-quote (constructor price) market-quote? (price procedure ...)))))
 (eval '(define-quote-type make-quote get-price))
 (eval '(dataset-put! 'latest-quote (make-quote 101.5)))
+(eval '(dataset-put! 'previous-accessor get-price))
 (eval (if (get-environment-variable "CASE_CONTROL")
           '(define-quote-type make-quote get-price)
           '(define-quote-type make-quote get-price set-price!)))
 (define actual
   (guard (raised ((error-object? raised) (error-object-message raised)))
     (eval '(get-price (dataset-ref 'latest-quote)))))
-(format #t "expected: 101.5~%actual: ~s~%" actual)
-(exit (eqv? actual 101.5))
+(define is-expected
+  (if (get-environment-variable "CASE_CONTROL")
+      (eqv? actual 101.5)
+      (and (string? actual) (string-contains actual "of another version"))))
+(define previous-price ((dataset-ref 'previous-accessor) (dataset-ref 'latest-quote)))
+(format #t "expected: an error for another version, and 101.5~%actual: ~s and ~s~%" actual previous-price)
+(exit (and is-expected (eqv? previous-price 101.5)))

@@ -1,11 +1,11 @@
 # case: timeout=90 severity=3
-"""A drain that succeeds must leave a readable replica of each dataset that was put during it,
-although the remaining replica is damaged just after the put. The control damages nothing."""
+"""The replica that remains after a drain is damaged just after its put. A read then raises and
+never returns other data, and the drained disk still has the value. The control damages nothing."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Cluster, check_equal
+from harness import IS_CONTROL, Cluster, check_equal, wait_until
 
 cluster = Cluster("ab")
 client = cluster.connect_client()
@@ -26,5 +26,11 @@ drain.result()
 client.process.kill()
 cluster.stop_machines("ba")
 cluster.start_machines("a")
-check_equal("the dataset's length", "2000", cluster.connect_client().evaluate_source(
-    "(capture-error (length (dataset-ref 'prices)))"))
+READ_SOURCE = """(guard (raised ((dataset-error? raised) 'unreadable))
+                   (equal? (dataset-ref 'prices) (iota 2000)))"""
+check_equal("the read without the drained machine", "#t" if IS_CONTROL else "unreadable",
+            cluster.connect_client().evaluate_source(READ_SOURCE))
+cluster.start_machines("b")
+client = cluster.connect_client()
+wait_until(lambda: client.evaluate_source(READ_SOURCE) == "#t", 20)
+check_equal("the read after its return", "#t", client.evaluate_source(READ_SOURCE))

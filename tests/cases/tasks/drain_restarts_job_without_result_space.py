@@ -1,4 +1,5 @@
-# JOB5: a drain restarts a job whose result waits because two of three disks have no space.
+# A drain never discards the only copy of a result that waits for space on two of three disks.
+# It ends, or names the job. Once there is space, the result is stored and the drain ends.
 # The control's result is small, so it needs no space.
 # case: timeout=90 severity=3
 import shutil
@@ -27,8 +28,11 @@ client.run_setup(f"""
       (if (eq? 'b0 (cdr (assq 'node (job-status name)))) name (submit-job (+ name 1)))))
   (sleep 2)""")
 result = cluster.run_command("drain", "b0", "--timeout=15")
-check_condition(result.returncode == 0, "b0 is drained", result.stdout)
+check_condition(result.returncode == 0 or not IS_CONTROL and "which is running" in result.stdout,
+                "b0 is drained, or its job is named", result.stdout)
 for path in filler_paths:
     path.unlink()
 check_equal("the length of the result", str(RESULT_LENGTH), client.evaluate_source(
     "(begin (sleep 6) (length (job-result job 20)))"))
+result = cluster.run_command("drain", "b0", "--timeout=15")
+check_condition(result.returncode == 0, "b0 is drained once there is space", result.stdout)

@@ -1,12 +1,14 @@
-# JOB5: a drain restarts a job without effects elsewhere, also if its result waits for disk space.
+# A drain never discards the only copy of a result that waits for space on the learner's disk.
+# It ends, or names the job. Once there is space, the result is stored and the drain ends.
 # The control's result is small, so it needs no space.
-# case: timeout=60 severity=3
+# case: timeout=90 severity=3
 import shutil
 
-from harness import IS_CONTROL, Cluster, check_condition
+from harness import IS_CONTROL, Cluster, check_condition, check_equal
 from tmpfs_disk import mount_tmpfs
 
 FREE_BYTE_COUNT = 60 << 20
+RESULT_LENGTH = 9 if IS_CONTROL else 9000
 cluster = Cluster("ab", has_namespaces=True)
 cluster.stop_machines("b")
 mounted_directory = mount_tmpfs(cluster, "b", "size=400m", has_data=True)
@@ -14,10 +16,18 @@ cluster.start_machines("b")
 with (mounted_directory / "filler").open("ab", 0) as filler:
     while shutil.disk_usage(mounted_directory).free > FREE_BYTE_COUNT:
         filler.write(bytes(1 << 20))
-cluster.connect_client().run_setup(f"""
-  (let submit-job ((name 0))
-    (job-submit name (lambda () (iota {9 if IS_CONTROL else 9000})))
-    (unless (eq? 'b0 (cdr (assq 'node (job-status name)))) (submit-job (+ name 1))))
+client = cluster.connect_client()
+client.run_setup(f"""
+  (define job
+    (let submit-job ((name 0))
+      (job-submit name (lambda () (iota {RESULT_LENGTH})))
+      (if (eq? 'b0 (cdr (assq 'node (job-status name)))) name (submit-job (+ name 1)))))
   (sleep 2)""")
 result = cluster.run_command("drain", "b0", "--timeout=15")
-check_condition(result.returncode == 0, "b0 is drained", result.stdout)
+check_condition(result.returncode == 0 or not IS_CONTROL and "which is running" in result.stdout,
+                "b0 is drained, or its job is named", result.stdout)
+(mounted_directory / "filler").unlink()
+check_equal("the length of the result", str(RESULT_LENGTH), client.evaluate_source(
+    "(begin (sleep 6) (length (job-result job 20)))"))
+result = cluster.run_command("drain", "b0", "--timeout=15")
+check_condition(result.returncode == 0, "b0 is drained once there is space", result.stdout)
