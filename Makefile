@@ -11,6 +11,8 @@ SANITIZED_TARGET ?= test
 REPORT_DIRECTORY ?= $(BUILD)/reports
 # `make check` lints the files that differ from this branch.
 BASE ?= main
+# Stages of CI that run at once share a build directory, which Ninja does not lock.
+LOCK = mkdir -p $(BUILD) && flock --close $(BUILD)
 
 .PHONY: all configure build-tests check test test-unit test-integration test-cases test-address \
   test-thread demo reference known-issues package lint lint-changed clean
@@ -18,15 +20,15 @@ BASE ?= main
 .NOTPARALLEL:
 
 all: configure
-	cmake --build $(BUILD) -j $(JOBS) --target alate
+	$(LOCK) cmake --build $(BUILD) -j $(JOBS) --target alate
 
 configure:
 	@scripts/install_packages.sh build
-	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS) \
-	  $(if $(CCACHE),-DCMAKE_CXX_COMPILER_LAUNCHER=$(CCACHE))
+	@test -f $(BUILD)/build.ninja || { $(LOCK) cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS) \
+	  $(if $(CCACHE),-DCMAKE_CXX_COMPILER_LAUNCHER=$(CCACHE)); }
 
 build-tests: configure
-	cmake --build $(BUILD) -j $(JOBS) -- -k 0
+	$(LOCK) cmake --build $(BUILD) -j $(JOBS) -- -k 0
 
 check:
 	@scripts/install_packages.sh check

@@ -22,6 +22,7 @@ from xml.etree import ElementTree
 OUTPUT_DIRECTORY = Path("build-ci")
 CORES = sorted(os.sched_getaffinity(0))
 IS_CONCURRENT = len(CORES) >= 16
+SANITIZED_JOBS_OPTION = f"INTEGRATION_JOBS={max(1, (len(CORES) + 1) // 3)}"
 PROGRESS_PATTERN = re.compile(r"\[\d+/\d+\] | *Start +\d+: |.* Passed +[\d.]+ sec$|make(\[\d+\])?: "
                               r"(Entering|Leaving) ")
 PASSED_STAGE_LINE_COUNT = 3
@@ -54,8 +55,7 @@ def create_sanitizer_stage(sanitizer: str, name: str, options: str = "") -> Stag
     return Stage(f"{sanitizer}-{name}", command)
 
 
-# The queues of a phase take about equally long on 32 cores. `make -o all` does not run Ninja, which
-# another queue may be running in the same directory.
+# The queues of a phase take about equally long on 32 cores.
 PHASES = [
     [Queue([Stage("wire-version", "scripts/check_wire_version.sh"),
             Stage("known-issues", "/usr/bin/python3 scripts/generate_known_issues.py --check"),
@@ -65,13 +65,12 @@ PHASES = [
             create_sanitizer_stage("thread", "build")])],
     [Queue([Stage("test", "make --keep-going test"),
             create_sanitizer_stage("thread", "unit")]),
-     Queue([Stage("cases", "make -o all test-cases CASE_FLAGS=--skip-exclusive")]),
+     Queue([Stage("cases", "make test-cases CASE_FLAGS=--skip-exclusive")]),
      Queue([create_sanitizer_stage("address", "build"), Stage("fuzz", "scripts/fuzz.sh")],
            core_fraction=1 / 2)],
-    [Queue([create_sanitizer_stage("thread", "integration",
-                                   f"INTEGRATION_JOBS={max(1, len(CORES) * 3 // 8)}"),
+    [Queue([create_sanitizer_stage("thread", "integration", SANITIZED_JOBS_OPTION),
             create_sanitizer_stage("thread", "cases")]),
-     Queue([create_sanitizer_stage("address", "integration"),
+     Queue([create_sanitizer_stage("address", "integration", SANITIZED_JOBS_OPTION),
             create_sanitizer_stage("address", "cases")]),
      Queue([create_sanitizer_stage("address", "unit"), Stage("lint", "make lint")],
            core_fraction=1 / 4)],
