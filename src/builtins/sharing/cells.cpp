@@ -274,6 +274,7 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
 
 /// Ends the process that runs a remote update. `box` is #f if it has raised `value`.
 Value finish_remote_update(CallContext& call, Value box, Value value) {
+  switch_receipts_for_send(call.get_heap(), value);
   const Value version =
       box.is_false()
           ? kFalse

@@ -263,6 +263,14 @@ void switch_receipts_for_store(Heap& heap, const FlatGraph& graph, SegmentKind k
   throw CollectionRequest{};
 }
 
+void switch_receipts_for_send(Heap& heap, Value value) {
+  if (!has_captured_receipts(heap)) return;
+  GraphCopy copy({});
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  switch_receipts_for_store(heap, {root, copy.get_words()}, kCellContent);
+}
+
 bool schedule_switch_for_read(Heap& heap, Value content) {
   if (!content.is_pointer() || !has_captured_receipts(heap)) return false;
   const uint64_t copy_count = get_receipt_copy_count();

@@ -54,6 +54,10 @@ inline bool has_captured_receipts(const Heap& heap) {
 /// captured receipts. A direct pointer to one does not count for a `kind` of kTaskCapture.
 void switch_receipts_for_store(Heap& heap, const FlatGraph& graph, SegmentKind kind);
 
+/// Likewise for a `value` that is about to be sent with SendOptions::keeps_read_only. Its receiver
+/// would not know the receipt ids.
+void switch_receipts_for_send(Heap& heap, Value value);
+
 /// For a `content` that the process has read. Returns whether its next collection switches it to
 /// the copies. That collection must then precede any other use of the heap.
 bool schedule_switch_for_read(Heap& heap, Value content);

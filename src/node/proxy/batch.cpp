@@ -99,6 +99,21 @@ OperationBatch OperationBatch::extract_reads() {
   return reads;
 }
 
+OperationBatch OperationBatch::extract_small_operations() {
+  OperationBatch small = extract_reads();
+  const OperationBatch writes = std::exchange(*this, {});
+  for (size_t index = 0; index < writes.waiters_.size(); ++index) {
+    const Operation& operation = writes.operations_[index];
+    (has_small_operands(operation) ? small : *this)
+        .add_operation(operation, writes.waiters_[index].token);
+  }
+  return small;
+}
+
+bool OperationBatch::has_large_write() const {
+  return !std::ranges::all_of(operations_, has_small_operands);
+}
+
 OperationBatch OperationBatch::extract_prefix(size_t max_write_count) {
   const size_t count = std::max<size_t>(max_write_count, readers_.empty() ? 1 : 0);
   if (count >= waiters_.size()) return std::exchange(*this, {});

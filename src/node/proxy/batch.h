@@ -28,6 +28,9 @@ class OperationBatch {
   OperationBatch extract_prefix(size_t max_write_count);
   /// Inserts the operations of `refused`, which has been sent, before those of this batch.
   void prepend_operations(const OperationBatch& refused);
+  /// Moves the reads, and the writes that satisfy has_small_operands, to the result.
+  OperationBatch extract_small_operations();
+  bool has_large_write() const;
   /// Moves the reads to the result.
   OperationBatch extract_reads();
 

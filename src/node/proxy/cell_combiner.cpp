@@ -11,6 +11,16 @@ void CellCombiner::submit_operation(Proxy& proxy, const Operation& operation, Re
   send_queued_batch(get_proxy_service(), proxy.get_reference());
 }
 
+OperationBatch CellCombiner::extract_batch(OperationBatch& queued) {
+  if (std::exchange(turn_, Turn::kInOrder) == Turn::kSmallOperationsNext) {
+    if (OperationBatch small = queued.extract_small_operations(); !small.is_empty()) {
+      turn_ = Turn::kSmallOperationsSent;
+      return small;
+    }
+  }
+  return queued.extract_prefix(max_write_count_);
+}
+
 std::optional<CellCombiner::EncodedBatch> CellCombiner::encode_batch(OperationBatch& batch) {
   batch.withdraw_abandoned_operations();
   try {
@@ -25,7 +35,8 @@ void CellCombiner::complete_batch(const BoundReference& proxy, const OperationBa
   has_written_ |= batch.has_writes();
   if (reply.status == ProxyReply::Status::kTooLarge && batch.has_writes())
     return split_refused_batch(BoundObject::from_reference(proxy), batch, reply);
-  max_write_count_ = std::max(max_write_count_, 2 * batch.get_write_count() + 1);
+  if (turn_ == Turn::kInOrder)
+    max_write_count_ = std::max(max_write_count_, 2 * batch.get_write_count() + 1);
   if (reply.status == ProxyReply::Status::kApplied && !has_written_) count_repeated_reply(reply);
   batch.complete(BoundObject::from_reference(proxy), reply);
 }
@@ -33,6 +44,7 @@ void CellCombiner::complete_batch(const BoundReference& proxy, const OperationBa
 void CellCombiner::split_refused_batch(const BoundObject& proxy, OperationBatch batch,
                                        const ProxyReply& reply) {
   max_write_count_ = batch.get_write_count() / 2;
+  if (batch.has_large_write()) turn_ = Turn::kSmallOperationsNext;
   if (batch.get_write_count() == 1) {
     OperationBatch reads = batch.extract_reads();
     batch.complete(proxy, reply);

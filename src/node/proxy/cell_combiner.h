@@ -24,9 +24,7 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
 
  private:
   // These run under the NodeLock.
-  OperationBatch extract_batch(OperationBatch& queued) override {
-    return queued.extract_prefix(max_write_count_);
-  }
+  OperationBatch extract_batch(OperationBatch& queued) override;
   std::optional<EncodedBatch> encode_batch(OperationBatch& batch) override;
   void complete_batch(const BoundReference& proxy, const OperationBatch& batch,
                       const ProxyReply& reply) override;
@@ -35,6 +33,10 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
   void count_repeated_reply(const ProxyReply& reply);
 
   size_t max_write_count_ = SIZE_MAX;  ///< Per request. A refusal halves it.
+  /// A home refuses a large write only after seconds, so the small operations that have waited
+  /// meanwhile get the next request. They are concurrent with the writes that they overtake.
+  enum class Turn : uint8_t { kInOrder, kSmallOperationsNext, kSmallOperationsSent };
+  Turn turn_ = Turn::kInOrder;
   bool has_written_ = false;
   size_t last_reply_hash_ = 0;
   size_t repeated_reply_count_ = 0;

@@ -42,6 +42,13 @@ bool is_small_payload(const Payload& payload) {
   return budget >= 0;
 }
 
+bool has_small_operands(const Operation& operation) {
+  ptrdiff_t budget = kMaxBriefSize;
+  for (const Value operand : {operation.first, operation.second})
+    charge_segment(SegmentInstance::find_containing(operand), budget);
+  return budget >= 0;
+}
+
 bool are_operations_brief(BoundObject& object, std::span<const Operation> operations) {
   // A port may parse any amount of text or wait for a disk, or be locked by a process that does.
   if (object.get_type() == ObjectType::kPort) return object.has_flag(BoundObject::kConsole);

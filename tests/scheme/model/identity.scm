@@ -35,6 +35,8 @@
   (check-bijection entry-label values)
   (check-bijection entry-payload-label entry-payload))
 
+(define current-entry (make-parameter #f))
+
 (define (push-entry! method node cell entry)
   (case method
     ((store) (set-box! cell (cons entry (unbox cell))))
@@ -44,6 +46,11 @@
     ((task-update) (await (async node (lambda () (push-captured! 'update cell entry)))))
     ((nested-task)
      (await (async (lambda () (await (async node (lambda () (push-captured! 'store cell entry))))))))
+    ((parameter)
+     (await (async (lambda ()
+                     (parameterize ((current-entry entry))
+                       (await (async node
+                                     (lambda () (push-captured! 'store cell (current-entry))))))))))
     ((migrating-task)
      (await (async (lambda () (migrate! node) (push-captured! 'store cell entry)))))
     ;; A task that has stored nothing finds what another task of its map has stored.
@@ -143,7 +150,7 @@
       (iota count (- (vector-ref model 4) count)))
     (define (make-label) (car (make-labels 1)))
     (define (choose-method)
-      (choose '(store swap update task task-update nested-task migrating-task map)))
+      (choose '(store swap update task task-update nested-task parameter migrating-task map)))
     (let* ((worker (choose workers))
            (cell-index (draw cell-count))
            (node (choose usable-nodes))

@@ -1,0 +1,120 @@
+#include "codec/segments/excerpt.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "codec/segments/freeze.h"
+#include "codec/segments/object_directory.h"
+#include "codec/stored/stored_format.h"
+#include "codec/wire/receipt_copy.h"
+#include "codec/wire/wire.h"
+#include "unit/codec/payload_archive.h"
+#include "unit/codec/random_graph.h"
+#include "unit/codec/test_process.h"
+
+namespace alate {
+namespace {
+
+constexpr SegmentKind kContent = SegmentKind::kCellContent;
+
+Value make_excerpt(Value object, SegmentKind kind) {
+  create_sent_excerpt({&object, 1}, kind, [](const SegmentInstance&) { return true; });
+  return object;
+}
+
+/// Calls `decode` with copies of `bytes` that have up to three damaged bytes each. Returns how many
+/// it has rejected.
+size_t count_rejected_mutations(const Bytes& bytes, size_t count, const auto& decode) {
+  std::mt19937_64 random(bytes.size());
+  size_t rejected_count = 0;
+  for (; count > 0; --count) {
+    Bytes damaged = bytes;
+    for (uint64_t flip_count = 1 + random() % 3; flip_count > 0; --flip_count) {
+      char& byte = damaged[random() % damaged.size()];
+      byte = static_cast<char>(byte ^ (1 << random() % 8));
+    }
+    try {
+      decode(damaged);
+    } catch (const DecodeError&) {
+      ++rejected_count;
+    }
+  }
+  return rejected_count;
+}
+
+class ExcerptTest : public testing::Test {
+ protected:
+  Value decode_archive(const Bytes& archive) {
+    return decode_value(process_.heap, read_archive(archive));
+  }
+  /// A job's thunk whose only data is `part`, as a stored file.
+  Bytes encode_thunk(Value part) {
+    Heap& heap = process_.heap;
+    const std::vector<Value> words = {part, kNull};
+    const Value capture =
+        SegmentInstance::create(words, SegmentKind::kTaskCapture).get_first_object();
+    return encode_stored_value(
+        encode_value(heap, heap.make_list({capture, kNull}), {.keeps_read_only = true}));
+  }
+
+  TestProcess process_;
+};
+
+TEST_F(ExcerptTest, EveryObjectOfAnExcerptResolvesToItsOriginal) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const Value content =
+        freeze_value(process_.heap, generate_graph(process_.heap, seed, 60), kContent);
+    const std::span<const Value> words = SegmentInstance::find_containing(content)->get_words();
+    for (size_t index = 0; index < words.size(); index += get_object_word_count(words[index])) {
+      const Value object = Value::from_address(&words[index], get_pointer_tag(words[index]));
+      const Value copy = make_excerpt(object, kContent);
+      ASSERT_NE(copy, object);
+      ASSERT_EQ(decode_archive(write_archive(encode_frozen(copy))), object) << "seed " << seed;
+    }
+  }
+}
+
+TEST_F(ExcerptTest, ADamagedExcerptIsRejectedOrDecoded) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const Value content =
+        freeze_value(process_.heap, generate_graph(process_.heap, seed, 8), kContent);
+    const Bytes archive = write_archive(encode_frozen(make_excerpt(content, kContent)));
+    EXPECT_GT(
+        count_rejected_mutations(archive, 2000, [&](const Bytes& bytes) { decode_archive(bytes); }),
+        0);
+  }
+}
+
+TEST_F(ExcerptTest, ADamagedCopyOfAReceiptIsRejectedOrDecoded) {
+  const Value graph = generate_graph(process_.heap, 1, 4);
+  const Value original = freeze_value(process_.heap, graph, SegmentKind::kFrozen);
+  const Value copy = obtain_receipt_copy(*SegmentInstance::find_containing(original), 7, kContent)
+                         .get_first_object();
+  const Bytes archive = write_archive(encode_frozen(copy));
+  EXPECT_NE(copy, original);
+  EXPECT_TRUE(are_isomorphic(graph, copy));
+  EXPECT_EQ(decode_archive(archive), copy);
+  EXPECT_GT(
+      count_rejected_mutations(archive, 5000, [&](const Bytes& bytes) { decode_archive(bytes); }),
+      0);
+}
+
+TEST_F(ExcerptTest, AStoredThunkKeepsTheNamesOfItsPartOfADataset) {
+  Heap& heap = process_.heap;
+  const Value row = heap.make_list({heap.make_string("row"), heap.make_vector(3, kTrue)});
+  const Value value = heap.make_pair(row, heap.make_vector(3'000'000, kFalse));
+  const Value dataset = decode_frozen(
+      encode_frozen(freeze_value(heap, value, SegmentKind::kDataset, "the dataset book")),
+      SegmentKind::kDataset);
+  const Bytes file = encode_thunk(get_car(dataset));
+  const auto decode_thunk = [&](const Bytes& bytes) {
+    return decode_value(heap, decode_stored_value(bytes, SegmentKind::kTaskCapture));
+  };
+  EXPECT_LT(file.size(), 200);
+  EXPECT_EQ(get_car(get_car(decode_thunk(file))), get_car(dataset));
+  EXPECT_GT(count_rejected_mutations(file, 5000, decode_thunk), 0);
+}
+
+}  // namespace
+}  // namespace alate
