@@ -1,13 +1,8 @@
 #include "cluster/request_service.h"
 
-#include "cluster/wire_format.h"
+#include "cluster/request_frames.h"
 
 namespace alate {
-namespace {
-
-enum class FrameType : uint8_t { kRequest, kReply, kUnknownMethod };
-
-}  // namespace
 
 RequestService::RequestService(Endpoint& endpoint) : endpoint_(endpoint) {
   endpoint.register_service(ServiceId::kRequests, *this);
@@ -18,34 +13,33 @@ void RequestService::register_method(std::string method, Handler handler) {
 }
 
 void RequestService::send_request(NodeId peer, std::string_view method, ByteView request,
-                                  ReplyCallback callback) {
-  pending_requests_.emplace(std::pair(peer, ++request_count_), std::move(callback));
+                                  ReplyCallback callback, std::optional<Duration> timeout) {
+  PendingRequest& pending = pending_requests_[{peer, ++request_count_}];
+  pending.callback = std::move(callback);
+  if (timeout) {
+    pending.timer = endpoint_.start_timer(
+        *timeout, [&pending] { std::exchange(pending.callback, nullptr)(std::nullopt); });
+  }
   endpoint_.watch_peer(peer);
-  Bytes header = make_request_header(FrameType::kRequest, request_count_);
-  ByteWriter(header).write_bytes(method);
-  endpoint_.send_frame(peer, ServiceId::kRequests, header, Lane::kNormal, request);
+  RequestFrames::send(endpoint_, peer, RequestFrame{request_count_, method}, request);
 }
 
 void RequestService::send_reply(ReplyAddress address, ByteView reply, Lane lane) {
   endpoint_.send_frame(address.node, ServiceId::kRequests,
-                       make_request_header(FrameType::kReply, address.request_id), lane, reply);
+                       RequestFrames::encode(ReplyFrame{address.request_id}), lane, reply);
 }
 
 void RequestService::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  const auto type = reader.read_fixed<FrameType>();
-  const uint64_t request_id = reader.read_varint();
-  if (type == FrameType::kReply)
-    return complete_request(source, request_id, reader.get_remaining());
-  if (type != FrameType::kRequest) return complete_request(source, request_id, std::nullopt);
-
-  const auto handler = handlers_.find(reader.read_bytes());
-  if (handler == handlers_.end()) {
-    endpoint_.send_frame(source, ServiceId::kRequests,
-                         make_request_header(FrameType::kUnknownMethod, request_id));
-  } else {
-    handler->second({source, request_id}, reader.get_remaining());
-  }
+  RequestFrames::dispatch(
+      payload,
+      [&](const RequestFrame& frame) {
+        const auto handler = handlers_.find(frame.method);
+        if (handler == handlers_.end())
+          return RequestFrames::send(endpoint_, source, UnknownMethodFrame{frame.request_id});
+        handler->second({source, frame.request_id}, frame.request);
+      },
+      [&](const ReplyFrame& frame) { complete_request(source, frame.request_id, frame.reply); },
+      [&](UnknownMethodFrame frame) { complete_request(source, frame.request_id, std::nullopt); });
 }
 
 void RequestService::handle_epoch_end(NodeId peer) {
@@ -58,7 +52,8 @@ void RequestService::complete_request(NodeId peer, uint64_t request_id,
   const auto request = pending_requests_.extract({peer, request_id});
   if (request.empty()) return;
   endpoint_.unwatch_peer(peer);
-  request.mapped()(reply);
+  endpoint_.cancel_timer(request.mapped().timer);
+  if (request.mapped().callback) request.mapped().callback(reply);
 }
 
 }  // namespace alate

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/backoff.h"
 #include "net/connector.h"
 
 namespace alate {
@@ -50,6 +51,9 @@ class Router {
 
  private:
   /// What is known about another router.
+  static constexpr BackoffRange kRetryDelays{std::chrono::milliseconds(10),
+                                             std::chrono::milliseconds(250)};
+
   struct Peer {
     std::string address;
     Connection* connection = nullptr;
@@ -66,7 +70,7 @@ class Router {
     bool needs_reset = false;  // Frames were lost, or the next route could reorder them.
     bool is_searching = false;
     int remaining_attempts = 0;
-    Duration retry_delay{};
+    Backoff retry_backoff{kRetryDelays};
     Instant search_start_time;
     Instant next_locate_time;
   };

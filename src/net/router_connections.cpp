@@ -8,8 +8,6 @@ using namespace std::chrono_literals;
 
 /// A search ends this many attempts after the last frame that needed the route.
 constexpr int kAttemptCount = 8;
-constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kMaxRetryDelay = 250ms;
 /// When another router answers at an address, the one that had it has almost certainly exited.
 constexpr Duration kReplacedRouterRetryDelay = 5s;
 /// A locate request goes to every router, and nodes probe a killed client for minutes.
@@ -38,7 +36,7 @@ void Router::set_peer_address(RouterId id, const std::string& address) {
 void Router::start_search(RouterId id, Peer& peer) {
   peer.remaining_attempts = kAttemptCount;
   if (std::exchange(peer.is_searching, true)) return;
-  peer.retry_delay = kMinRetryDelay;
+  peer.retry_backoff.reset_delay();
   peer.search_start_time = peer.next_locate_time = Clock::now();
   attempt_route(id);
 }
@@ -61,7 +59,7 @@ void Router::attempt_route(RouterId id) {
         peer.address,
         [this, id, address = peer.address](Connection& connection, const RouterHello& hello) {
           handle_dialed(address, connection, hello);
-          if (hello.router != id) peers_[id].retry_delay = kReplacedRouterRetryDelay;
+          if (hello.router != id) peers_[id].retry_backoff.set_delay(kReplacedRouterRetryDelay);
           schedule_attempt(id);
         },
         [this, id](const CloseReason&) {
@@ -73,11 +71,11 @@ void Router::attempt_route(RouterId id) {
 
 void Router::schedule_attempt(RouterId id) {
   Peer& peer = peers_[id];
-  Duration delay = peer.retry_delay;
+  Duration delay = peer.retry_backoff.take_delay();
   // Long searches of a server run together, so that their locate requests share packets.
-  if (is_listening() && delay == kMaxRetryDelay) delay -= Clock::now().time_since_epoch() % delay;
+  if (is_listening() && delay == kRetryDelays.max_delay)
+    delay -= Clock::now().time_since_epoch() % delay;
   reactor_.start_timer(delay, [this, id] { attempt_route(id); });
-  peer.retry_delay = std::min(2 * peer.retry_delay, kMaxRetryDelay);
 }
 
 void Router::send_locate_requests(RouterId id) {

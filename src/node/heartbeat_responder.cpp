@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "cluster/channel/endpoint.h"
 
@@ -26,15 +27,16 @@ HeartbeatResponder::HeartbeatResponder(Transport& transport, Duration max_stall_
 }
 
 void HeartbeatResponder::run_until_stopped(const std::future<void>& stop_signal) {
-  Duration interval = kMaxCheckInterval;
+  Backoff interval({kMinCheckInterval, kMaxCheckInterval});
+  interval.set_delay(kMaxCheckInterval);
   std::optional<Instant> stall_start_time;
   Instant check_time;
-  while (stop_signal.wait_for(interval) == std::future_status::timeout) {
+  while (stop_signal.wait_for(interval.get_delay()) == std::future_status::timeout) {
     const std::optional<Instant> previous_start_time = std::exchange(
         stall_start_time,
         transport_.peek_frames([this](const ReceivedFrame& frame) { answer_frame(frame); }));
     const Instant previous_check_time = std::exchange(check_time, Clock::now());
-    interval = stall_start_time ? kMinCheckInterval : std::min(2 * interval, kMaxCheckInterval);
+    stall_start_time ? interval.reset_delay() : interval.increase_delay();
     if (stall_start_time && stall_start_time == previous_start_time) {
       // The limit omits a pause of the whole OS process.
       stall_duration_ += std::min(check_time - previous_check_time, kMaxCheckInterval);

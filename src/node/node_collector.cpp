@@ -8,6 +8,7 @@
 #include "base/block_allocator.h"
 #include "base/resource_usage.h"
 
+#include "base/backoff.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/segment_blob.h"
 #include "node/idle_graph_builder.h"
@@ -57,14 +58,16 @@ bool read_stress_mode() {
 /// Decides when the next cycle starts.
 class CycleSchedule {
  public:
-  Duration get_poll_interval() const { return poll_interval_; }
+  CycleSchedule() { poll_interval_.set_delay(kIdlePollInterval); }
+
+  Duration get_poll_interval() const { return poll_interval_.get_delay(); }
 
   /// Growth starts a cycle once it is half of what the cycle has to scan, `heap_bytes` included.
   bool poll_is_due(size_t heap_bytes) {
     const size_t previous_bytes = allocated_bytes_;
     allocated_bytes_ = get_shared_space_usage().allocated_bytes;
     const bool is_busy = allocated_bytes_ - previous_bytes > kMinGrowthSize / 16;
-    poll_interval_ = is_busy ? kBusyPollInterval : std::min(2 * poll_interval_, kIdlePollInterval);
+    is_busy ? poll_interval_.reset_delay() : poll_interval_.increase_delay();
     const size_t growth_limit = std::max(
         kMinGrowthSize, std::min<size_t>((last_usage_.live_bytes + heap_bytes) / 2,
                                          get_runtime().owners.get_budget()->max_bytes / 20));
@@ -100,7 +103,7 @@ class CycleSchedule {
  private:
   SharedSpaceUsage last_usage_ = get_shared_space_usage();
   size_t allocated_bytes_ = last_usage_.allocated_bytes;
-  Duration poll_interval_ = kIdlePollInterval;
+  Backoff poll_interval_{{kBusyPollInterval, kIdlePollInterval}};
   Instant last_cycle_end_ = Clock::now();
   Duration last_cpu_time_{};
   size_t last_cycle_growth_ = 0;

@@ -26,6 +26,9 @@ struct Channel;
 struct DormantChannel;
 struct LaneState;
 struct PacketHeader;
+struct Timing;
+
+extern const Timing kDefaultTiming;
 
 /// A peer is live only while it echoes a packet that was sent within this time.
 inline constexpr std::chrono::milliseconds kFailureTimeout{3500};
@@ -48,6 +51,7 @@ struct EndpointOptions {
   uint64_t random_seed = 0;
   Instant start_time;
   Duration tick_phase{};  ///< Endpoints with one clock and one phase send heartbeats together.
+  const Timing* timing = &kDefaultTiming;  ///< Must outlive the endpoint.
 };
 
 struct EndpointCounters {
@@ -100,6 +104,7 @@ class Endpoint {
 
   NodeId get_node_id() const { return options_.node_id; }
   Instant get_now() const { return now_; }
+  const Timing& get_timing() const { return *options_.timing; }
   /// A seeded pseudorandom number.
   uint64_t generate_random();
 

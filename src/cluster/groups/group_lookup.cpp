@@ -110,13 +110,11 @@ bool GroupLookup::begin_at_host(NodeId host) {
     if (is_omitted) ready_hosts_[host] = {read_count_};
     return is_omitted;
   }
-  send_request(host, BeginLookupRequest::kMethod, BeginLookupRequest{group_}.encode(),
-               [this, host](ByteView bytes) {
-                 const BeginLookupReply reply = BeginLookupReply::decode(bytes);
-                 ready_hosts_[host] = {read_count_, reply.departure_count};
-                 for (const Location& location : reply.members_in_transit)
-                   arrivals_by_host_[location.route.node].push_back(location);
-               });
+  send_request(host, BeginLookupRequest{group_}, [this, host](const BeginLookupReply& reply) {
+    ready_hosts_[host] = {read_count_, reply.departure_count};
+    for (const Location& location : reply.members_in_transit)
+      arrivals_by_host_[location.route.node].push_back(location);
+  });
   return true;
 }
 
@@ -129,25 +127,23 @@ void GroupLookup::collect_members() {
     if (!ready_host.departure_count) continue;
     ready_hosts_.erase(host);
     const ListMembersRequest request{group_, *ready_host.departure_count, arrivals_by_host_[host]};
-    send_request(host, ListMembersRequest::kMethod, request.encode(),
-                 [this, node = host, ready_host](ByteView bytes) {
-                   const ListMembersReply reply = ListMembersReply::decode(bytes);
-                   if (!reply.members) return;
-                   ready_hosts_[node] = ready_host;
-                   members_.insert(members_.end(), reply.members->begin(), reply.members->end());
-                 });
+    send_request(host, request, [this, node = host, ready_host](const ListMembersReply& reply) {
+      if (!reply.members) return;
+      ready_hosts_[node] = ready_host;
+      members_.insert(members_.end(), reply.members->begin(), reply.members->end());
+    });
   }
   if (awaited_hosts_.empty()) end_step();
 }
 
-void GroupLookup::send_request(NodeId host, std::string_view method, ByteView request,
-                               std::function<void(ByteView)> handle_reply) {
+template <TypedRequest Request, typename Handler>
+void GroupLookup::send_request(NodeId host, const Request& request, Handler handle_reply) {
   const uint64_t number = ++request_count_;
   awaited_hosts_[host] = number;
   context_.requests.send_request(
-      host, method, request,
+      host, request,
       [=, this, self = shared_from_this(),
-       handle_reply = std::move(handle_reply)](std::optional<ByteView> reply) {
+       handle_reply = std::move(handle_reply)](const auto& reply) {
         const auto entry = awaited_hosts_.find(host);
         if (!on_done_ || entry == awaited_hosts_.end() || entry->second != number) return;
         if (reply) handle_reply(*reply);

@@ -58,8 +58,8 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
   bool begin_at_host(NodeId host);
   void collect_members();
   /// `handle_reply` is not called if the request fails. The last reply ends the current step.
-  void send_request(NodeId host, std::string_view method, ByteView request,
-                    std::function<void(ByteView)> handle_reply);
+  template <TypedRequest Request, typename Handler>
+  void send_request(NodeId host, const Request& request, Handler handle_reply);
   void end_step();
   void fail_for_host(NodeId host);
   void finish(const LookupResult& result);

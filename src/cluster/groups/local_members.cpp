@@ -10,21 +10,13 @@ constexpr std::chrono::milliseconds kRetryDelay{250};
 LocalMembers::LocalMembers(const GroupContext& context, HostRegistration& registration,
                            RouteResolver& resolver)
     : context_(context), registration_(registration), resolver_(resolver) {
-  const auto register_method = [&context](std::string_view method, auto answer) {
-    context.requests.register_method(std::string(method),
-                                     [&context, answer](ReplyAddress address, ByteView request) {
-                                       context.requests.send_reply(address, answer(request));
-                                     });
-  };
-  register_method(BeginLookupRequest::kMethod, [this](ByteView request) {
-    return begin_lookup(BeginLookupRequest::decode(request).group).encode();
-  });
-  register_method(ListMembersRequest::kMethod, [this](ByteView request) {
-    return list_members(ListMembersRequest::decode(request)).encode();
-  });
-  register_method(StartArrivalsRequest::kMethod, [this](ByteView request) {
-    start_arrivals(StartArrivalsRequest::decode(request).arrivals);
-    return Bytes();
+  context.requests.register_method<BeginLookupRequest>(
+      [this](const auto& request, auto respond) { respond(begin_lookup(request.group)); });
+  context.requests.register_method<ListMembersRequest>(
+      [this](const auto& request, auto respond) { respond(list_members(request)); });
+  context.requests.register_method<StartArrivalsRequest>([this](const auto& request, auto respond) {
+    start_arrivals(request.arrivals);
+    respond();
   });
 }
 
@@ -67,14 +59,11 @@ void LocalMembers::confirm_arrivals(NodeId destination) {
     if (!page.failure && page.entries.empty()) return end_transits(destination, count);
     context_.endpoint.start_timer(kRetryDelay, [=, this] { confirm_arrivals(destination); });
   };
-  context_.requests.send_request(destination, StartArrivalsRequest::kMethod, request.encode(),
-                                 [=, this](std::optional<ByteView> reply) {
-                                   if (reply || context_.endpoint.has_exited(destination))
-                                     return end_transits(destination, count);
-                                   context_.catalog.list_entries(
-                                       {.prefix = make_index_prefix(destination), .limit = 1},
-                                       handle_keys);
-                                 });
+  context_.requests.send_request(destination, request, [=, this](std::optional<EmptyReply> reply) {
+    if (reply || context_.endpoint.has_exited(destination)) return end_transits(destination, count);
+    context_.catalog.list_entries({.prefix = make_index_prefix(destination), .limit = 1},
+                                  handle_keys);
+  });
 }
 
 void LocalMembers::end_transits(NodeId destination, size_t count) {

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/timing.h"
+
 namespace alate {
 namespace {
 
@@ -12,12 +14,9 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxSubmitAttemptCount = 8;
 /// A lookup that takes longer also searches the commit markers.
 constexpr Duration kMarkerLookupDelay = 50ms;
-constexpr Duration kRunnerReplyTimeout = 1s;
 constexpr Duration kCancellationPollInterval = 500ms;
 /// While it answers, the runner of a cancelled job has this long to store its log.
 constexpr Duration kCancellationTimeout = 20s;
-/// A runner that is paused for less than this is not reported as down either.
-constexpr Duration kCancellationReplyTimeout = 3s;
 /// The log of a running job is only on its runner. This covers a takeover.
 constexpr Duration kLogTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
@@ -77,11 +76,10 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
     return submission->finish_submission(submission->last_failure);
   asked_servers.push_back(server);
   if (!is_enabled(Safeguard::kJobSubmissionId)) ++submission->job.submission_id[1];
-  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+  const auto handle_reply = [=, this](const std::optional<CompletionReply>& reply) {
     if (submission->is_done) return;
-    ByteReader reader(reply.value_or(""));
     const std::optional<Failure> failure =
-        reply ? read_completion(reader)
+        reply ? reply->failure
               : Failure{FailureKind::kNodeDownUnknown, "no server answers", server};
     if (!failure || failure->kind == FailureKind::kInvalidName)
       return submission->finish_submission(failure);
@@ -92,8 +90,8 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
         ? submission->finish_submission(failure)
         : send_submission(submission);
   };
-  services_.payload_requests.send_request(server, kSubmitJobMethod, submission->thunk,
-                                          submission->job.encode(), handle_reply);
+  services_.payload_requests.send_request(server, submission->thunk,
+                                          SubmitJobRequest{submission->job}, handle_reply);
 }
 
 void JobClient::find_job(const std::string& name, const FailureCallback& on_failure,
@@ -127,22 +125,16 @@ void JobClient::query_run(GlobalId run, RunQuery query, Duration max_wait,
     endpoint.start_timer(std::min(max_wait, kPollInterval), [=] { on_done(std::nullopt); });
     return;
   }
-  const RunCallback report = accept_first_call(on_done);
-  // A log may take long to arrive.
-  const TimerId timer =
-      query == RunQuery::kLog
-          ? TimerId()
-          : endpoint.start_timer(query == RunQuery::kCancel ? kCancellationReplyTimeout
-                                                            : max_wait + kRunnerReplyTimeout,
-                                 [=] { report(std::nullopt); });
-  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
-    services_.endpoint.cancel_timer(timer);
-    if (!reply || reply->empty()) return report(std::nullopt);
-    const JobRecord record = JobRecord::decode(*reply);
-    report(record.state == JobState::kDropped ? std::nullopt : std::optional(record));
+  std::optional<Duration> timeout;  // A log may take long to arrive.
+  if (query == RunQuery::kStatus) timeout = max_wait + endpoint.get_timing().job_query_timeout;
+  if (query == RunQuery::kCancel) timeout = endpoint.get_timing().job_cancellation_timeout;
+  const auto handle_reply = [on_done](const std::optional<QueryRunRequest::Reply>& reply) {
+    if (!reply || !reply->record || reply->record->state == JobState::kDropped)
+      return on_done(std::nullopt);
+    on_done(*reply->record);
   };
-  services_.requests.send_request(run.node, kQueryRunMethod,
-                                  encode_fields(run.serial, query, max_wait), handle_reply);
+  services_.requests.send_request(run.node, QueryRunRequest{run.serial, query, max_wait},
+                                  handle_reply, timeout);
 }
 
 void JobClient::wait_for_end(const std::string& name, Duration max_wait,

@@ -2,31 +2,28 @@
 
 #include "base/completion_barrier.h"
 #include "base/first_call.h"
-#include "cluster/wire_format.h"
+#include "cluster/jobs/job_requests.h"
+#include "cluster/timing.h"
 
 namespace alate {
 
 void announce_job_file(RequestService& requests, const std::string& name, GlobalId job_task) {
-  requests.send_request(job_task.node, kJobFileNoticeMethod, encode_fields(job_task) + name,
-                        [](auto) {});
+  requests.send_request(job_task.node, JobFileNoticeRequest{job_task, name});
 }
 
 void JobFileCheck::check_files(const JobServices& services,
                                const FileCheckCallback& on_done) const {
   if (nodes_and_tasks_.empty()) return on_done("");
-  Endpoint& endpoint = services.endpoint;
+
   const FileCheckCallback finish = accept_first_call(on_done);
-  const TimerId timer = endpoint.start_timer(kJobFileCheckTimeout, [finish] { finish(""); });
-  const auto arrive = make_completion_barrier(nodes_and_tasks_.size(), [=, &endpoint] {
-    endpoint.cancel_timer(timer);
-    finish("");
-  });
+  const auto arrive = make_completion_barrier(nodes_and_tasks_.size(), [finish] { finish(""); });
+  const auto handle_reply = [=](std::optional<TrailingView> message) {
+    if (message && !message->empty()) finish(std::string(*message));
+    arrive();
+  };
   for (const auto& [node, job_task] : nodes_and_tasks_) {
-    services.requests.send_request(node, kCheckJobFilesMethod, encode_fields(job_task),
-                                   [=](std::optional<ByteView> reply) {
-                                     if (reply && !reply->empty()) finish(std::string(*reply));
-                                     arrive();
-                                   });
+    services.requests.send_request(node, CheckJobFilesRequest{job_task}, handle_reply,
+                                   services.endpoint.get_timing().job_file_check_timeout);
   }
 }
 

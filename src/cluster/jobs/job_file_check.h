@@ -8,13 +8,6 @@
 
 namespace alate {
 
-/// To a runner: the outermost task of a job that has opened a file on the sender, and its name.
-inline constexpr char kJobFileNoticeMethod[] = "job.file_notice";
-/// From a runner: that task. The reply is the message of JobHost::check_job_files().
-inline constexpr char kCheckJobFilesMethod[] = "job.check_files";
-/// A node or a file system that hangs delays the end of a job by at most this time.
-inline constexpr std::chrono::seconds kJobFileCheckTimeout{5};
-
 /// Tells the runner of the job `name`, whose outermost task is `job_task`, of an output file here.
 void announce_job_file(RequestService& requests, const std::string& name, GlobalId job_task);
 

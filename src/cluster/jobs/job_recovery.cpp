@@ -83,11 +83,9 @@ bool JobRecovery::has_runner_failed(NodeId runner) {
   const auto [deadline, is_new] = probe_deadlines_.try_emplace(
       runner, now + (is_view_stale ? Duration(kFailureTimeout) : kProbeTimeout));
   if (is_new) {
-    services_.requests.send_request(runner, kQueryRunMethod,
-                                    encode_fields(uint64_t{0}, RunQuery::kStatus, Duration()),
-                                    [this, runner](std::optional<ByteView> reply) {
-                                      if (reply) probe_deadlines_.erase(runner);
-                                    });
+    services_.requests.send_request(runner, QueryRunRequest(), [this, runner](const auto& reply) {
+      if (reply) probe_deadlines_.erase(runner);
+    });
   }
   return now >= deadline->second;
 }
@@ -116,9 +114,8 @@ void JobRecovery::request_takeover(const JobEntry& job) {
   const std::string& name = job.record->name;
   const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode || !takeovers_in_flight_.insert(name).second) return;
-  services_.requests.send_request(server, kTakeOverJobMethod,
-                                  encode_fields(job.revision) + job.record->encode(),
-                                  [this, name](auto) { takeovers_in_flight_.erase(name); });
+  services_.requests.send_request(server, TakeOverJobRequest{job.revision, *job.record},
+                                  [this, name](const auto&) { takeovers_in_flight_.erase(name); });
 }
 
 }  // namespace alate

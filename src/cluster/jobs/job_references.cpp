@@ -1,24 +1,14 @@
 #include "cluster/jobs/job_references.h"
 
-#include <algorithm>
 #include <set>
 
 #include "base/bound_handle.h"
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
-#include "cluster/wire_format.h"
+#include "cluster/jobs/job_requests.h"
+#include "cluster/timing.h"
 
 namespace alate {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr char kHoldMethod[] = "job.hold";
-constexpr char kFetchMethod[] = "job.fetch_references";
-constexpr Duration kMinVerificationDelay = 1s;
-constexpr Duration kMaxVerificationDelay = 1min;
-
-}  // namespace
 
 std::vector<BoundReference> list_references(const Payload& value) {
   std::vector<BoundReference> references;
@@ -36,22 +26,21 @@ std::vector<BoundReference> list_references(const Payload& value) {
 }
 
 JobReferences::JobReferences(const JobServices& services) : services_(services) {
-  services.requests.register_method(kHoldMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const Payload references = services_.payload_requests.read_payload(reader, address.node);
-    const JobState state = read_enum(reader, JobState::kRaised);
+  services.payload_requests.register_method<HoldJobReferencesRequest>([this](
+                                                                          const Payload& references,
+                                                                          const auto& request,
+                                                                          auto respond) {
     const bool is_accepted = !services_.membership.get_self().is_draining;
     if (is_accepted)
-      add_hold({std::string(reader.get_remaining()), state}, references, address.node);
-    services_.requests.send_reply(address, encode_fields(is_accepted));
+      add_hold({std::string(request.job_name), request.state}, references, respond.get_requester());
+    respond(is_accepted);
   });
-  services.requests.register_method(kFetchMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const JobState state = read_enum(reader, JobState::kRaised);
-    const auto hold = holds_.find({std::string(reader.get_remaining()), state});
-    if (hold == holds_.end()) return services_.requests.send_reply(address, {});
-    services_.payload_requests.send_reply(address, hold->second.references, {});
-  });
+  services.requests.register_method<FetchJobReferencesRequest>(
+      [this](const auto& request, auto respond) {
+        const auto hold = holds_.find({std::string(request.job_name), request.state});
+        if (hold == holds_.end()) return respond();
+        services_.payload_requests.send_reply(respond.get_address(), hold->second.references, {});
+      });
 }
 
 void JobReferences::decode_value(const JobRecord& job, SharedBytes bytes,
@@ -74,13 +63,13 @@ void JobReferences::fetch_references(const Key& key, const std::function<void()>
   const std::vector<const Member*>& servers = services_.servers.list_reachable_servers();
   const auto arrive = make_completion_barrier(servers.size(), finish);
   for (const Member* server : servers) {
-    const auto handle_reply = [=, this, source = server->id](std::optional<ByteView> reply) {
+    const auto handle_reply = [=, this, source = server->id](std::optional<TrailingView> reply) {
       if (!reply || reply->empty()) return arrive();
       ByteReader reader(*reply);
       services_.payload_requests.read_payload(reader, source);
       finish();
     };
-    services_.requests.send_request(server->id, kFetchMethod, encode_fields(key.second) + key.first,
+    services_.requests.send_request(server->id, FetchJobReferencesRequest{key.second, key.first},
                                     handle_reply);
   }
 }
@@ -102,7 +91,7 @@ void JobReferences::hold_references(const JobRecord& job, const Payload& value) 
 
 void JobReferences::add_hold(const Key& key, const Payload& references, NodeId partner) {
   if (holds_.try_emplace(key, Hold{references, partner}).second)
-    schedule_verification(key, kMinVerificationDelay);
+    schedule_verification(key, Backoff(services_.endpoint.get_timing().job_reference_check));
 }
 
 void JobReferences::select_partner(const Key& key) {
@@ -112,7 +101,7 @@ void JobReferences::select_partner(const Key& key) {
 }
 
 void JobReferences::copy_hold(NodeId server, const Key& key) {
-  send_hold(server, key, [=, this](std::optional<ByteView> reply) {
+  send_hold(server, key, [=, this](std::optional<bool> reply) {
     if (!reply && holds_.contains(key) && !services_.membership.is_down(server))
       copy_hold(server, key);
   });
@@ -126,17 +115,18 @@ void JobReferences::handle_server_change(const Member& server) {
 }
 
 void JobReferences::send_hold(NodeId server, const Key& key,
-                              const RequestService::ReplyCallback& on_reply) {
-  services_.payload_requests.send_request(server, kHoldMethod, holds_.at(key).references,
-                                          encode_fields(key.second) + key.first, on_reply);
+                              const std::function<void(std::optional<bool>)>& on_reply) {
+  services_.payload_requests.send_request(
+      server, holds_.at(key).references, HoldJobReferencesRequest{key.second, key.first}, on_reply);
 }
 
-void JobReferences::schedule_verification(const Key& key, Duration delay) {
+void JobReferences::schedule_verification(const Key& key, Backoff backoff) {
+  const Duration delay = backoff.take_delay();
   services_.endpoint.start_timer(delay, [=, this] {
     if (!holds_.contains(key)) return;
     services_.store.look_up_job(key.first, [=, this](const JobEntry& job) {
       if (job.failure || (job.record && job.record->state == key.second))
-        return schedule_verification(key, std::min(2 * delay, kMaxVerificationDelay));
+        return schedule_verification(key, backoff);
       holds_.erase(key);
     });
   });
@@ -149,8 +139,8 @@ void JobReferences::continue_drain(std::vector<std::string>& remaining) {
   remaining.push_back("the cells and ports of " + format_count(holds_.size(), "job"));
   for (auto& entry : holds_) {
     if (std::exchange(entry.second.is_moving, true)) continue;
-    send_hold(server, entry.first, [this, key = entry.first](std::optional<ByteView> reply) {
-      if (reply == encode_fields(true)) holds_.erase(key);
+    send_hold(server, entry.first, [this, key = entry.first](std::optional<bool> reply) {
+      if (reply.value_or(false)) holds_.erase(key);
       if (holds_.contains(key)) holds_.at(key).is_moving = false;
     });
   }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/backoff.h"
 #include "cluster/jobs/job_services.h"
 
 namespace alate {
@@ -43,9 +44,10 @@ class JobReferences {
   void select_partner(const Key& key);
   /// Repeats send_hold() while `server` is reachable.
   void copy_hold(NodeId server, const Key& key);
-  void send_hold(NodeId server, const Key& key, const RequestService::ReplyCallback& on_reply);
+  void send_hold(NodeId server, const Key& key,
+                 const std::function<void(std::optional<bool>)>& on_reply);
   void fetch_references(const Key& key, const std::function<void()>& on_done);
-  void schedule_verification(const Key& key, Duration delay);
+  void schedule_verification(const Key& key, Backoff backoff);
 
   const JobServices& services_;
   std::map<Key, Hold> holds_;

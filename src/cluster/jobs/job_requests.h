@@ -1,29 +1,105 @@
 #pragma once
 
-#include "cluster/channel/endpoint.h"
+#include "cluster/catalog/catalog.h"
+#include "cluster/jobs/job_record.h"
+#include "cluster/request_service.h"
+#include "cluster/service_frames.h"
 #include "cluster/storage/failure_encoding.h"
-#include "cluster/wire_format.h"
-
-// What other nodes send to a JobRunner.
 
 namespace alate {
 
-/// The thunk and a JobRecord. The reply is that of encode_completion().
-inline constexpr char kSubmitJobMethod[] = "job.submit";
-/// A revision and the JobRecord that had it. The reply is that of encode_completion().
-inline constexpr char kTakeOverJobMethod[] = "job.take_over";
-/// A run's serial, a RunQuery, and how long to wait for the end of the job. The reply is a
-/// JobRecord, or empty if the node has no such run.
-inline constexpr char kQueryRunMethod[] = "job.query";
-/// The reply is the name and the user of each job whose run on that node cannot be repeated.
-inline constexpr char kListUnrepeatableJobsMethod[] = "job.list_unrepeatable";
+/// The stored encoding, which only the last field can have.
+template <>
+struct FieldCodec<JobRecord> {
+  static void write(ByteWriter& writer, const JobRecord& record) {
+    writer.write_raw(record.encode());
+  }
+  static JobRecord read(ByteReader& reader) {
+    return JobRecord::decode(TrailingView::read(reader));
+  }
+};
+
+/// Follows the thunk; see PayloadRequests.
+struct SubmitJobRequest {
+  static constexpr std::string_view kMethod = "job.submit";
+  using Reply = CompletionReply;
+  JobRecord record;
+};
+
+struct TakeOverJobRequest {
+  static constexpr std::string_view kMethod = "job.take_over";
+  using Reply = CompletionReply;
+  Revision revision = kAbsentRevision;  ///< Of `record`.
+  JobRecord record;
+};
 
 enum class RunQuery : uint8_t { kStatus, kLog, kCancel };
+constexpr RunQuery get_last_enumerator(RunQuery /*type*/) { return RunQuery::kCancel; }
 
-/// Tells the node of `run` that another node has changed the job's record.
+struct QueryRunRequest {
+  static constexpr std::string_view kMethod = "job.query";
+  struct Reply {
+    TrailingOptional<JobRecord> record;  ///< Nothing if the node has no such run.
+  };
+  uint64_t run_serial = 0;
+  RunQuery query = RunQuery::kStatus;
+  Duration max_wait{};  ///< For the end of the job.
+};
+
+/// Lists the jobs whose runs on the receiver cannot be repeated.
+struct ListUnrepeatableJobsRequest {
+  static constexpr std::string_view kMethod = "job.list_unrepeatable";
+  struct Job {
+    std::string name;
+    std::string user;
+  };
+  using Reply = TrailingList<Job>;
+};
+
+/// To a runner: a job has opened an output file on the sender.
+struct JobFileNoticeRequest {
+  static constexpr std::string_view kMethod = "job.file_notice";
+  using Reply = EmptyReply;
+  GlobalId job_task;  ///< The outermost task of the job.
+  TrailingView job_name;
+};
+
+/// From a runner. The reply is the message of JobHost::check_job_files().
+struct CheckJobFilesRequest {
+  static constexpr std::string_view kMethod = "job.check_files";
+  using Reply = TrailingView;
+  GlobalId job_task;
+};
+
+/// A job in a later state has no value, and so no references.
+constexpr JobState get_last_enumerator(JobState /*type*/) { return JobState::kRaised; }
+
+/// Follows a payload with the references of a thunk or a result. The reply is whether they are
+/// held.
+struct HoldJobReferencesRequest {
+  static constexpr std::string_view kMethod = "job.hold";
+  using Reply = bool;
+  JobState state = JobState::kRunning;
+  TrailingView job_name;
+};
+
+/// The reply is that payload, or is empty if the receiver does not hold it.
+struct FetchJobReferencesRequest {
+  static constexpr std::string_view kMethod = "job.fetch_references";
+  using Reply = TrailingView;
+  JobState state = JobState::kRunning;
+  TrailingView job_name;
+};
+
+/// To a runner: another node has changed the record of the job of a run.
+struct JobRecordChangeFrame {
+  uint64_t run_serial = 0;
+};
+using JobFrames = ServiceFrames<ServiceId::kJobs, JobRecordChangeFrame>;
+
 inline void notify_runner(Endpoint& endpoint, GlobalId run) {
   if (!endpoint.has_exited(run.node))
-    endpoint.send_frame(run.node, ServiceId::kJobs, encode_fields(run.serial));
+    JobFrames::send(endpoint, run.node, JobRecordChangeFrame{run.serial});
 }
 
 }  // namespace alate

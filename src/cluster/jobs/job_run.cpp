@@ -197,14 +197,13 @@ void JobRun::hand_over_job() {
 
 // After the end of the drain, this node may be selected too.
 void JobRun::request_takeover() {
-  const auto retry = bind_to_phase([this](const std::optional<ByteView>& /*reply*/) {
+  const auto retry = bind_to_phase([this](const std::optional<CompletionReply>& /*reply*/) {
     verify_record();
     services_.endpoint.start_timer(kRetryDelay, bind_to_phase([this] { request_takeover(); }));
   });
   const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode) return retry(std::nullopt);
-  services_.requests.send_request(server, kTakeOverJobMethod,
-                                  encode_fields(revision_) + record_.encode(), retry);
+  services_.requests.send_request(server, TakeOverJobRequest{revision_, record_}, retry);
 }
 
 JobRecord JobRun::get_status() const {
@@ -227,21 +226,21 @@ void JobRun::prepare_cancellation() {
   set_phase(Phase::kAwaitingCancellation);
 }
 
-void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {
-  if (query == RunQuery::kCancel) cancel_job();
+void JobRun::answer_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond) {
+  if (request.query == RunQuery::kCancel) cancel_job();
   const auto timer = std::make_shared<TimerId>();
-  *timer = services_.endpoint.start_timer(max_wait, [=, this] {
+  *timer = services_.endpoint.start_timer(request.max_wait, [=, this] {
     waiters_.erase(*timer);
     JobRecord status = get_status();
-    if (query == RunQuery::kLog) {
+    if (request.query == RunQuery::kLog) {
       log_.collect_text();
       status.inline_log = log_.get_text();
     }
     if (phase_ == Phase::kCommittingOutcome && !is_enabled(Safeguard::kJobOutcomeCommit))
       status = outcome_;
-    services_.requests.send_reply(address, status.encode());
+    respond({std::move(status)});
   });
-  waiters_.emplace(*timer, address);
+  waiters_.emplace(*timer, respond);
 }
 
 void JobRun::end_run(const JobRecord* ended_record) {
@@ -252,9 +251,9 @@ void JobRun::end_run(const JobRecord* ended_record) {
   const bool is_own_outcome = ended_record != nullptr && ended_record->run == record_.run &&
                               ended_record->is_claimed && outcome_.is_claimed;
   dispatcher_.apply_parent_decision({record_.run}, is_own_outcome);
-  for (const auto& [timer, address] : waiters_) {
+  for (const auto& [timer, respond] : waiters_) {
     services_.endpoint.cancel_timer(timer);
-    services_.requests.send_reply(address, ended_record != nullptr ? ended_record->encode() : "");
+    ended_record != nullptr ? respond({*ended_record}) : respond();
   }
   if (ended_record != nullptr) {
     references_.release_thunk_references(record_.name);

@@ -42,7 +42,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Reads the record, and ends the run if that no longer names it.
   void verify_record();
   /// Replies when the run ends, or after `max_wait`.
-  void answer_query(ReplyAddress address, RunQuery query, Duration max_wait);
+  void answer_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond);
   /// Has no effect once the outcome is decided, or on an unprepared run that has not started.
   void cancel_job();
   /// Ignores the thunk's outcome from now on, but lets it run until cancel_job(), which must
@@ -152,7 +152,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   JobLog log_;
   JobFileCheck file_check_;
-  std::map<TimerId, ReplyAddress> waiters_;
+  std::map<TimerId, Responder<QueryRunRequest>> waiters_;
 
   JobRecord outcome_;
   bool was_thunk_repeatable_ = true;  // When it ended.

@@ -16,22 +16,19 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
     : services_(services), dispatcher_(dispatcher), references_(references) {
   services.endpoint.register_service(ServiceId::kJobs, *this);
   RequestService& requests = services.requests;
-  requests.register_method(kSubmitJobMethod, std::bind_front(&JobRunner::handle_submission, this));
-  requests.register_method(kTakeOverJobMethod, std::bind_front(&JobRunner::handle_takeover, this));
-  requests.register_method(kQueryRunMethod, std::bind_front(&JobRunner::handle_query, this));
-  requests.register_method(kListUnrepeatableJobsMethod,
-                           std::bind_front(&JobRunner::report_unrepeatable_jobs, this));
-  requests.register_method(kJobFileNoticeMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const auto job_task = reader.read_fixed<GlobalId>();
-    if (JobRun* run = find_executing_run(std::string(reader.get_remaining())))
-      run->get_file_check().add_node(address.node, job_task);
-    services_.requests.send_reply(address, {});
+  services.payload_requests.register_method<SubmitJobRequest>(
+      std::bind_front(&JobRunner::handle_submission, this));
+  requests.register_method<TakeOverJobRequest>(std::bind_front(&JobRunner::handle_takeover, this));
+  requests.register_method<QueryRunRequest>(std::bind_front(&JobRunner::handle_query, this));
+  requests.register_method<ListUnrepeatableJobsRequest>(
+      [this](auto /*request*/, auto respond) { respond(list_unrepeatable_jobs()); });
+  requests.register_method<JobFileNoticeRequest>([this](const auto& request, auto respond) {
+    if (JobRun* run = find_executing_run(std::string(request.job_name)))
+      run->get_file_check().add_node(respond.get_requester(), request.job_task);
+    respond();
   });
-  requests.register_method(kCheckJobFilesMethod, [this](ReplyAddress address, ByteView request) {
-    services_.host.check_job_files(
-        ByteReader(request).read_fixed<GlobalId>(),
-        [=, this](const std::string& message) { services_.requests.send_reply(address, message); });
+  requests.register_method<CheckJobFilesRequest>([this](const auto& request, auto respond) {
+    services_.host.check_job_files(request.job_task, respond);
   });
 }
 
@@ -68,13 +65,10 @@ Failure JobRunner::make_memory_failure(const std::string& user) const {
                                          "; cancel jobs, or raise --max-memory"};
 }
 
-void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  Payload thunk = services_.payload_requests.read_payload(reader, address.node);
-  JobRecord record = JobRecord::decode(reader.get_remaining());
-  const auto send_reply = [this, address](const std::optional<Failure>& failure) {
-    services_.requests.send_reply(address, encode_completion(failure));
-  };
+void JobRunner::handle_submission(Payload thunk, SubmitJobRequest request,
+                                  Responder<SubmitJobRequest> respond) {
+  JobRecord& record = request.record;
+  const auto send_reply = [respond](const std::optional<Failure>& failure) { respond({failure}); };
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
   if (auto failure = services_.cluster_quota.check_addition("it", record.user))
     return send_reply(*failure);
@@ -83,13 +77,12 @@ void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
   add_run(std::move(record), kAbsentRevision)->submit_job(std::move(thunk), send_reply);
 }
 
-void JobRunner::handle_takeover(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto revision = reader.read_fixed<Revision>();
-  const JobRecord record = JobRecord::decode(reader.get_remaining());
-  const auto send_reply = [this, address, run = record.run](const std::optional<Failure>& failure) {
+void JobRunner::handle_takeover(const TakeOverJobRequest& request,
+                                Responder<TakeOverJobRequest> respond) {
+  const auto& [revision, record] = request;
+  const auto send_reply = [this, respond, run = record.run](const std::optional<Failure>& failure) {
     if (!failure) notify_runner(services_.endpoint, run);
-    services_.requests.send_reply(address, encode_completion(failure));
+    respond({failure});
   };
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
   if (!record.is_claimed || !is_enabled(Safeguard::kJobClaimFinality)) {
@@ -139,33 +132,29 @@ void JobRunner::record_ended_job(JobRecord record) {
   if (ended_jobs_.size() > kMaxEndedJobCount) ended_jobs_.pop_front();
 }
 
-void JobRunner::handle_query(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto entry = runs_.find(reader.read_fixed<uint64_t>());
-  if (entry == runs_.end()) return services_.requests.send_reply(address, {});
-  const RunQuery query = read_enum(reader, RunQuery::kCancel);
-  entry->second->answer_query(address, query, reader.read_fixed<Duration>());
+void JobRunner::handle_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond) {
+  const auto entry = runs_.find(request.run_serial);
+  if (entry == runs_.end()) return respond();
+  entry->second->answer_query(request, respond);
 }
 
 void JobRunner::visit_runs(const std::function<void(JobRun&)>& visit) {
   for (const auto& [serial, run] : std::map(runs_)) visit(*run);
 }
 
-void JobRunner::report_unrepeatable_jobs(ReplyAddress address, ByteView /*request*/) {
-  Bytes reply;
-  ByteWriter writer(reply);
+ListUnrepeatableJobsRequest::Reply JobRunner::list_unrepeatable_jobs() const {
+  ListUnrepeatableJobsRequest::Reply jobs;
   for (const auto& [serial, run] : runs_) {
-    if (run->is_repeatable()) continue;
-    writer.write_bytes(run->get_name());
-    writer.write_bytes(run->get_status().user);
+    if (!run->is_repeatable()) jobs.push_back({run->get_name(), run->get_status().user});
   }
-  services_.requests.send_reply(address, reply);
+  return jobs;
 }
 
-// The only frame is that of notify_runner().
 void JobRunner::handle_frame(NodeId /*source*/, ByteView payload) {
-  const auto entry = runs_.find(ByteReader(payload).read_fixed<uint64_t>());
-  if (entry != runs_.end()) entry->second->verify_record();
+  JobFrames::dispatch(payload, [this](JobRecordChangeFrame frame) {
+    const auto entry = runs_.find(frame.run_serial);
+    if (entry != runs_.end()) entry->second->verify_record();
+  });
 }
 
 void JobRunner::handle_member_change(const Member& member) {

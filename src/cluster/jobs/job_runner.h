@@ -44,10 +44,11 @@ class JobRunner final : public Service {
   bool has_unrepeatable_work() const override;
 
  private:
-  void handle_submission(ReplyAddress address, ByteView request);
-  void handle_takeover(ReplyAddress address, ByteView request);
-  void handle_query(ReplyAddress address, ByteView request);
-  void report_unrepeatable_jobs(ReplyAddress address, ByteView request);
+  void handle_submission(Payload thunk, SubmitJobRequest request,
+                         Responder<SubmitJobRequest> respond);
+  void handle_takeover(const TakeOverJobRequest& request, Responder<TakeOverJobRequest> respond);
+  void handle_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond);
+  ListUnrepeatableJobsRequest::Reply list_unrepeatable_jobs() const;
   std::optional<Failure> check_availability() const;
   Failure make_memory_failure(const std::string& user) const;
   std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);

@@ -37,17 +37,16 @@ void RemoteJobMonitor::poll_runners() {
     last_poll_time_ = services_.endpoint.get_now();
     is_node_needed_ = !jobs->empty() && (may_get_tasks || services_.host.has_job_state(*jobs));
   });
-  const auto add_jobs = [=](std::optional<ByteView> reply) {
-    for (ByteReader reader(reply.value_or("")); !reader.is_at_end();) {
-      const std::string name(reader.read_bytes());
-      (*jobs)[name] = reader.read_bytes();
+  const auto add_jobs = [=](const std::optional<ListUnrepeatableJobsRequest::Reply>& reply) {
+    if (reply) {
+      for (const auto& [name, user] : *reply) (*jobs)[name] = user;
     }
     arrive();
   };
   for (const Member* server : servers) {
     server->id == services_.endpoint.get_node_id()
         ? arrive()
-        : services_.requests.send_request(server->id, kListUnrepeatableJobsMethod, {}, add_jobs);
+        : services_.requests.send_request(server->id, ListUnrepeatableJobsRequest(), add_jobs);
   }
 }
 

@@ -1,13 +1,12 @@
 #include "cluster/membership/client_tracker.h"
 
+#include "cluster/membership/membership_frames.h"
+
 namespace alate {
 namespace {
 
 constexpr std::chrono::seconds kCheckInterval{1};
 constexpr std::chrono::seconds kIdleCheckInterval{5};
-/// The frames, which differ in size.
-constexpr ByteView kExitNotice;
-constexpr ByteView kAbandonmentNotice = "a";
 
 }  // namespace
 
@@ -21,11 +20,12 @@ void ClientTracker::end_own_processes() {
   host_.kill_client(endpoint_.get_node_id());
   // A process may have spawned children on servers that this node has never contacted.
   for (const Member* server : membership_.get_servers()) {
-    send_until_acknowledged(server->id, kExitNotice, endpoint_.get_now() + kAbandonmentTimeout);
+    send_until_acknowledged(server->id, ClientFrames::encode(ClientExitNoticeFrame()),
+                            endpoint_.get_now() + kAbandonmentTimeout);
   }
 }
 
-void ClientTracker::send_until_acknowledged(NodeId peer, ByteView frame, Instant deadline) {
+void ClientTracker::send_until_acknowledged(NodeId peer, const Bytes& frame, Instant deadline) {
   if (endpoint_.has_exited(peer) || endpoint_.get_now() > deadline) return;
   endpoint_.send_frame(peer, ServiceId::kClients, frame);
   endpoint_.call_when_acknowledged(peer, [=, this](bool is_acknowledged) {
@@ -34,7 +34,9 @@ void ClientTracker::send_until_acknowledged(NodeId peer, ByteView frame, Instant
 }
 
 void ClientTracker::handle_frame(NodeId source, ByteView payload) {
-  payload == kExitNotice ? host_.kill_client(source) : host_.handle_abandonment(source);
+  ClientFrames::dispatch(
+      payload, [&](ClientExitNoticeFrame) { host_.kill_client(source); },
+      [&](AbandonmentNoticeFrame) { host_.handle_abandonment(source); });
 }
 
 void ClientTracker::handle_peer_exit(NodeId peer) {
@@ -45,7 +47,8 @@ void ClientTracker::handle_peer_exit(NodeId peer) {
 void ClientTracker::handle_peer_reachable(NodeId peer) {
   if (last_reachable_.contains(peer)) last_reachable_[peer] = endpoint_.get_now();
   if (abandoned_clients_.erase(peer) > 0)
-    send_until_acknowledged(peer, kAbandonmentNotice, endpoint_.get_now() + kAbandonmentTimeout);
+    send_until_acknowledged(peer, ClientFrames::encode(AbandonmentNoticeFrame()),
+                            endpoint_.get_now() + kAbandonmentTimeout);
 }
 
 void ClientTracker::check_clients() {

@@ -40,7 +40,7 @@ class ClientTracker final : public Service {
   void handle_peer_reachable(NodeId peer) override;
 
  private:
-  void send_until_acknowledged(NodeId peer, ByteView frame, Instant deadline);
+  void send_until_acknowledged(NodeId peer, const Bytes& frame, Instant deadline);
   void check_clients();
 
   Endpoint& endpoint_;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/mix_bits.h"
+#include "cluster/membership/membership_frames.h"
 #include "cluster/safeguards.h"
 
 namespace alate {
@@ -136,45 +137,40 @@ uint64_t MemberTable::compute_checksum() const {
   return checksum;
 }
 
-Bytes MemberTable::encode_digest() const {
-  Bytes digest;
-  ByteWriter writer(digest);
-  for (const auto& [node, record] : records_) {
-    writer.write_fixed(node);
-    writer.write_varint(get_precedence(record.member));
-  }
+std::vector<MemberDigestEntry> MemberTable::compute_digest() const {
+  std::vector<MemberDigestEntry> digest;
+  digest.reserve(records_.size());
+  for (const auto& [node, record] : records_)
+    digest.push_back({node, get_precedence(record.member)});
   return digest;
 }
 
-std::set<NodeId> MemberTable::select_newer_records(ByteView digest) const {
+std::set<NodeId> MemberTable::select_newer_records(
+    const std::vector<MemberDigestEntry>& digest) const {
   std::set<NodeId> nodes;
-  ByteReader reader(digest);  // Sorted by id, as `records_` is.
-  NodeId digest_node = kNoNode;
-  uint64_t digest_precedence = 0;
+  auto entry = digest.begin();  // Sorted by id, as `records_` is.
   for (const auto& [node, record] : records_) {
-    while (digest_node < node && !reader.is_at_end()) {
-      digest_node = reader.read_fixed<NodeId>();
-      digest_precedence = reader.read_varint();
-    }
-    if (digest_node != node || digest_precedence < get_precedence(record.member)) {
+    while (entry != digest.end() && entry->node < node) ++entry;
+    if (entry == digest.end() || entry->node != node ||
+        entry->precedence < get_precedence(record.member)) {
       nodes.insert(nodes.end(), node);
     }
   }
   return nodes;
 }
 
-Bytes MemberTable::encode_records(const std::set<NodeId>& nodes, Instant now) const {
-  Bytes bytes;
-  ByteWriter writer(bytes);
+std::vector<MemberRecord> MemberTable::list_records(const std::set<NodeId>& nodes,
+                                                    Instant now) const {
+  std::vector<MemberRecord> records;
+  records.reserve(nodes.size());
   for (const NodeId node : nodes) {
     const auto record = records_.find(node);
     if (record == records_.end()) continue;
-    write_member(writer, record->second.member);
     // Rounding up means that a record cannot outlive its retention by being passed around.
-    writer.write_varint(
-        std::chrono::ceil<std::chrono::seconds>(now - record->second.change_time).count());
+    const auto age = std::chrono::ceil<std::chrono::seconds>(now - record->second.change_time);
+    records.push_back({record->second.member, age.count()});
   }
-  return bytes;
+  return records;
 }
 
 }  // namespace alate

@@ -14,6 +14,9 @@
 
 namespace alate {
 
+struct MemberDigestEntry;
+struct MemberRecord;
+
 /// The server records of one node. Merging is commutative and idempotent, so tables that have seen
 /// the same records are equal.
 class MemberTable {
@@ -49,11 +52,10 @@ class MemberTable {
   /// migrated process up once it knows that the pid's home is down.
   uint64_t compute_checksum() const;
   /// The id, version and state of every record.
-  Bytes encode_digest() const;
+  std::vector<MemberDigestEntry> compute_digest() const;
   /// The nodes whose record here supersedes, or is absent from, another table's `digest`.
-  std::set<NodeId> select_newer_records(ByteView digest) const;
-  /// For each of `nodes`, its member and then the seconds since it changed as a varint.
-  Bytes encode_records(const std::set<NodeId>& nodes, Instant now) const;
+  std::set<NodeId> select_newer_records(const std::vector<MemberDigestEntry>& digest) const;
+  std::vector<MemberRecord> list_records(const std::set<NodeId>& nodes, Instant now) const;
 
  private:
   struct Record {

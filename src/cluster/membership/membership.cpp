@@ -5,6 +5,8 @@
 
 #include "base/log.h"
 #include "base/router_id.h"
+#include "cluster/membership/membership_frames.h"
+#include "cluster/timing.h"
 
 namespace alate {
 namespace {
@@ -16,8 +18,6 @@ constexpr Duration kSuspicionTimeoutPerServer = 1500us;
 /// A healthy suspect has refuted by then, and is not probed.
 constexpr Duration kSuspectProbeDelay = 200ms;
 constexpr Duration kJoinRefutationTimeout = 250ms;
-constexpr Duration kMinAntiEntropyDelay = 1s;
-constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
 /// Bounds a client's idle traffic.
@@ -35,39 +35,20 @@ constexpr Duration kMergeIntervalPerServer = 1ms;
 /// Each update wakes every client, and a machine that fails or returns causes hundreds of changes.
 constexpr Duration kSubscriberIntervalPerServer = 400us;
 
-Bytes encode_member(const Member& member) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write_member(writer, member);
-  return bytes;
-}
-
-Bytes encode_words(const std::vector<uint64_t>& words) {
-  Bytes bytes;
-  for (const uint64_t word : words) ByteWriter(bytes).write_fixed(word);
-  return bytes;
-}
-
 }  // namespace
 
-enum class Membership::FrameType : uint8_t {
-  kGreeting,       // The sender's member.
-  kJoin,           // The sender's member. From a client, it is also a subscription.
-  kAdmission,      // Every record.
-  kRefusal,        // Empty.
-  kRecords,        // Some records.
-  kChecksum,       // Answered by kDigestRequest if it differs.
-  kDigestRequest,  // A digest. Answered by kRecords and kDigest.
-  kDigest,         // A digest. Answered by kRecords.
-  kClientExits,    // Node ids.
-  kExitHistory,    // Those of the clients that exited before a server's admission.
-};
-
 Membership::Membership(Endpoint& endpoint, Member self)
-    : endpoint_(endpoint), self_(std::move(self)) {
+    : endpoint_(endpoint),
+      self_(std::move(self)),
+      anti_entropy_backoff_(endpoint.get_timing().anti_entropy) {
   if (get_self().is_client) endpoint.enable_adaptive_windows();
   self_.id = endpoint.get_node_id();
   endpoint.register_service(ServiceId::kMembership, *this);
+}
+
+template <typename Frame>
+void Membership::send_frame(NodeId destination, const Frame& frame) {
+  MembershipFrames::send(endpoint_, destination, frame);
 }
 
 void Membership::found_cluster() {
@@ -80,7 +61,7 @@ void Membership::found_cluster() {
 
 void Membership::join_cluster(NodeId seed) {
   if (join_state_ == JoinState::kJoining) {
-    send_frame(seed, FrameType::kJoin, encode_member(self_));
+    send_frame(seed, JoinFrame{self_});
   } else if (!self_.is_client || is_seeking_server()) {
     synchronize_with(seed);
   }
@@ -127,47 +108,34 @@ void Membership::leave_cluster() {
   publish_self();
 }
 
-void Membership::send_frame(NodeId destination, FrameType type, ByteView body) {
-  const char header = static_cast<char>(type);
-  endpoint_.send_frame(destination, ServiceId::kMembership, {&header, 1}, Lane::kNormal, body);
-}
-
 void Membership::handle_frame(NodeId source, ByteView payload) {
   if (source == self_.id) return;
-  ByteReader reader(payload);
-  switch (reader.read_fixed<FrameType>()) {
-    case FrameType::kGreeting:
-      return apply_record(read_member(reader));
-    case FrameType::kJoin:
-      return handle_join(read_member(reader));
-    case FrameType::kAdmission:
-      return handle_admission(source, reader);
-    case FrameType::kRefusal:
-      join_state_ = JoinState::kRefused;
-      return;
-    case FrameType::kRecords:
-      return handle_records(source, reader);
-    case FrameType::kChecksum:
-      if (reader.read_fixed<uint64_t>() == servers_.compute_checksum()) return;
-      return send_frame(source, FrameType::kDigestRequest, servers_.encode_digest());
-    case FrameType::kDigestRequest:
-      send_frame(source, FrameType::kDigest, servers_.encode_digest());
-      [[fallthrough]];
-    case FrameType::kDigest:
-      return send_records(source, FrameType::kRecords,
-                          servers_.select_newer_records(reader.get_remaining()));
-    case FrameType::kClientExits:
-      while (!reader.is_at_end()) endpoint_.report_peer_exit(reader.read_fixed<NodeId>());
-      return;
-    case FrameType::kExitHistory:
-      return merge_exit_history(reader);
-  }
-  throw DecodeError("unknown membership frame type");
+  MembershipFrames::dispatch(
+      payload, [&](const GreetingFrame& frame) { apply_record(frame.sender); },
+      [&](const JoinFrame& frame) { handle_join(frame.sender); },
+      [&](const AdmissionFrame& frame) { handle_admission(source, frame.records); },
+      [&](JoinRefusalFrame) { join_state_ = JoinState::kRefused; },
+      [&](const MemberRecordsFrame& frame) { handle_records(source, frame.records); },
+      [&](MemberChecksumFrame frame) {
+        if (frame.checksum != servers_.compute_checksum())
+          send_frame(source, DigestRequestFrame{servers_.compute_digest()});
+      },
+      [&](const DigestRequestFrame& frame) {
+        send_frame(source, DigestFrame{servers_.compute_digest()});
+        send_records(source, servers_.select_newer_records(frame.digest));
+      },
+      [&](const DigestFrame& frame) {
+        send_records(source, servers_.select_newer_records(frame.digest));
+      },
+      [&](const ClientExitsFrame& frame) {
+        for (const NodeId client : frame.clients) endpoint_.report_peer_exit(client);
+      },
+      [&](const ExitHistoryFrame& frame) { merge_exit_history(frame.clients); });
 }
 
-void Membership::send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes) {
+void Membership::send_records(NodeId destination, const std::set<NodeId>& nodes) {
   if (nodes.empty()) return;
-  send_frame(destination, type, servers_.encode_records(nodes, endpoint_.get_now()));
+  send_frame(destination, MemberRecordsFrame{servers_.list_records(nodes, endpoint_.get_now())});
 }
 
 void Membership::handle_join(const Member& member) {
@@ -187,7 +155,7 @@ void Membership::handle_join(const Member& member) {
   }
   endpoint_.call_when_acknowledged(holder->id,
                                    [this, member, holder_id = holder->id](bool is_live) {
-                                     if (is_live) return send_frame(member.id, FrameType::kRefusal);
+                                     if (is_live) return send_frame(member.id, JoinRefusalFrame());
                                      set_member_state(holder_id, MemberState::kDown);
                                      admit_member(member);
                                    });
@@ -198,23 +166,24 @@ void Membership::admit_member(const Member& member) {
     apply_record(member);
     subscribers_.insert(member.id);
   } else if (!recent_client_exits_.empty()) {
-    send_frame(member.id, FrameType::kExitHistory,
-               encode_words({recent_client_exits_.begin(), recent_client_exits_.end()}));
+    send_frame(member.id,
+               ExitHistoryFrame{{recent_client_exits_.begin(), recent_client_exits_.end()}});
   }
-  send_records(member.id, FrameType::kAdmission, servers_.select_newer_records({}));
+  const std::set<NodeId> servers = servers_.select_newer_records({});
+  if (!servers.empty())
+    send_frame(member.id, AdmissionFrame{servers_.list_records(servers, endpoint_.get_now())});
 }
 
 /// After a restart of every server, only clients know the earlier ones, and can report them as
 /// down.
-void Membership::report_unlisted_servers(NodeId source, ByteReader records) {
+void Membership::report_unlisted_servers(NodeId source, const std::vector<MemberRecord>& records) {
   std::set<NodeId> unlisted_servers = servers_.select_newer_records({});
-  for (; !records.is_at_end(); records.read_varint())
-    unlisted_servers.erase(read_member(records).id);
+  for (const MemberRecord& record : records) unlisted_servers.erase(record.member.id);
   for (const NodeId server : unlisted_servers) {
     const auto report_if_down = [this, source, server](bool is_live) {
       if (is_live || !is_down(server)) return;
       set_member_state(server, MemberState::kDown);
-      send_records(source, FrameType::kRecords, {server});
+      send_records(source, {server});
     };
     is_down(server) ? report_if_down(false)
                     : endpoint_.call_when_acknowledged(server, report_if_down);
@@ -237,14 +206,14 @@ void Membership::request_refutations() {
 }
 
 void Membership::request_refutation(NodeId server) {
-  send_records(server, FrameType::kRecords, {server});
-  send_frame(server, FrameType::kDigest, servers_.encode_digest());  // It may have refuted before.
+  send_records(server, {server});
+  send_frame(server, DigestFrame{servers_.compute_digest()});  // It may have refuted before.
 }
 
-void Membership::handle_admission(NodeId source, ByteReader& reader) {
+void Membership::handle_admission(NodeId source, const std::vector<MemberRecord>& records) {
   is_subscription_unanswered_ = false;
-  if (self_.is_client) report_unlisted_servers(source, reader);
-  handle_records(source, reader);
+  if (self_.is_client) report_unlisted_servers(source, records);
+  handle_records(source, records);
   if (join_state_ != JoinState::kJoining || std::exchange(is_admitted_, true)) return;
   std::set<NodeId> down_servers = select_unreplaced_down_servers();
   std::erase_if(down_servers, [this](NodeId server) { return get_name(server) == self_.name; });
@@ -262,14 +231,13 @@ void Membership::finish_join(NodeId seed) {
   if (neighbors_.insert(seed).second) endpoint_.watch_peer(seed);
 }
 
-void Membership::handle_records(NodeId source, ByteReader& reader) {
+void Membership::handle_records(NodeId source, const std::vector<MemberRecord>& records) {
   const uint64_t own_version = self_.version;
-  while (!reader.is_at_end()) {
-    const Member member = read_member(reader);
-    const auto age = std::chrono::seconds(std::min<uint64_t>(reader.read_varint(), INT32_MAX));
+  for (const auto& [member, age_seconds] : records) {
+    const auto age = std::chrono::seconds(std::min<uint64_t>(age_seconds, INT32_MAX));
     if (member.is_live() || age < kDownRetention) apply_record(member, age);
   }
-  if (self_.version != own_version) send_records(source, FrameType::kRecords, {self_.id});
+  if (self_.version != own_version) send_records(source, {self_.id});
 }
 
 void Membership::apply_record(const Member& member, Duration age) {
@@ -297,10 +265,9 @@ void Membership::return_newer_record(const Member& received) {
   const Member* known = servers_.find_member(received.id);
   if (known == nullptr || known->state == received.state || known->state > MemberState::kDown)
     return;
-  if (known->state != MemberState::kAlive)
-    send_records(known->id, FrameType::kRecords, {known->id});
+  if (known->state != MemberState::kAlive) send_records(known->id, {known->id});
   if (received.state != MemberState::kDown) return;
-  for (const NodeId neighbor : neighbors_) send_records(neighbor, FrameType::kRecords, {known->id});
+  for (const NodeId neighbor : neighbors_) send_records(neighbor, {known->id});
 }
 
 void Membership::store_server(const Member& member, Duration age) {
@@ -366,7 +333,7 @@ void Membership::probe_suspect(const Member& suspect, Instant first_probe_time) 
     // A client runs no anti-entropy, and the sender of the suspicion may have told no server.
     if (self_.is_client && is_unrefuted(suspect) &&
         endpoint_.has_answered_since(suspect.id, probe_time)) {
-      send_records(suspect.id, FrameType::kRecords, {suspect.id});
+      send_records(suspect.id, {suspect.id});
       split_expiry_time_ = endpoint_.get_now() + kFailureTimeout;
     }
     const bool may_wait =
@@ -403,7 +370,7 @@ void Membership::probe_majority_machine(const std::string& machine) {
 void Membership::publish_self() {
   if (join_state_ != JoinState::kJoined) return;
   ++self_.version;
-  endpoint_.set_greeting(static_cast<char>(FrameType::kGreeting) + encode_member(self_));
+  endpoint_.set_greeting(MembershipFrames::encode(GreetingFrame{self_}));
   if (!self_.is_client) store_server(self_, {});
 }
 
@@ -458,10 +425,9 @@ void Membership::record_client_exit(NodeId client) {
 }
 
 // Each seed sends its history.
-void Membership::merge_exit_history(ByteReader& reader) {
+void Membership::merge_exit_history(const std::vector<NodeId>& clients) {
   boost::unordered_flat_set<NodeId> known(recent_client_exits_.begin(), recent_client_exits_.end());
-  while (!reader.is_at_end()) {
-    const auto client = reader.read_fixed<NodeId>();
+  for (const NodeId client : clients) {
     if (known.insert(client).second) record_client_exit(client);
   }
 }
@@ -509,18 +475,19 @@ void Membership::flood_changes() {
       endpoint_.get_now() +
       std::min(kFloodIntervalPerServer * std::ssize(get_servers()), kMaxFloodInterval);
   if (!self_.is_client && !changed_servers_.empty() &&
-      anti_entropy_delay_ != kMinAntiEntropyDelay) {
-    schedule_anti_entropy(kMinAntiEntropyDelay);
+      (anti_entropy_timer_ == TimerId() || !anti_entropy_backoff_.is_at_minimum())) {
+    anti_entropy_backoff_.reset_delay();
+    schedule_anti_entropy();
   }
   if (!subscribers_.empty()) {
     unpublished_servers_.insert(changed_servers_.begin(), changed_servers_.end());
   }
-  const Bytes records =
-      servers_.encode_records(std::exchange(changed_servers_, {}), endpoint_.get_now());
-  const Bytes exits = encode_words(std::exchange(exited_clients_, {}));
+  const MemberRecordsFrame changes{
+      servers_.list_records(std::exchange(changed_servers_, {}), endpoint_.get_now())};
+  const ClientExitsFrame exits{std::exchange(exited_clients_, {})};
   for (const NodeId neighbor : neighbors_) {
-    if (!records.empty()) send_frame(neighbor, FrameType::kRecords, records);
-    if (!exits.empty()) send_frame(neighbor, FrameType::kClientExits, exits);
+    if (!changes.records.empty()) send_frame(neighbor, changes);
+    if (!exits.clients.empty()) send_frame(neighbor, exits);
   }
   if (subscriber_timer_ == TimerId() || unpublished_servers_.contains(self_.id)) {
     update_subscribers();
@@ -531,23 +498,25 @@ void Membership::update_subscribers() {
   endpoint_.cancel_timer(std::exchange(subscriber_timer_, {}));
   const std::set<NodeId> servers = std::exchange(unpublished_servers_, {});
   if (servers.empty()) return;
-  const Bytes records = servers_.encode_records(servers, endpoint_.get_now());
-  for (const NodeId client : subscribers_) send_frame(client, FrameType::kRecords, records);
+  const Bytes frame = MembershipFrames::encode(
+      MemberRecordsFrame{servers_.list_records(servers, endpoint_.get_now())});
+  for (const NodeId client : subscribers_)
+    endpoint_.send_frame(client, ServiceId::kMembership, frame);
   subscriber_timer_ = endpoint_.start_timer(
       kSubscriberIntervalPerServer * std::ssize(get_servers()), [this] { update_subscribers(); });
 }
 
 void Membership::synchronize_with(NodeId server) {
-  if (self_.is_client) return send_frame(server, FrameType::kJoin, encode_member(self_));
-  send_frame(server, FrameType::kChecksum, encode_words({servers_.compute_checksum()}));
+  if (self_.is_client) return send_frame(server, JoinFrame{self_});
+  send_frame(server, MemberChecksumFrame{servers_.compute_checksum()});
 }
 
 void Membership::resynchronize_with(NodeId server) {
   synchronize_with(server);
   if (recent_client_exits_.empty()) return;
   const ptrdiff_t count = std::min(std::ssize(recent_client_exits_), kMaxResentClientExitCount);
-  send_frame(server, FrameType::kClientExits,
-             encode_words({recent_client_exits_.end() - count, recent_client_exits_.end()}));
+  send_frame(server,
+             ClientExitsFrame{{recent_client_exits_.end() - count, recent_client_exits_.end()}});
 }
 
 void Membership::schedule_neighbor_update() {
@@ -642,13 +611,14 @@ void Membership::run_anti_entropy() {
   for (const Member* server : list_servers_to_probe()) {
     if (!endpoint_.is_unreachable(server->id)) synchronize_with(server->id);
   }
-  schedule_anti_entropy(std::min(2 * anti_entropy_delay_, kMaxAntiEntropyDelay));
+  anti_entropy_backoff_.increase_delay();
+  schedule_anti_entropy();
 }
 
-void Membership::schedule_anti_entropy(Duration delay) {
-  anti_entropy_delay_ = delay;
+void Membership::schedule_anti_entropy() {
   endpoint_.cancel_timer(anti_entropy_timer_);
-  anti_entropy_timer_ = endpoint_.start_timer(delay, [this] { run_anti_entropy(); });
+  anti_entropy_timer_ =
+      endpoint_.start_timer(anti_entropy_backoff_.get_delay(), [this] { run_anti_entropy(); });
 }
 
 }  // namespace alate

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/backoff.h"
 #include "cluster/channel/endpoint.h"
 #include "cluster/membership/member.h"
 #include "cluster/membership/member_table.h"
@@ -112,18 +113,17 @@ class Membership final : public Service {
   void handle_flush() override;
 
  private:
-  enum class FrameType : uint8_t;
-
-  void send_frame(NodeId destination, FrameType type, ByteView body = {});
-  void send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes);
+  template <typename Frame>
+  void send_frame(NodeId destination, const Frame& frame);
+  void send_records(NodeId destination, const std::set<NodeId>& nodes);
   void handle_join(const Member& member);
   void admit_member(const Member& member);
-  void report_unlisted_servers(NodeId source, ByteReader records);
+  void report_unlisted_servers(NodeId source, const std::vector<MemberRecord>& records);
   std::set<NodeId> select_unreplaced_down_servers() const;
   void request_refutation(NodeId server);
-  void handle_admission(NodeId source, ByteReader& reader);
+  void handle_admission(NodeId source, const std::vector<MemberRecord>& records);
   void finish_join(NodeId seed);
-  void handle_records(NodeId source, ByteReader& reader);
+  void handle_records(NodeId source, const std::vector<MemberRecord>& records);
 
   void apply_record(const Member& member, Duration age = {});
   void return_newer_record(const Member& received);
@@ -142,7 +142,7 @@ class Membership final : public Service {
   /// Also sends the client exits that `server` may have missed, which no checksum covers.
   void resynchronize_with(NodeId server);
   void record_client_exit(NodeId client);
-  void merge_exit_history(ByteReader& reader);
+  void merge_exit_history(const std::vector<NodeId>& clients);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
   bool is_update_source(NodeId peer) const;
@@ -150,7 +150,7 @@ class Membership final : public Service {
   void update_machine_watches();
   void rejoin_through_down_servers();
   void run_anti_entropy();
-  void schedule_anti_entropy(Duration delay);
+  void schedule_anti_entropy();
 
   Endpoint& endpoint_;
   Member self_;
@@ -172,7 +172,7 @@ class Membership final : public Service {
   TimerId flood_timer_;
   TimerId subscriber_timer_;
   TimerId anti_entropy_timer_;
-  Duration anti_entropy_delay_{};  // Doubles while nothing changes.
+  Backoff anti_entropy_backoff_;  // Increases while nothing changes.
   bool is_admitted_ = false;
   bool is_neighbor_update_pending_ = false;
   bool is_merge_paused_ = false;

@@ -4,16 +4,12 @@
 #include <utility>
 
 #include "base/format_count.h"
+#include "cluster/migration/migration_frames.h"
 #include "cluster/proxy/proxy_service.h"
 #include "cluster/transfer/transfer.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
-
-/// A kConfirmation has only the serial of a kNotice. The others end with a payload, which in a
-/// kNotice follows its serial and the NodeId of the holder, and in a kSnapshot the move counts.
-enum class FrameType : uint8_t { kSnapshot, kSuccessors, kNotice, kConfirmation };
 
 constexpr std::chrono::milliseconds kNoticeRetryDelay{100};
 constexpr std::chrono::milliseconds kRequestPollInterval{20};
@@ -66,9 +62,7 @@ void CellMigration::send_snapshot(NodeId destination, CellSnapshot snapshot) {
   move_counts.reserve(departure_.cells.size());
   for (const BoundReference& cell : departure_.cells)
     move_counts.push_back(get_handle(cell).get_move_count() + 1);
-  Bytes header = encode_fields(FrameType::kSnapshot);
-  ByteWriter writer(header);
-  write_fixed_list(writer, move_counts);
+  Bytes header = CellMigrationFrames::encode(CellSnapshotFrame{std::move(move_counts)});
   transfer_.send_payload_frame(destination, ServiceId::kCellMigration, std::move(header),
                                {&snapshot.payload, 1});
 }
@@ -108,7 +102,6 @@ void CellMigration::start_notice(NodeId holder, std::vector<BoundReference> cell
       Notice{holder, std::move(cells), endpoint_.get_now() + ReferenceService::kHolderTimeout}));
 }
 
-/// The references in the payload carry their successors.
 void CellMigration::send_notice(const std::shared_ptr<const Notice>& notice) {
   if (endpoint_.has_exited(notice->holder) || endpoint_.get_now() > notice->expiry) {
     --pending_notice_count_;
@@ -126,8 +119,7 @@ void CellMigration::send_notice(const std::shared_ptr<const Notice>& notice) {
   const uint64_t serial = ++last_notice_serial_;
   sent_notices_.emplace(std::pair(receiver, serial), notice);
   endpoint_.watch_peer(receiver);
-  Bytes header = make_request_header(FrameType::kNotice, serial);
-  ByteWriter(header).write_fixed(holder);
+  Bytes header = CellMigrationFrames::encode(CellNoticeFrame{serial, holder});
   transfer_.send_payload_frame(receiver, ServiceId::kCellMigration, std::move(header),
                                {&payload, 1}, kNoticeOrderKey);
 }
@@ -160,8 +152,7 @@ void CellMigration::confirm_notice(NodeId source, uint64_t serial,
       confirm_notice(source, serial, std::move(cells), registration_deadline);
     });
   } else if (!endpoint_.has_exited(source)) {
-    endpoint_.send_frame(source, ServiceId::kCellMigration,
-                         make_request_header(FrameType::kConfirmation, serial));
+    CellMigrationFrames::send(endpoint_, source, CellNoticeConfirmationFrame{serial});
   }
 }
 
@@ -173,39 +164,43 @@ void CellMigration::complete_notice(NodeId receiver, uint64_t serial, bool is_co
   --pending_notice_count_;
 }
 
-void CellMigration::handle_notice(NodeId source, ByteReader& reader) {
-  const uint64_t serial = reader.read_varint();
-  const auto holder = reader.read_fixed<NodeId>();
-  std::vector<BoundReference> cells =
-      transfer_.read_payload(reader, source).dependencies.references;
+Payload CellMigration::decode_payload(NodeId source, ByteView bytes) {
+  ByteReader reader(bytes);
+  return transfer_.read_payload(reader, source);
+}
+
+void CellMigration::handle_notice(NodeId source, const CellNoticeFrame& frame) {
+  std::vector<BoundReference> cells = decode_payload(source, frame.payload).dependencies.references;
   boost::unordered_flat_set<GlobalId> ids;
   for (const BoundReference& cell : cells) ids.insert(get_handle(cell).get_id());
-  if (holder != endpoint_.get_node_id()) start_notice(holder, std::move(cells));
-  confirm_notice(source, serial, std::move(ids), endpoint_.get_now() + kFailureTimeout);
+  if (frame.holder != endpoint_.get_node_id()) start_notice(frame.holder, std::move(cells));
+  confirm_notice(source, frame.serial, std::move(ids), endpoint_.get_now() + kFailureTimeout);
+}
+
+void CellMigration::handle_snapshot(NodeId source, const CellSnapshotFrame& frame) {
+  const Payload payload = decode_payload(source, frame.payload);
+  Payload reply;
+  if (!membership_.get_self().is_draining && !payload.dependencies.is_refused)
+    reply.dependencies.references = host_.restore_cells(payload);
+  const std::vector<BoundReference>& cells = reply.dependencies.references;
+  for (size_t index = 0; index < std::min(cells.size(), frame.move_counts.size()); ++index)
+    get_handle(cells[index]).set_move_count(frame.move_counts[index]);
+  arrival_count_ += cells.size();
+  transfer_.send_payload_frame(source, ServiceId::kCellMigration,
+                               CellMigrationFrames::encode(CellSuccessorsFrame()), {&reply, 1});
 }
 
 void CellMigration::handle_frame(NodeId source, ByteView frame) {
-  ByteReader reader(frame);
-  const FrameType type = read_enum(reader, FrameType::kConfirmation);
-  if (type == FrameType::kNotice) return handle_notice(source, reader);
-  if (type == FrameType::kConfirmation)
-    return complete_notice(source, reader.read_varint(), /*is_confirmed=*/true);
-  const auto move_counts =
-      type == FrameType::kSnapshot ? read_fixed_list<uint64_t>(reader) : std::vector<uint64_t>();
-  const Payload payload = transfer_.read_payload(reader, source);
-  if (type == FrameType::kSnapshot) {
-    Payload reply;
-    if (!membership_.get_self().is_draining && !payload.dependencies.is_refused)
-      reply.dependencies.references = host_.restore_cells(payload);
-    const std::vector<BoundReference>& cells = reply.dependencies.references;
-    for (size_t index = 0; index < std::min(cells.size(), move_counts.size()); ++index)
-      get_handle(cells[index]).set_move_count(move_counts[index]);
-    arrival_count_ += cells.size();
-    transfer_.send_payload_frame(source, ServiceId::kCellMigration,
-                                 encode_fields(FrameType::kSuccessors), {&reply, 1});
-  } else if (source == departure_.destination) {
-    end_departure(payload.dependencies.references);
-  }
+  CellMigrationFrames::dispatch(
+      frame, [&](const CellSnapshotFrame& snapshot) { handle_snapshot(source, snapshot); },
+      [&](CellSuccessorsFrame successors) {
+        const Payload payload = decode_payload(source, successors.payload);
+        if (source == departure_.destination) end_departure(payload.dependencies.references);
+      },
+      [&](const CellNoticeFrame& notice) { handle_notice(source, notice); },
+      [&](CellNoticeConfirmationFrame confirmation) {
+        complete_notice(source, confirmation.serial, /*is_confirmed=*/true);
+      });
 }
 
 void CellMigration::handle_epoch_end(NodeId peer) {

@@ -13,6 +13,8 @@ namespace alate {
 
 class ProxyService;
 class Transfer;
+struct CellNoticeFrame;
+struct CellSnapshotFrame;
 
 /// The state of some cells, whose writers wait until CellMigrationHost::unlock_cell().
 struct CellSnapshot {
@@ -90,7 +92,9 @@ class CellMigration final : public Service {
   void start_notice(NodeId holder, std::vector<BoundReference> cells);
   void send_notice(const std::shared_ptr<const Notice>& notice);
   void retry_notice(const std::shared_ptr<const Notice>& notice);
-  void handle_notice(NodeId source, ByteReader& reader);
+  Payload decode_payload(NodeId source, ByteView bytes);
+  void handle_snapshot(NodeId source, const CellSnapshotFrame& frame);
+  void handle_notice(NodeId source, const CellNoticeFrame& frame);
   void confirm_notice(NodeId source, uint64_t serial, boost::unordered_flat_set<GlobalId> cells,
                       Instant registration_deadline);
   bool has_forwarded_cell(NodeId home, const boost::unordered_flat_set<GlobalId>& cells) const;

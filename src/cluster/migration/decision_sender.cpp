@@ -1,7 +1,7 @@
 #include "cluster/migration/decision_sender.h"
 
 #include "base/format_count.h"
-#include "cluster/wire_format.h"
+#include "cluster/migration/migration_frames.h"
 
 namespace alate {
 namespace {
@@ -9,16 +9,6 @@ namespace {
 constexpr auto kResendInterval = std::chrono::milliseconds(250);
 /// Only every this many resends include a destination that gossip reports as down.
 constexpr uint64_t kDownResendPeriod = 16;
-
-/// In the last two the NodeId of the migration's destination follows the Envelope.
-enum class FrameType : uint8_t { kDecision, kAcknowledgement, kDelegation, kAdoption };
-
-/// Follows the frame type. Any node but `receiver` passes the frame on.
-struct Envelope {
-  NodeId origin;
-  NodeId receiver;
-  Location decision;
-};
 
 }  // namespace
 
@@ -30,9 +20,8 @@ DecisionSender::DecisionSender(Endpoint& endpoint, Membership& membership,
 
 void DecisionSender::send_decision(NodeId destination, const Location& decision) {
   if (endpoint_.has_exited(destination)) return;
-  const Envelope envelope{endpoint_.get_node_id(), destination, decision};
-  endpoint_.send_frame(destination, ServiceId::kDecisions,
-                       encode_fields(FrameType::kDecision, envelope));
+  DecisionFrames::send(endpoint_, destination,
+                       DecisionFrame{{endpoint_.get_node_id(), destination, decision}});
   if (!is_enabled(Safeguard::kDecisionRetention)) return;
   PendingDecision& pending = pending_decisions_[destination][decision.pid];
   if (pending.route.version < decision.route.version) pending = {decision.route};
@@ -60,11 +49,10 @@ void DecisionSender::resend_decisions() {
         is_enabled(Safeguard::kDecisionRelay) ? membership_.select_random_server() : kNoNode;
     for (auto& [pid, decision] : decisions) {
       if (!std::exchange(decision.is_overdue, true)) continue;
-      const Envelope envelope{endpoint_.get_node_id(), destination, {pid, decision.route}};
-      const Bytes frame = encode_fields(FrameType::kDecision, envelope);
+      const DecisionFrame frame{{endpoint_.get_node_id(), destination, {pid, decision.route}}};
       for (const NodeId node : {destination, relay}) {
         if (node == kNoNode || endpoint_.is_unreachable(node)) continue;
-        endpoint_.send_frame(node, ServiceId::kDecisions, frame);
+        DecisionFrames::send(endpoint_, node, frame);
       }
     }
   }
@@ -78,38 +66,39 @@ void DecisionSender::delegate_decisions(NodeId destination) {
   if (servers.empty()) return;
   const NodeId delegate = servers[endpoint_.generate_random() % servers.size()];
   for (const auto& [pid, decision] : pending_decisions_.at(destination)) {
-    const Envelope envelope{endpoint_.get_node_id(), delegate, {pid, decision.route}};
-    endpoint_.send_frame(delegate, ServiceId::kDecisions,
-                         encode_fields(FrameType::kDelegation, envelope, destination));
+    const DecisionEnvelope envelope{endpoint_.get_node_id(), delegate, {pid, decision.route}};
+    DecisionFrames::send(endpoint_, delegate, DelegationFrame{envelope, destination});
   }
 }
 
 void DecisionSender::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  const auto type = reader.read_fixed<FrameType>();
-  const auto [origin, receiver, decision] = reader.read_fixed<Envelope>();
-  if (receiver != endpoint_.get_node_id()) {
-    return endpoint_.send_frame(receiver, ServiceId::kDecisions, payload);
-  }
-  const Envelope answer{receiver, origin, decision};
-  switch (type) {
-    case FrameType::kDecision:
-      signal_service_.get_resolver().update_route(decision.pid, decision.route);
-      return endpoint_.send_frame(source, ServiceId::kDecisions,
-                                  encode_fields(FrameType::kAcknowledgement, answer));
-    case FrameType::kAcknowledgement:
-      return remove_decision(origin, decision);
-    case FrameType::kDelegation: {
-      if (membership_.get_self().is_draining) return;
-      const auto destination = reader.read_fixed<NodeId>();
-      send_decision(destination, decision);
-      return endpoint_.send_frame(source, ServiceId::kDecisions,
-                                  encode_fields(FrameType::kAdoption, answer, destination));
-    }
-    case FrameType::kAdoption:
-      return remove_decision(reader.read_fixed<NodeId>(), decision);
-  }
-  throw DecodeError("unknown decision frame type");
+  const auto reverse_envelope = [](const DecisionEnvelope& envelope) {
+    return DecisionEnvelope{envelope.receiver, envelope.origin, envelope.decision};
+  };
+  const OverloadSet handle_own_frame{
+      [&](const DecisionFrame& frame) {
+        const auto& [pid, route] = frame.envelope.decision;
+        signal_service_.get_resolver().update_route(pid, route);
+        DecisionFrames::send(endpoint_, source,
+                             DecisionReceiptFrame{reverse_envelope(frame.envelope)});
+      },
+      [&](const DecisionReceiptFrame& frame) {
+        remove_decision(frame.envelope.origin, frame.envelope.decision);
+      },
+      [&](const DelegationFrame& frame) {
+        if (membership_.get_self().is_draining) return;
+        send_decision(frame.destination, frame.envelope.decision);
+        DecisionFrames::send(
+            endpoint_, source,
+            DelegationReceiptFrame{reverse_envelope(frame.envelope), frame.destination});
+      },
+      [&](const DelegationReceiptFrame& frame) {
+        remove_decision(frame.destination, frame.envelope.decision);
+      }};
+  DecisionFrames::dispatch(payload, [&](const auto& frame) {
+    if (frame.envelope.receiver == endpoint_.get_node_id()) return handle_own_frame(frame);
+    DecisionFrames::send(endpoint_, frame.envelope.receiver, frame);
+  });
 }
 
 void DecisionSender::remove_decision(NodeId destination, const Location& decision) {

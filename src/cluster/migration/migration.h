@@ -18,6 +18,8 @@
 
 namespace alate {
 
+struct MigrationStateFrame;
+
 enum class PauseOutcome : uint8_t { kPaused, kNoProcess, kNotMigratable };
 
 /// What migration needs from the scheduler.
@@ -91,7 +93,6 @@ class Migration final : public Service, private RouteListener {
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kTooLarge, kExit, kWatchAge };
   enum class Phase : uint8_t { kPausing, kSettling, kSnapshotting, kTransferring, kPreparing };
 
   /// A local process with migration requests. The first request is being served.
@@ -124,7 +125,7 @@ class Migration final : public Service, private RouteListener {
   void take_snapshot(GlobalId pid);
   MigrationState::Watch export_watch(const RoutedSignal& watch);
   void send_state(GlobalId pid, Departure& departure);
-  void handle_vote(NodeId destination, const Location& location, FrameType vote);
+  void handle_vote(NodeId destination, const Location& location, SignalFailure refusal);
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
   void send_watcher_routes(GlobalId pid, const Departure& departure);
@@ -134,7 +135,7 @@ class Migration final : public Service, private RouteListener {
   void abort_departure(GlobalId pid, SignalFailure failure);
 
   // migration_destination.cpp
-  void handle_state(NodeId source, ByteReader& reader);
+  void handle_state(NodeId source, MigrationStateFrame frame);
   void send_vote(const Location& location, std::shared_ptr<void> group_reservation);
   void start_arrival(const PreparedState& prepared);
   void restore_watch(const MigrationState::Watch& watch);

@@ -1,6 +1,6 @@
 #include "base/format_count.h"
 #include "cluster/migration/migration.h"
-#include "cluster/wire_format.h"
+#include "cluster/migration/migration_frames.h"
 
 namespace alate {
 namespace {
@@ -13,36 +13,35 @@ constexpr auto kOrphanSweepInterval = std::chrono::seconds(30);
 }  // namespace
 
 void Migration::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  switch (const auto type = reader.read_fixed<FrameType>()) {
-    case FrameType::kState:
-      return handle_state(source, reader);
-    case FrameType::kPrepared:
-    case FrameType::kRefused:
-    case FrameType::kTooLarge:
-      return handle_vote(source, reader.read_fixed<Location>(), type);
-    case FrameType::kExit: {
-      const auto location = reader.read_fixed<Location>();
-      signal_service_.get_resolver().update_route(location.pid, location.route);
-      signal_service_.get_resolver().set_route_retained(location.pid, false);
-      return host_.handle_departed_exit(location.pid);
-    }
-    case FrameType::kWatchAge: {
-      const auto watcher = reader.read_fixed<GlobalId>();
-      const auto node = reader.read_fixed<NodeId>();
-      const auto unconfirmed_duration = reader.read_fixed<Duration>();
-      if (signal_host_.has_process(watcher)) inherit_timeout(watcher, node, unconfirmed_duration);
-      return;
-    }
-  }
-  throw DecodeError("unknown migration frame type");
+  MigrationFrames::dispatch(
+      payload, [&](MigrationStateFrame frame) { handle_state(source, std::move(frame)); },
+      [&](const PreparedVoteFrame& vote) {
+        handle_vote(source, vote.location, SignalFailure::kNone);
+      },
+      [&](const RefusedVoteFrame& vote) {
+        handle_vote(source, vote.location, SignalFailure::kNodeDownNotApplied);
+      },
+      [&](const TooLargeVoteFrame& vote) {
+        handle_vote(source, vote.location, SignalFailure::kMemoryLimit);
+      },
+      [&](const DepartedExitFrame& frame) {
+        const auto& [pid, route] = frame.location;
+        signal_service_.get_resolver().update_route(pid, route);
+        signal_service_.get_resolver().set_route_retained(pid, false);
+        host_.handle_departed_exit(pid);
+      },
+      [&](const WatchAgeFrame& frame) {
+        if (signal_host_.has_process(frame.watcher))
+          inherit_timeout(frame.watcher, frame.node, frame.unconfirmed_duration);
+      });
 }
 
-void Migration::handle_state(NodeId source, ByteReader& reader) {
-  PreparedState prepared{source, endpoint_.get_now()};
-  prepared.snapshot.dependencies = signal_host_.decode_dependencies(source, reader.read_bytes());
-  prepared.state = MigrationState::read(reader);
-  prepared.snapshot.bytes = reader.get_remaining();
+void Migration::handle_state(NodeId source, MigrationStateFrame frame) {
+  PreparedState prepared{
+      source,
+      endpoint_.get_now(),
+      std::move(frame.state),
+      {Bytes(frame.snapshot), signal_host_.decode_dependencies(source, frame.dependencies)}};
   const Location location{prepared.state.pid, {self_, prepared.state.version}};
   for (const EpochFence& fence : prepared.state.losses.fences) {
     if (fence.peer == self_) endpoint_.fence_epoch(fence.source, fence.epoch);
@@ -56,14 +55,12 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
     return;
   }
   if (membership_.get_self().is_draining) {
-    return endpoint_.send_frame(source, ServiceId::kMigration,
-                                encode_fields(FrameType::kRefused, location));
+    return MigrationFrames::send(endpoint_, source, RefusedVoteFrame{location});
   }
   if (!prepared.snapshot.dependencies.is_refused)
     prepared.memory_reservation = host_.reserve_memory(prepared.snapshot);
   if (!prepared.memory_reservation) {
-    return endpoint_.send_frame(source, ServiceId::kMigration,
-                                encode_fields(FrameType::kTooLarge, location));
+    return MigrationFrames::send(endpoint_, source, TooLargeVoteFrame{location});
   }
   const auto entry = prepared_states_.insert_or_assign(location.pid, std::move(prepared)).first;
   schedule_orphan_sweep();
@@ -78,12 +75,10 @@ void Migration::send_vote(const Location& location, std::shared_ptr<void> group_
   const NodeId source = entry->second.source;
   if (!group_reservation) {
     prepared_states_.erase(entry);
-    return endpoint_.send_frame(source, ServiceId::kMigration,
-                                encode_fields(FrameType::kRefused, location));
+    return MigrationFrames::send(endpoint_, source, RefusedVoteFrame{location});
   }
   entry->second.group_reservation = std::move(group_reservation);
-  endpoint_.send_frame(source, ServiceId::kMigration,
-                       encode_fields(FrameType::kPrepared, location));
+  MigrationFrames::send(endpoint_, source, PreparedVoteFrame{location});
   if (!is_enabled(Safeguard::kCommitWait)) {
     signal_service_.get_resolver().update_route(location.pid, location.route);
   }
@@ -151,10 +146,9 @@ void Migration::inherit_timeout(GlobalId watcher, NodeId node, Duration unconfir
 void Migration::handle_process_exit(GlobalId pid) {
   const auto entry = former_nodes_.find(pid);
   if (entry == former_nodes_.end()) return;
-  const Bytes frame =
-      encode_fields(FrameType::kExit, Location{pid, signal_service_.get_route(pid)});
+  const DepartedExitFrame frame{{pid, signal_service_.get_route(pid)}};
   for (const NodeId node : entry->second) {
-    if (!endpoint_.has_exited(node)) endpoint_.send_frame(node, ServiceId::kMigration, frame);
+    if (!endpoint_.has_exited(node)) MigrationFrames::send(endpoint_, node, frame);
   }
   former_nodes_.erase(entry);
   signal_service_.get_resolver().set_route_retained(pid, false);

@@ -1,6 +1,6 @@
 #include "cluster/migration/migration_pins.h"
 
-#include "cluster/wire_format.h"
+#include "cluster/migration/migration_frames.h"
 
 namespace alate {
 namespace {
@@ -18,8 +18,7 @@ void MigrationPins::route_request(GlobalId pid, NodeId requester) {
   if (!is_enabled(Safeguard::kPin)) return;
   const Location location{pid, signal_service_.get_route(pid)};
   if (location.route.node != endpoint_.get_node_id()) {
-    return endpoint_.send_frame(location.route.node, ServiceId::kPins,
-                                encode_fields(FrameType::kRequest, location, requester));
+    return PinFrames::send(endpoint_, location.route.node, PinRequestFrame{location, requester});
   }
   const auto pins = pins_.find(pid);
   if (signal_service_.get_resolver().is_frozen(pid) ||
@@ -28,8 +27,7 @@ void MigrationPins::route_request(GlobalId pid, NodeId requester) {
     return;
   }
   add_pin(pid, requester);
-  endpoint_.send_frame(requester, ServiceId::kPins,
-                       encode_fields(FrameType::kGrant, location, requester));
+  PinFrames::send(endpoint_, requester, PinGrantFrame{location, requester});
 }
 
 void MigrationPins::add_pin(GlobalId pid, NodeId requester) {
@@ -47,16 +45,17 @@ void MigrationPins::handle_route_change(GlobalId pid) {
 }
 
 void MigrationPins::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  const auto type = reader.read_fixed<FrameType>();
-  const auto location = reader.read_fixed<Location>();
-  const auto requester = reader.read_fixed<NodeId>();
-  signal_service_.get_resolver().update_route(location.pid, location.route);
-  if (type == FrameType::kRequest) return route_request(location.pid, requester);
-  if (type == FrameType::kRelease) return remove_pin(location.pid, requester);
-  signal_service_.get_hold_table().call_when_released(location.pid, [=, this] {
-    endpoint_.send_frame(source, ServiceId::kPins,
-                         encode_fields(FrameType::kRelease, location, requester));
+  const OverloadSet handle_pin_frame{
+      [&](const PinRequestFrame& frame) { route_request(frame.location.pid, frame.requester); },
+      [&](const PinGrantFrame& frame) {
+        signal_service_.get_hold_table().call_when_released(frame.location.pid, [=, this] {
+          PinFrames::send(endpoint_, source, PinReleaseFrame{frame.location, frame.requester});
+        });
+      },
+      [&](const PinReleaseFrame& frame) { remove_pin(frame.location.pid, frame.requester); }};
+  PinFrames::dispatch(payload, [&](const auto& frame) {
+    signal_service_.get_resolver().update_route(frame.location.pid, frame.location.route);
+    handle_pin_frame(frame);
   });
 }
 

@@ -13,9 +13,6 @@ namespace alate {
 /// Pins affect only progress, so a lost one is not resent.
 class MigrationPins final : public Service {
  public:
-  /// Each is followed by a Location and the NodeId of the requester.
-  enum class FrameType : uint8_t { kRequest, kGrant, kRelease };
-
   MigrationPins(Endpoint& endpoint, SignalService& signal_service);
 
   void request_pin(GlobalId pid) { route_request(pid, endpoint_.get_node_id()); }

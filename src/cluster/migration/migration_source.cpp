@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "cluster/migration/migration.h"
-#include "cluster/wire_format.h"
+#include "cluster/migration/migration_frames.h"
 
 namespace alate {
 namespace {
@@ -137,30 +137,25 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
     if (watch.sender == pid && watch.target != pid) state.watches.push_back(export_watch(watch));
   }
 
-  Bytes frame = encode_fields(FrameType::kState);
-  ByteWriter writer(frame);
-  writer.write_bytes(
-      signal_host_.encode_dependencies(destination, departure.snapshot.dependencies));
-  state.write(writer);
-  endpoint_.send_frame(destination, ServiceId::kMigration, frame, Lane::kNormal,
-                       std::exchange(departure.snapshot.bytes, {}));
+  const Bytes dependencies =
+      signal_host_.encode_dependencies(destination, departure.snapshot.dependencies);
+  MigrationFrames::send(endpoint_, destination, MigrationStateFrame{dependencies, std::move(state)},
+                        std::exchange(departure.snapshot.bytes, {}));
 }
 
-void Migration::handle_vote(NodeId destination, const Location& location, FrameType vote) {
+void Migration::handle_vote(NodeId destination, const Location& location, SignalFailure refusal) {
   const auto departure = departures_.find(location.pid);
   if (departure == departures_.end() || departure->second.phase != Phase::kPreparing ||
       departure->second.get_destination() != destination ||
       location.route.version != signal_service_.get_route(location.pid).version + 1) {
     return;
   }
-  if (vote == FrameType::kRefused)
-    return abort_departure(location.pid, SignalFailure::kNodeDownNotApplied);
-  if (vote == FrameType::kTooLarge) {
+  if (refusal == SignalFailure::kMemoryLimit) {
     recently_refused_pids_.insert(location.pid);
     endpoint_.start_timer(kEvictionRetryDelay,
                           [this, location] { recently_refused_pids_.erase(location.pid); });
-    return abort_departure(location.pid, SignalFailure::kMemoryLimit);
   }
+  if (refusal != SignalFailure::kNone) return abort_departure(location.pid, refusal);
   commit_departure(location.pid, {destination, location.route.version});
 }
 
@@ -208,9 +203,8 @@ void Migration::send_watch_ages(GlobalId pid, const Departure& departure) {
   }
   for (const NodeId node : target_nodes) {
     if (node == self_) continue;
-    endpoint_.send_frame(
-        departure.get_destination(), ServiceId::kMigration,
-        encode_fields(FrameType::kWatchAge, pid, node, endpoint_.get_unconfirmed_duration(node)));
+    MigrationFrames::send(endpoint_, departure.get_destination(),
+                          WatchAgeFrame{pid, node, endpoint_.get_unconfirmed_duration(node)});
   }
 }
 

@@ -1,23 +1,25 @@
 #pragma once
 
 #include "cluster/failure.h"
-#include "cluster/wire_format.h"
+#include "cluster/frame_codec.h"
 
 namespace alate {
 
 /// The start of a reply that reports success or a Failure.
+constexpr FailureKind get_last_enumerator(FailureKind /*type*/) {
+  return FailureKind::kMemoryLimit;
+}
+
+struct CompletionReply {
+  std::optional<Failure> failure;  ///< Nothing on success.
+};
+
 inline Bytes encode_completion(const std::optional<Failure>& failure) {
-  Bytes bytes = encode_fields(failure.has_value());
-  if (!failure) return bytes;
-  bytes += encode_fields(failure->kind);
-  ByteWriter(bytes).write_bytes(failure->message);
-  return bytes + encode_fields(failure->node);
+  return encode_frame(failure);
 }
 
 inline std::optional<Failure> read_completion(ByteReader& reader) {
-  if (reader.read_byte() == 0) return std::nullopt;
-  return Failure{read_enum(reader, FailureKind::kMemoryLimit), std::string(reader.read_bytes()),
-                 reader.read_fixed<NodeId>()};
+  return read_field<std::optional<Failure>>(reader);
 }
 
 }  // namespace alate

@@ -20,6 +20,25 @@ class PayloadRequests final : public Service {
 
   void send_request(NodeId peer, const std::string& method, const Payload& payload,
                     const Bytes& fields, const RequestService::ReplyCallback& callback);
+  /// As RequestService::send_request(), with the fields of `request` after `payload`.
+  template <TypedRequest Request, typename Callback>
+  void send_request(NodeId peer, const Payload& payload, const Request& request,
+                    Callback callback) {
+    send_request(peer, std::string(Request::kMethod), payload, encode_frame(request),
+                 RequestService::make_reply_callback<Request>(std::move(callback)));
+  }
+  /// Calls `handler(payload, request, responder)`.
+  template <TypedRequest Request, typename Handler>
+  void register_method(Handler handler) {
+    requests_.register_method(
+        std::string(Request::kMethod),
+        [this, handler = std::move(handler)](ReplyAddress address, ByteView request) {
+          ByteReader reader(request);
+          Payload payload = read_payload(reader, address.node);
+          handler(std::move(payload), decode_frame<Request>(reader.get_remaining()),
+                  Responder<Request>(requests_, address));
+        });
+  }
   void send_reply(ReplyAddress address, const Payload& payload, const Bytes& fields);
   /// Reads the payload of a request or reply, which leaves `reader` at its fields.
   Payload read_payload(ByteReader& reader, NodeId source);

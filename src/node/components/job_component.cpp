@@ -6,6 +6,7 @@
 
 #include "base/utf8_prefix.h"
 #include "cluster/jobs/job_file_check.h"
+#include "cluster/timing.h"
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
 #include "heap/condition.h"
@@ -38,7 +39,8 @@ std::string format_description(Value raised) {
 void poll_job_files(GlobalId job_task, Instant end_time, const FileCheckCallback& on_done) {
   constexpr std::chrono::milliseconds kPollInterval{5};
   const std::optional<std::string> message = FileOutputPort::find_job_failure(job_task, end_time);
-  if (message || Clock::now() - end_time > kJobFileCheckTimeout)
+  if (message ||
+      Clock::now() - end_time > get_node().get_endpoint().get_timing().job_file_check_timeout)
     return on_done(message.value_or(""));
   get_node().get_endpoint().start_timer(kPollInterval,
                                         [=] { poll_job_files(job_task, end_time, on_done); });

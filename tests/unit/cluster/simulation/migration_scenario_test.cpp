@@ -1,4 +1,4 @@
-#include "cluster/wire_format.h"
+#include "cluster/migration/migration_frames.h"
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -195,9 +195,8 @@ TEST_F(MigrationScenario, PinOfACrashedSenderExpires) {
   const GlobalId pid = create_process(get_server(0));
   SimulatedNode& sender = network_.add_client();
   network_.run_for(1s);
-  sender.endpoint.send_frame(
-      get_server(0), ServiceId::kPins,
-      encode_fields(MigrationPins::FrameType::kRequest, Location{pid}, sender.get_id()));
+  sender.endpoint.send_frame(get_server(0), ServiceId::kPins,
+                             PinFrames::encode(PinRequestFrame{{pid}, sender.get_id()}));
   network_.run_for(1ms);
   network_.crash_node(sender);
   network_.run_for(10ms);

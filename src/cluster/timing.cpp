@@ -1,0 +1,9 @@
+#include "cluster/timing.h"
+
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+
+constexpr Timing kDefaultTiming;
+
+}  // namespace alate

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/backoff.h"
+
+namespace alate {
+
+/// Timeouts and retry delays of the protocols. A service reads them from Endpoint::get_timing(), so
+/// a test can replace them. None is part of the wire format, and nodes may differ in them.
+struct Timing {
+  using Milliseconds = std::chrono::milliseconds;
+
+  /// Between a server's comparisons of its member table with a neighbor's, while nothing changes.
+  BackoffRange anti_entropy{Milliseconds(1000), Milliseconds(30'000)};
+
+  /// Between the checks that a job still needs the references that a node holds for it.
+  BackoffRange job_reference_check{Milliseconds(1000), Milliseconds(60'000)};
+  /// For a runner's reply to a query, beyond the time for which the query asks it to wait.
+  Duration job_query_timeout = Milliseconds(1000);
+  /// A runner that is paused for less than this is not reported as down either.
+  Duration job_cancellation_timeout = Milliseconds(3000);
+  /// A node or a file system that hangs delays the end of a job by at most this time.
+  Duration job_file_check_timeout = Milliseconds(5000);
+};
+
+}  // namespace alate
