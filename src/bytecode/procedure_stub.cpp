@@ -48,7 +48,45 @@ CodeDefinition make_stub_definition(const CodeDefinition& target) {
           .lines = std::move(lines)};
 }
 
+/// Whether the next use of what the instruction at `load_index` loads is a call, and also the last.
+bool is_loaded_for_call(const Code& code, size_t load_index) {
+  const std::vector<Instruction>& instructions = code.get_definition().instructions;
+  const int64_t loaded_register = instructions[load_index].get_a();
+  size_t last_jump_target = load_index;
+  for (size_t index = load_index + 1; index < instructions.size(); ++index) {
+    const Instruction instruction = instructions[index];
+    const Opcode opcode = instruction.get_opcode();
+    // A call overwrites the registers from its callee on.
+    if ((opcode == Opcode::kCall || opcode == Opcode::kTailCall) &&
+        instruction.get_b() == loaded_register)
+      return last_jump_target <= index;
+    for (int position = 0; position < 3; ++position) {
+      const Operand kind = get_opcode_info(opcode).operands[position];
+      const int64_t operand = instruction.get_operand(position);
+      if ((kind == Operand::kRead && operand == loaded_register) ||
+          (kind == Operand::kRange && operand <= loaded_register) ||
+          (kind == Operand::kOffset && operand < 0))
+        return false;
+      if (kind == Operand::kOffset)
+        last_jump_target = std::max(last_jump_target, index + 1 + operand);
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool is_only_called(const Code& code, size_t global_index) {
+  const std::vector<Instruction>& instructions = code.get_definition().instructions;
+  for (size_t index = 0; index < instructions.size(); ++index) {
+    const Instruction instruction = instructions[index];
+    if (get_opcode_info(instruction.get_opcode()).operands[2] == Operand::kGlobal &&
+        static_cast<size_t>(instruction.get_c()) == global_index &&
+        !is_loaded_for_call(code, index))
+      return false;
+  }
+  return true;
+}
 
 const Code& obtain_stub_code(const Code& target_code) {
   constexpr auto kKind = Code::AttachmentKind::kStub;

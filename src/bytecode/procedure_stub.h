@@ -33,6 +33,10 @@ const Code& obtain_stub_code(const Code& target_code);
 /// Whether `definition` is that of a result of obtain_stub_code, perhaps from another node.
 bool is_stub_definition(const CodeDefinition& definition);
 
+/// Whether `code` only calls the value of its global at `global_index`, and so cannot tell a stub
+/// there from its target.
+bool is_only_called(const Code& code, size_t global_index);
+
 /// Returns the closure that `value` stands for, with the definitions that were stored, or `value`.
 inline Value skip_stub(Value value) {
   if (!StubRef::matches(value)) return value;

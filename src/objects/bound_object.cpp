@@ -53,7 +53,8 @@ class NodeBoundStore final : public BoundStore {
 };
 
 void record_type(ObjectType type) {
-  const bool is_cell = type == ObjectType::kSharedBox || type == ObjectType::kSharedVariable;
+  const bool is_cell = type == ObjectType::kSharedBox || type == ObjectType::kSharedVariable ||
+                       type == ObjectType::kWeakTable;
   if (is_cell && !BoundObject::has_had_shared_cell) BoundObject::has_had_shared_cell = true;
 }
 

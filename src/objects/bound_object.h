@@ -69,7 +69,7 @@ class BoundObject : public NodeObject, public BoundHandle {
   /// this object held, when it is worth trying again.
   virtual void call_when_ready(std::function<void()>&& callback) { callback(); }
 
-  /// Whether this node has ever had a shared cell or a proxy of one.
+  /// Whether this node has ever had a shared cell or weak table, or a proxy of one.
   static inline std::atomic<bool> has_had_shared_cell = false;
 
   GlobalId get_id() const final { return id_; }

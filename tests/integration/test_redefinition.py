@@ -33,8 +33,8 @@ SETUP = [LIBRARY.format(1), "(import (fees))"] + """
 (define remote (await (async 'n1 (lambda () (box '())))))
 (define common (call (whereis 'registry 'n0) 'get))
 (define runner (spawn 'n1 serve-thunks))
-(define (serve-prices) (recv (('call from _) (reply from (price-all (unbox common))))) \
-(serve-prices))
+(define (get-prices) (price-all (unbox common)))
+(define (serve-prices) (recv (('call from _) (reply from (get-prices)))) (serve-prices))
 (define reader (spawn 'n0 serve-prices))""".strip().splitlines()
 
 START_REGISTRY = """(spawn-daemon 'n0 (lambda ()

@@ -1,5 +1,7 @@
 #include "builtins/sharing/cell_search.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "codec/promise_copies.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
@@ -8,20 +10,48 @@
 
 namespace alate {
 
-void CellSearch::add_value(Value value) {
+namespace {
+
+bool is_container(Value value) {
+  return is_shared_cell(value) || has_type(value, ObjectType::kWeakTable);
+}
+
+/// Returns what a search visits for `value`, or #f if that reaches no cell or stub.
+Value find_searched_object(Value value) {
   constexpr size_t kMinLargeSegmentSize = 4096;
-  if (!value.is_pointer()) return;
+  if (!value.is_pointer()) return kFalse;
   if (!is_in_shared_space(value)) {
     const bool may_have_snapshot = value.is_closure() || EnvironmentRef::matches(value);
     const Value snapshot = may_have_snapshot ? find_snapshot(value, get_snapshot_epoch()) : kFalse;
-    if (!snapshot.is_false()) value = snapshot;
+    if (snapshot.is_false()) return value;
+    value = snapshot;
   }
-  if (is_in_shared_space(value) && !is_shared_cell(value) && !is_active_stub(value)) {
-    const SegmentInstance* segment = SegmentInstance::find_containing(value);
-    if (segment == nullptr || !segment->may_reach_stub_or_cell()) return;
-    if (!segment->is_writable() && segment->get_size() >= kMinLargeSegmentSize)
-      value = segment->get_value();
+  if (is_container(value) || is_active_stub(value)) return value;
+  const SegmentInstance* segment = SegmentInstance::find_containing(value);
+  if (segment == nullptr || !segment->may_reach_stub_or_cell()) return kFalse;
+  const bool is_large = !segment->is_writable() && segment->get_size() >= kMinLargeSegmentSize;
+  return is_large ? segment->get_value() : value;
+}
+
+}  // namespace
+
+bool is_small_without_cells(Value value) {
+  constexpr size_t kMaxSlotCount = 64;
+  boost::container::static_vector<Value, kMaxSlotCount> values = {value};
+  for (size_t index = 0; index < values.size(); ++index) {
+    const Value object = find_searched_object(values[index]);
+    if (object.is_false()) continue;
+    if (is_in_shared_space(object)) return false;
+    const std::span<const Value> slots = get_sent_slots(object);
+    if (values.size() + slots.size() > kMaxSlotCount) return false;
+    values.insert(values.end(), slots.begin(), slots.end());
   }
+  return true;
+}
+
+void CellSearch::add_value(Value value) {
+  value = find_searched_object(value);
+  if (value.is_false()) return;
   if (visited_.insert(value).second) pending_.push_back(value);
 }
 
@@ -31,7 +61,7 @@ void CellSearch::run_search(Heap& heap) {
     pending_.pop_back();
     if (has_type(object, ObjectType::kSegment)) {
       search_segment(*SegmentInstance::find_containing(object));
-    } else if (is_shared_cell(object)) {
+    } else if (is_container(object)) {
       visitors_.visit_cell(object);
     } else if (is_active_stub(object)) {
       visitors_.visit_stub(object);

@@ -9,12 +9,15 @@ namespace alate {
 
 class SegmentInstance;
 
-/// Finds the shared cells and the active stubs that values reach, each once. It enters neither. Any
-/// object of a large segment counts as reaching all that the segment does.
+/// Returns true only if a CellSearch of `value` finds nothing. It needs no hash table.
+bool is_small_without_cells(Value value);
+
+/// Finds the shared cells, weak tables and active stubs that values reach. It enters none of them.
+/// Any object of a large segment counts as reaching all that the segment does.
 class CellSearch {
  public:
   struct Visitors {
-    std::function<void(Value cell)> visit_cell;
+    std::function<void(Value cell)> visit_cell;  ///< Also for a weak table.
     std::function<void(Value stub)> visit_stub;
     /// Returns whether to search a large segment.
     std::function<bool(const SegmentInstance& segment)> enter_segment;

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/mix_bits.h"
 #include "builtins/data/memo_redefinitions.h"
 #include "builtins/sharing/cell_search.h"
 #include "codec/segments/freeze.h"
@@ -13,6 +14,7 @@
 #include "heap/unlimited_allocation.h"
 #include "objects/shared_cell.h"
 #include "process/carrier.h"
+#include "value/identity.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -85,11 +87,11 @@ class ViewExporter {
   /// Returns whether `value` reaches a shared cell.
   bool search_value(Value value) {
     // A send that shares the first cell is executed again.
-    if (!value.is_pointer() || !BoundObject::has_had_shared_cell) return false;
+    if (!BoundObject::has_had_shared_cell || is_small_without_cells(value)) return false;
     store_count_ = Value::from_fixnum(SharedCell::get_link_store_count());
     cell_search_.add_value(value);
     cell_search_.run_search(heap_);
-    if (!has_proxy_ && !has_change_ && message_views_.is_null()) {
+    if (!has_unknown_content_ && !has_change_ && message_views_.is_null()) {
       for (const Value key : segment_keys_)
         known_.obtain_cache(heap_).store_value(heap_, key, store_count_);
     }
@@ -105,7 +107,7 @@ class ViewExporter {
       views.push_back(bindings->get_view());
     for (const Value element : views) {
       const ViewRef view(element);
-      if (has_proxy_) add_speculative_definitions(view);
+      if (has_unknown_content_) add_speculative_definitions(view);
       exported_views.append_element(ViewRef::create(heap_, view.get_namespace_id(),
                                                     view.get_generation(), export_changes(view),
                                                     obtain_definitions(view)));
@@ -119,8 +121,9 @@ class ViewExporter {
     const Value views = known_.find_message_views(heap_, cell);
     message_views_ = merge_views(heap_, message_views_, views);
     BoundObject& target = BoundObject::from_value(cell).resolve_moves();
-    has_proxy_ |= target.is_proxy();
-    if (!target.is_proxy()) cell_search_.add_value(static_cast<SharedCell&>(target).get_content());
+    const bool is_visible = !target.is_proxy() && is_shared_cell(cell);
+    has_unknown_content_ |= !is_visible;
+    if (is_visible) cell_search_.add_value(static_cast<SharedCell&>(target).get_content());
   }
 
   void visit_stub(StubRef stub) {
@@ -129,7 +132,8 @@ class ViewExporter {
   }
 
   bool enter_segment(const SegmentInstance& segment) {
-    const Value key = make_cache_key(CacheKind::kUnaffectedSegment, segment.id);
+    const Value key =
+        make_cache_key(CacheKind::kUnaffectedSegment, segment.id + mix_bits(get_local_node_id()));
     if (known_.obtain_cache(heap_).find_value(heap_, key) == store_count_) {
       has_cell_ |= segment.get_reach().has_shared_cell;
       return false;
@@ -151,8 +155,7 @@ class ViewExporter {
     if (!is_new) return HashTableRef(entry->second);
     const HashTableRef table = HashTableRef::create(heap_, KeyEquivalence::kEqv);
     for (const auto& [source, key, definition] : needed_definitions_) {
-      // A stub that is sent without a cell is replaced by its relinked closure.
-      if (has_cell_ && source.get_namespace_id() == view.get_namespace_id() &&
+      if (source.get_namespace_id() == view.get_namespace_id() &&
           source.get_generation() == view.get_generation())
         table.store_value(heap_, key.get_value(), definition);
     }
@@ -218,7 +221,7 @@ class ViewExporter {
   std::vector<NeededDefinition> needed_definitions_;
   boost::unordered_flat_map<Value, Value> definition_tables_;
   bool has_cell_ = false;
-  bool has_proxy_ = false;
+  bool has_unknown_content_ = false;
   bool has_change_ = false;
 };
 
@@ -294,7 +297,7 @@ Value export_start_views(CallContext& call, Value value, ViewReceiver receiver) 
 }
 
 Value export_cell_views(CallContext& call, Value value) {
-  if (!value.is_pointer() || !has_definition_changes(call)) return kNull;
+  if (!has_definition_changes(call) || is_small_without_cells(value)) return kNull;
   ViewExporter exporter(call.get_heap(), obtain_known_definitions(call), ViewReceiver::kProcess);
   return exporter.search_value(value) ? exporter.export_views() : kNull;
 }
@@ -340,7 +343,7 @@ Value apply_message_views(CallContext& call, Value cell, Value content) {
   const Value key = make_cache_key(CacheKind::kSearchedContent, cell.get_bits());
   if (views.is_null()) return content;
   if (const Value entry = known->obtain_cache(heap).find_value(heap, key);
-      entry != kAbsent && get_cdr(entry) == content)
+      entry != kAbsent && get_car(entry) == cell && get_cdr(entry) == content)
     return content;
   add_reached_views(heap, *known, content, views);
   known->obtain_cache(heap).store_value(heap, key, heap.make_pair(cell, content));

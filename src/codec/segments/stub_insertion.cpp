@@ -93,6 +93,7 @@ class StubPlanner {
     for (const auto& [object, copy] : copies) {
       for (const Value& slot : get_sent_slots(copy))
         const_cast<Value&>(slot) = apply_replacement(replacements, resolve_slot(object, slot));
+      if (EnvironmentRef::matches(copy)) bypass_new_stubs(EnvironmentRef(copy));
     }
     return replacements;
   }
@@ -129,6 +130,18 @@ class StubPlanner {
       }
     }
     return objects;
+  }
+
+  /// Makes calls within the content, such as recursive ones, as fast as any other.
+  static void bypass_new_stubs(EnvironmentRef environment) {
+    const Code& code = environment.get_code();
+    const std::span<const Value> globals = environment.get_globals();
+    for (size_t index = 0; code.is_stamped() && index < globals.size(); ++index) {
+      if (StubRef::matches(globals[index]) && !is_in_shared_space(globals[index]) &&
+          is_only_called(code, index))
+        initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index,
+                        skip_stub(globals[index]));
+    }
   }
 
   Value copy_object(Value object) {

@@ -18,6 +18,7 @@ struct ClosureSlot {
   Value object;
   size_t index;
   ClosureRef closure;
+  bool is_in_program;  ///< Such a closure may belong to a form that has finished.
 };
 
 /// A large graph moves into a copy-on-write segment when it is sent, and stays the process's own.
@@ -39,17 +40,19 @@ struct ClosureUses {
 
 ClosureUses find_closure_uses(BindingTable bindings, Value programs) {
   ClosureUses uses;
+  bool is_in_program = false;
   const auto add_slots = [&](Value object, Value) {
-    if (!is_searched(object)) return false;
+    if (!is_searched(object) || object == bindings.get_view().get_value()) return false;
     if (HashTableRef::matches(object)) uses.tables.emplace_back(object);
     const std::span<const Value> slots = get_sent_slots(object);
     for (size_t index = 0; index < slots.size(); ++index) {
       if (slots[index].is_closure())
-        uses.slots.push_back({object, index, ClosureRef(slots[index])});
+        uses.slots.push_back({object, index, ClosureRef(slots[index]), is_in_program});
     }
     return true;
   };
   visit_with_variable_names(bindings, add_slots);
+  is_in_program = true;
   if (programs.is_pair()) visit_with_variable_names(programs, add_slots);
   return uses;
 }
@@ -109,11 +112,14 @@ class ClosureReplacer {
 
   Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
     auto [slots, tables] = find_closure_uses(bindings, programs);
-    for (const ClosureSlot& slot : slots) add_replacement(bindings.get_view(), slot.closure);
+    for (const ClosureSlot& slot : slots) add_replacement(bindings.get_view(), slot);
     std::erase_if(tables, [&](HashTableRef table) { return !reaches_replaced_closure(table); });
     std::vector<BindingRef> replaced_bindings;
     for (const Value binding : bindings.get_elements()) {
-      if (!binding.is_false() && new_closures_.contains(BindingRef(binding).get_content()))
+      if (binding.is_false()) continue;
+      // An environment may call a relinked copy in place of the stub in a binding.
+      const Value content = BindingRef(binding).get_content();
+      if (new_closures_.contains(content) || StubRef::matches(content))
         replaced_bindings.emplace_back(binding);
     }
     // These may throw a request to retry, so they precede every store.
@@ -127,8 +133,11 @@ class ClosureReplacer {
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) Heap::ensure_writable(slot.object);
     }
-    for (const BindingRef binding : replaced_bindings)
-      bindings.set_content(heap_, binding, new_closures_.at(binding.get_content()));
+    for (const BindingRef binding : replaced_bindings) {
+      const auto entry = new_closures_.find(binding.get_content());
+      bindings.set_content(heap_, binding,
+                           entry == new_closures_.end() ? binding.get_content() : entry->second);
+    }
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
     }
@@ -162,7 +171,8 @@ class ClosureReplacer {
     return heap_.make_object(ObjectType::kClosure, slots);
   }
 
-  void add_replacement(ViewRef view, ClosureRef closure) {
+  void add_replacement(ViewRef view, const ClosureSlot& slot) {
+    const ClosureRef closure = slot.closure;
     if (new_closures_.contains(closure)) return;
     const Code& code = closure.get_code();
     const auto found = new_lambdas_.find(&code);
@@ -178,6 +188,7 @@ class ClosureReplacer {
             : std::nullopt;
     if (!name && found == new_lambdas_.end()) return;
     if (name) new_closures_[closure] = make_stale_procedure(heap_, code, name);
+    if (slot.is_in_program && found == new_lambdas_.end()) return;
     if (std::ranges::count(stale_names_, code.get_definition().name) == 0)
       stale_names_.push_back(code.get_definition().name);
   }

@@ -14,9 +14,21 @@ namespace {
 
 const CodeStamp& get_stamp(const Code& code) { return code.get_definition().stamp; }
 
-/// The key in the cache of the shared `object`. Its entry is (object . result).
+/// The entry of a shared `object` in the cache is (object . result). Its key is a fixnum, so that a
+/// lookup never rehashes the table.
 Value make_cache_key(Value object) {
   return Value::from_fixnum(static_cast<int64_t>(object.get_bits()));
+}
+
+void store_cached_result(Heap& heap, HashTableRef cache, Value object, Value result) {
+  cache.store_value(heap, make_cache_key(object), heap.make_pair(object, result));
+}
+
+/// Returns kAbsent if there is none. After a migration, another object may have the key of an
+/// entry.
+Value find_cached_result(Heap& heap, std::optional<HashTableRef> cache, Value object) {
+  const Value entry = cache ? cache->find_value(heap, make_cache_key(object)) : kAbsent;
+  return entry != kAbsent && get_car(entry) == object ? get_cdr(entry) : kAbsent;
 }
 
 /// Calls `visit` with `environment` and with those of its nested lambdas.
@@ -108,7 +120,7 @@ class Relinker {
     if (!follows_definitions(target)) return target;
     if (stub.has_replaced_original() && is_own_code(target.get_code()) &&
         !finder_.find_code_change(target.get_code()))
-      return copy_closure(target, target.get_code(), bind_environment(target.get_environment()));
+      return bind_original(stub);
     const Value result = relink_closure(target);
     while (!incomplete_environments_.empty()) {
       const auto [original, copy] = incomplete_environments_.back();
@@ -116,9 +128,8 @@ class Relinker {
       complete_environment(original, copy);
     }
     for (const auto& [original, copy] : copies_) {
-      if (!shared_results_ || !is_in_shared_space(original)) continue;
-      shared_results_->store_value(heap_, make_cache_key(original),
-                                   heap_.make_pair(original, has_change_ ? copy : original));
+      if (shared_results_ && is_in_shared_space(original))
+        store_cached_result(heap_, *shared_results_, original, has_change_ ? copy : original);
     }
     return has_change_ ? result : target.get_value();
   }
@@ -131,12 +142,9 @@ class Relinker {
   /// Returns kAbsent if `original` has not been relinked.
   Value find_copy(Value original) {
     if (const auto entry = copies_.find(original); entry != copies_.end()) return entry->second;
-    const Value entry = shared_results_ && is_in_shared_space(original)
-                            ? shared_results_->find_value(heap_, make_cache_key(original))
-                            : kAbsent;
-    if (entry == kAbsent) return kAbsent;
-    has_change_ |= get_cdr(entry) != original;
-    return get_cdr(entry);
+    const Value copy = find_cached_result(heap_, shared_results_, original);
+    has_change_ |= copy != kAbsent && copy != original;
+    return copy;
   }
 
   Value copy_closure(ClosureRef original, const Code& code, Value environment) {
@@ -145,6 +153,21 @@ class Relinker {
     const ClosureRef copy(heap_.make_object(ObjectType::kClosure, slots));
     copy_free_variables(heap_, original, copy);
     return copy;
+  }
+
+  /// Returns a closure like the one that `stub` has replaced. Its recursive calls bypass the stub.
+  Value bind_original(StubRef stub) {
+    const ClosureRef target(stub.get_target());
+    const Value environment = bind_environment(target.get_environment());
+    const Value closure = copy_closure(target, target.get_code(), environment);
+    visit_environments(environment, [&](EnvironmentRef nested) {
+      for (size_t index = 0; index < nested.get_globals().size(); ++index) {
+        if (nested.get_globals()[index] == stub.get_value() &&
+            is_only_called(nested.get_code(), index))
+          initialize_slot(nested, EnvironmentRef::kFirstGlobalSlot + index, closure);
+      }
+    });
+    return closure;
   }
 
   /// Returns an environment like the own `original` with the present contents of its bindings.
@@ -251,16 +274,14 @@ class Relinker {
 }  // namespace
 
 Value find_relinked_stub(Heap& heap, KnownDefinitions known, StubRef stub) {
-  const std::optional<HashTableRef> cache = known.find_cache();
-  const Value entry = cache ? cache->find_value(heap, make_cache_key(stub)) : kAbsent;
-  return entry == kAbsent ? kAbsent : get_cdr(entry);
+  return find_cached_result(heap, known.find_cache(), stub);
 }
 
 Value relink_stub(Heap& heap, KnownDefinitions known, StubRef stub) {
   if (const Value result = find_relinked_stub(heap, known, stub); result != kAbsent) return result;
   const Value result =
       Relinker(heap, known, known.find_message_views(heap, stub)).relink_target(stub);
-  known.obtain_cache(heap).store_value(heap, make_cache_key(stub), heap.make_pair(stub, result));
+  store_cached_result(heap, known.obtain_cache(heap), stub, result);
   return result;
 }
 

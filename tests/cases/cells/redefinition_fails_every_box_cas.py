@@ -1,6 +1,5 @@
 # `box-cas!` succeeds with the content that `unbox` has just returned, also after a `define` of a
 # name that a procedure in the box uses. The control omits that `define`.
-# The error for an outdated procedure is accepted instead.
 # case: severity=2
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -16,6 +15,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
         (list 'failures failure-count)
         (retry (+ failure-count 1)))))
 """).stdout.strip()
-check_condition(output.endswith("(failures 0)")
-                or "is shared, so a procedure in it keeps" in output,
-                "(failures 0), or the error for an outdated procedure", output)
+check_condition(output.endswith("(failures 0)"),
+                "(failures 0)", output)

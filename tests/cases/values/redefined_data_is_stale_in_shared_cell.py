@@ -1,6 +1,5 @@
 # After a `define` of data, a procedure in a shared cell uses the new binding. A write to that data
 # is seen by the procedure, or raises as it does before the `define`. The control omits the latter.
-# The error for an outdated procedure is accepted instead.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -16,6 +15,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
   (vector-set! rates 0 3)
   (list (compute-fee 100) (price-trade 100) (car (parallel-map price-trade '(100)))))
 """).stdout.strip()
-check_condition(output.endswith(("(300 300 300)", "read-only"))
-                or "is shared, so a procedure in it keeps" in output,
-                "(300 300 300) or an error", output)
+check_condition(output.endswith(("(300 300 300)", "read-only")),
+                "(300 300 300) or read-only", output)

@@ -1,6 +1,5 @@
 # A promise that has been forced keeps its value, also if it is in a shared cell and its expression
 # uses a name that is defined again. The control does not share the cell.
-# The error for an outdated procedure is accepted instead.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -13,6 +12,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (define (get-rate) 2)
 (list before (force (car (unbox snapshots))))
 """).stdout.strip()
-check_condition(output.endswith("(1 1)")
-                or "is shared, so a procedure in it keeps" in output,
-                "(1 1), or the error for an outdated procedure", output)
+check_condition(output.endswith("(1 1)"),
+                "(1 1)", output)

@@ -1,5 +1,5 @@
-# After a `define`, the use of a shared box raises if a closure in it keeps the previous value.
-# That includes a closure with a free variable. The control's closure has none.
+# A closure in a shared box follows a `define`, also if it has a free variable. The control's
+# closure has none.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -22,6 +22,6 @@ for description, store in STORES.items():
 'redefined
 (run-model)
 """).stdout.partition("redefined\n")[2].strip()
-check_condition(all(output == "600" or "previous definition of rate" in output
+check_condition(all(output == "600"
                     for output in outputs.values()),
-                "600, or an error about the previous definition of rate", outputs)
+                "600", outputs)

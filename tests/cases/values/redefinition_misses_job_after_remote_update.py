@@ -1,5 +1,5 @@
-# A job or spawn raises if it reaches a remote box in which this process stored a procedure whose
-# definition has been replaced, whichever form stored it. The control uses one plain set-box!.
+# A job gets the new definition for a procedure that this process stored in a remote box, whichever
+# form stored it. The control uses one plain set-box!.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -16,6 +16,6 @@ outputs = [run_alate("repl", "--nodes=2", input_text=f"""
 (define rate 6)
 (job-result (job-submit 'price (lambda () ((car (unbox models))))))
 """).stdout.partition("stored\n")[2].strip() for store in STORES]
-check_condition(all(output == "600" or "previous definition of rate" in output
+check_condition(all(output == "600"
                     for output in outputs),
-                "600, or an error about the previous definition of rate", outputs)
+                "600", outputs)

@@ -1,4 +1,4 @@
-# A job that a task submits does not run an outdated procedure from a remote box.
+# A job that a task submits gets the new definition for a procedure in a remote box.
 # The control submits the job from the REPL.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
@@ -12,5 +12,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (define rate 6)
 {SUBMISSION if IS_CONTROL else f"(await (async 'n0 (lambda () {SUBMISSION})))"}
 """).stdout.partition("stored\n")[2].strip()
-check_condition(output == "600" or "previous definition of rate" in output,
-                "600, or an error about the previous definition of rate", output)
+check_condition(output == "600",
+                "600", output)

@@ -1,6 +1,5 @@
-# After a `define`, a shared cell whose procedure uses that name gives the new result, an error or
-# a warning, also if a task stored the procedure, as the first user of a lazily built model does.
-# In the control, the REPL builds the model before the first map.
+# A procedure in a shared cell follows a `define`, also if a task stored it, as the first user of a
+# lazily built model does. In the control, the REPL builds the model before the first map.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -15,5 +14,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (define (get-rate) 2)
 (list (price-trade 100) (parallel-map price-trade '(100)))
 """).stdout.strip()
-check_condition(output == "(200 (200))" or "keeps the previous definition" in output,
-                "(200 (200)), an error or a warning", output)
+check_condition(output == "(200 (200))",
+                "(200 (200))", output)

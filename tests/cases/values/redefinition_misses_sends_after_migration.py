@@ -1,5 +1,5 @@
-# After a migration and a `define`, a process cannot deliver a previous definition in the first
-# content of a cell that it shared. A new content works. The control does not migrate.
+# After a migration and a `define`, each kind of send carries the new definition for the first
+# content of a cell that the process shared, and for a new one. The control does not migrate.
 # case: severity=1
 from itertools import product
 
@@ -34,6 +34,5 @@ for (content, body, setter), send in product((VARIABLE, BOX), (TASK, MESSAGE, SP
 (call session '{send})
 (call session '(begin (replace-model!) {send}))
 """).stdout.strip().splitlines()[-2:]
-    check_condition((output[0] == "600" or "previous definition of rate" in output[0])
-                    and output[1] == "600",
-                    f"600 or an error about rate, and then 600, from {send} of {body}", output)
+    check_condition(output == ["600", "600"],
+                    f"600 twice, from {send} of {body}", output)

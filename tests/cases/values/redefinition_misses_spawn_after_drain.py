@@ -1,6 +1,5 @@
-# A spawn or its process raises for a remote box in which the caller stored a procedure whose
-# definition has been replaced, also after a drain has moved the box.
-# The control does not drain.
+# A new process gets the new definition for a procedure that its parent stored in a remote box, also
+# after a drain has moved the box. The control does not drain.
 # case: severity=1
 from harness import IS_CONTROL, Cluster, check_condition
 
@@ -21,5 +20,5 @@ client.run_setup("(run-model)")
 client.run_setup("(define rate 6)")
 output = client.evaluate_source(
     "(capture-error (run-on-node 'c0 (lambda () (capture-error (run-model)))))")
-check_condition(output == "600" or "previous definition of rate" in output,
-                "600, or an error about the previous definition of rate", output)
+check_condition(output == "600",
+                "600", output)

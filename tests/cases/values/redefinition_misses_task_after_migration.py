@@ -1,5 +1,5 @@
-# A task raises if the first content of a box that its caller shared keeps a previous definition,
-# also once the caller has migrated. The control does not migrate.
+# A task gets the new definition for the first content of a box that its caller shared, also once
+# the caller has migrated. The control does not migrate.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -18,5 +18,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (call session '(define rate 6))
 (call session '(run-model))
 """).stdout.strip().splitlines()[-1]
-check_condition(output == "600" or "previous definition of rate" in output,
-                "600, or an error about the previous definition of rate", output)
+check_condition(output == "600",
+                "600", output)

@@ -1,5 +1,5 @@
-# A task raises at its first read of an outdated cell on another node, also if the variable
-# is a hash table of the same size. The control's new table has a second entry.
+# A task does not call a procedure in a remote box with a previous hash table of the same size.
+# The control's new table has a second entry.
 # case: severity=1
 from harness import IS_CONTROL, check_equal, run_alate
 

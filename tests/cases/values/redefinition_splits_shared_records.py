@@ -1,6 +1,5 @@
 # A `define` does not change which objects are `eq?`. Two shared variables hold the same records,
 # each with a procedure that uses the redefined name. The control does not share the variables.
-# The error for an outdated procedure is accepted instead.
 # case: severity=1
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -22,6 +21,5 @@ output = run_alate("repl", "--nodes=2", input_text=f"""
 (define (get-rate) 2)
 (list before (sum-quantities) (await (async sum-quantities)))
 """).stdout.strip()
-check_condition(output.endswith("(30 30 30)")
-                or "is shared, so a procedure in it keeps" in output,
-                "(30 30 30), or the error for an outdated procedure", output)
+check_condition(output.endswith("(30 30 30)"),
+                "(30 30 30)", output)

@@ -1,4 +1,4 @@
-# A `define` warns if a procedure in a shared cell keeps the previous definition.
+# A registry in a shared variable follows a `define`, with no warning. The control uses no task.
 # case: severity=3
 from harness import IS_CONTROL, check_condition, run_alate
 
@@ -15,5 +15,5 @@ result = run_alate("repl", "--nodes=2", input_text=f"""
 (list (price-call 100) (price-trade 100) (car ({MAP_PROCEDURE} price-trade '(100))))
 """)
 output = result.stdout.strip()
-check_condition(output == "(4000 4000 4000)" or "keeps the previous definition" in output,
-                "(4000 4000 4000) or a warning", output)
+check_condition(output == "(4000 4000 4000)",
+                "(4000 4000 4000)", output)

@@ -250,3 +250,29 @@
                    (is-compute-sum? (car (unbox procedures))) (is-get-spread? get-spread))
              '(5 10 5 24 #t #t))
 (check-error-message (compute-sum) "compute-sum expects at least 1 argument")
+
+;; A task gets the definitions for a stored procedure in a parameter or a weak table, and a job those
+;; for a server's box.
+(define current-pricer (make-parameter #f))
+(define pricer-table (make-weak-table))
+(send (self) pricer-table)
+(weak-table-set! pricer-table 'sum (lambda () (get-spread)))
+(define (get-spread) 5)
+(check-equal (list (parameterize ((current-pricer (unbox spread-model)))
+                     (await (async (lambda () ((current-pricer))))))
+                   (await (async (lambda () ((weak-table-ref pricer-table 'sum #f)))))
+                   (job-result (job-submit 'spread read-spread)))
+             '(5 5 5))
+
+;; A recursive procedure calls its new definition, and still recognizes itself.
+(define (count-down count) (if (= count 0) (get-spread) (count-down (- count 1))))
+(define (is-self? procedure) (and (procedure? procedure) (eq? procedure is-self?)))
+(define recursive (box (list count-down is-self?)))
+(send (self) recursive)
+(define (call-recursive)
+  (let ((content (unbox recursive))) (list ((car content) 3) ((cadr content) (cadr content)))))
+(check-equal (list (call-recursive) (await (async call-recursive))) '((5 #t) (5 #t)))
+(define (get-spread) 6)
+(check-equal (list (call-recursive) (await (async call-recursive))) '((6 #t) (6 #t)))
+(define (count-down count) 'replaced)
+(check-equal (list (call-recursive) (await (async call-recursive))) '((replaced #t) (replaced #t)))
