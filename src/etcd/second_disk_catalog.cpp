@@ -1,7 +1,5 @@
 #include "etcd/second_disk_catalog.h"
 
-#include <fmt/format.h>
-
 #include "etcd/etcd_encoding.h"
 
 namespace alate {
@@ -54,13 +52,9 @@ void SecondDiskCatalog::complete_request(Request& request, const CatalogResult& 
 void SecondDiskCatalog::fail_request(Request& request, const std::string& reason) {
   const bool may_have_applied =
       request.has_writes && (request.step == Step::kCommit || request.result.is_committed);
-  const std::string message =
-      request.step == Step::kCommit
-          ? "the catalog has no quorum or is overloaded"
-          : fmt::format(
-                "machine {0}, which keeps the second copy, {1}; if it is lost, run `alate "
-                "decommission {0}`",
-                second_member_.value().machine, reason);
+  const std::string message = request.step == Step::kCommit
+                                  ? "the catalog has no quorum or is overloaded"
+                                  : describe_second_member(second_member_.value(), reason);
   complete_request(
       request, {CatalogFailure{may_have_applied ? Kind::kUnknown : Kind::kNotApplied, message}});
 }

@@ -30,6 +30,12 @@ const CatalogStatus::Member* find_second_member(std::span<const CatalogStatus::M
   return second;
 }
 
+std::string describe_second_member(const CatalogStatus::Member& member, std::string_view problem) {
+  return fmt::format(
+      "machine {0}, which keeps the second copy, {1}; if it is lost, run `alate decommission {0}`",
+      member.machine, problem);
+}
+
 std::string describe_awaited_members(const CatalogStatus& status) {
   std::set<std::string_view> machines;
   for (const CatalogStatus::Member& member : status.members) {

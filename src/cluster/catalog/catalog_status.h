@@ -87,6 +87,8 @@ const std::string* find_majority_machine(std::span<const CatalogStatus::Member> 
 /// The member on another machine whose disk must also have each put, drop and job record. Null if
 /// no machine commits alone, or if the other's drain, stop or decommissioning is recorded.
 const CatalogStatus::Member* find_second_member(std::span<const CatalogStatus::Member> members);
+/// For the error of a write that waits for that member. `problem` follows the machine's label.
+std::string describe_second_member(const CatalogStatus::Member& member, std::string_view problem);
 
 /// Tells the user what the restarted members of `status` wait for. Empty if they do not wait.
 std::string describe_awaited_members(const CatalogStatus& status);

@@ -158,6 +158,10 @@ void JobClient::wait_for_result(const std::string& name, Duration max_wait,
                                 const QueryCallback& on_done) {
   wait_for_end(name, max_wait, [=, this](const QueryResult& result) {
     const auto* job = std::get_if<JobReport>(&result);
+    if (job != nullptr && job->record.state == JobState::kRunning) {
+      if (const auto failure = services_.files.check_second_disk())
+        return on_done(describe_failure(*failure, "wait for", name));
+    }
     const bool has_result = job != nullptr && (job->record.state == JobState::kReturned ||
                                                job->record.state == JobState::kRaised);
     has_result ? read_content(job->record, JobFile::kResult, on_done) : on_done(result);
@@ -237,6 +241,8 @@ void JobClient::find_and_cancel_job(const std::string& name, Instant deadline,
   };
   find_job(name, report_failure, [=, this](const JobEntry& job) {
     if (job.record->state != JobState::kRunning) return report_end(*job.record);
+    if (const auto failure = services_.files.check_second_disk())
+      return report_failure(describe_failure(*failure, "cancel", name));
     const auto handle_record = [=, this](const std::optional<JobRecord>& record) {
       if (record && record->state != JobState::kRunning) return report_end(*record);
       if (!record || services_.endpoint.get_now() >= deadline)

@@ -1,11 +1,11 @@
 # With two machines, every put, drop, submission and job result that returns survives the loss of
 # the voter's disk, also if the learner has crashed or a firewall rejects its connections. The
-# operations may raise instead. The control has no fault, so they all return.
+# operations may raise node-down instead. The control has no fault.
 # case: timeout=150 severity=1
 import contextlib
 import time
 
-from harness import IS_CONTROL, Cluster, check_equal, run_alate, wait_until
+from harness import IS_CONTROL, Cluster, check_condition, check_equal, run_alate, wait_until
 
 # Each operation, and what holds once it has returned.
 OPERATIONS = {
@@ -15,7 +15,7 @@ OPERATIONS = {
     "(job-submit 'submitted (lambda () (sleep 1000)))": "(pair? (memq 'submitted (jobs)))",
     "(job-cancel! 'cancelled)": "(eq? (cdr (assq 'state (job-status 'cancelled))) 'cancelled)",
     "(job-drop! 'ended)": "(not (memq 'ended (jobs)))",
-    "(begin (send (whereis 'gate 'a0) 'open) (job-result 'gated 5))":
+    "(begin (send (whereis 'gate 'a0) 'open) (job-result 'gated))":
         "(eq? (cdr (assq 'state (job-status 'gated))) 'done)",
 }
 
@@ -35,8 +35,12 @@ def check_fault(is_firewall: bool) -> None:
         elif not IS_CONTROL:
             cluster.kill_machines("b")
         time.sleep(5)
-        conditions = [condition for source, condition in OPERATIONS.items()
-                      if client.evaluate_source(f"(capture-error {source} 'ok)") == "ok"]
+        conditions = []
+        for source, condition in OPERATIONS.items():
+            output = client.evaluate_source(
+                f"(guard (raised ((node-down-error? raised) 'node-down)) {source} 'ok)", 15)
+            check_condition(output in ("ok", "node-down"), f"{source} returns or raises", output)
+            conditions += [condition] if output == "ok" else []
         cluster.kill_machines("".join(cluster._groups))
     if IS_CONTROL:
         check_equal("the number of operations that returned", len(OPERATIONS), len(conditions))

@@ -21,6 +21,7 @@ subscriber.process.kill()
 for machine in "" if IS_CONTROL else "ab":
     cluster.stop_machines(machine)
     cluster.start_machines(machine)
+    cluster.resume_catalog("c")
 observer = cluster.connect_client(user="bob")
 check_equal("the failed lookups before c starts", "0", observer.evaluate_source(COUNT_FAILURES))
 cluster.start_machines("c")

@@ -92,6 +92,8 @@ class FileStore {
   /// `callback` runs, so that they are found even if the quorum is lost before any watch reports
   /// them.
   void commit_transaction(CatalogTransaction transaction, Catalog::Callback callback);
+  /// Returns a failure if a transaction with `needs_second_disk` would fail at once.
+  std::optional<Failure> check_second_disk() const;
   /// Sends those announcements: frames of any number of keys, each with a FileRecord::write().
   void flush_announcements();
 

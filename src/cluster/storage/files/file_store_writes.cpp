@@ -295,6 +295,13 @@ void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Call
   context_.catalog.commit_transaction(std::move(transaction), std::move(announce_files));
 }
 
+std::optional<Failure> FileStore::check_second_disk() const {
+  const auto* const second = find_second_member(context_.host.get_catalog_members());
+  if (second == nullptr || second->contact == CatalogStatus::Contact::kLive) return std::nullopt;
+  return Failure{FailureKind::kNodeDownNotApplied,
+                 describe_second_member(*second, "is unreachable")};
+}
+
 void FileStore::flush_announcements() {
   constexpr size_t kMaxLeaderCount = 8;
   const Bytes frame = std::exchange(announcements_, {});
