@@ -15,6 +15,8 @@ from history import FAULT_FILE_NAME, Fault
 OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
 SHORT_DURATION_RANGE = (0.1, 1)
 DRAIN_TIMEOUT = 3
+# After a disk fault, a supervisor retries the start of its etcd once a second.
+ETCD_START_TIMEOUT = 5
 
 
 def list_node_names(machines):
@@ -42,8 +44,10 @@ def pause_processes(pids, node_names):
 
 
 def pause_etcd_members(machines):
-    pids = [pid for machine in machines for pid in machine.list_etcd_pids()]
-    assert pids, f"no etcd runs on {[machine.name for machine in machines]}"
+    deadline = time.monotonic() + ETCD_START_TIMEOUT
+    while not (pids := [pid for machine in machines for pid in machine.list_etcd_pids()]):
+        assert time.monotonic() < deadline, f"no etcd runs on {list_node_names(machines)}"
+        time.sleep(0.05)
     return pause_processes(pids, list_node_names(machines))
 
 

@@ -349,6 +349,13 @@ def build_failure_in_fault(arguments):
     return History(make_actor("", make_operation(arguments[0], 2, 3, UNKNOWN)), [arguments[1]])
 
 
+@add_cases(failures.check_false_failures, ("disk", 1, 9), ("disk", 1, 4), ("pause", 12, 14))
+@add_cases(failures.check_false_failures, ("kill", 12, 14), ("kill", 1, 4), ("kill", 31, 32))
+def build_failure_long_after_second_fault(fault):
+    return History(make_actor("", make_operation("stored-put", 25, 26, UNKNOWN)),
+                   [make_fault("kill", 10, 30, ["b"]), make_fault(*fault, ["c"])])
+
+
 @add_cases(deadlines.check_catalog_delays, (6.9, CATALOG_OUTAGE), (31, CATALOG_OUTAGE),
            (7.1, CLIENT_IN_MINORITY))
 @add_cases(deadlines.check_durations, (44, CATALOG_OUTAGE), (46, CATALOG_OUTAGE), (22, SPLIT))

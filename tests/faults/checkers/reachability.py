@@ -63,10 +63,24 @@ def denies_quorum(history, faults, node, combine_nodes=any):
 
 
 def find_quorum_faults(history, faults, node):
-    """Returns those of `faults` at whose start `node` may have lost the quorum."""
-    return [fault for fault in faults if denies_quorum(
-        history, [other for other in faults
-                  if other.overlaps_interval(fault.start - RECOVERY_TIMEOUT, fault.start)], node)]
+    """Returns those of `faults` during which `node` may have lacked the quorum.
+
+    A voter that is being replaced or has restarted votes again only with a quorum of the others, or
+    with all of them. So an outage lasts until the end of a fault that began during the recovery
+    from another, or during which a killed machine has restarted.
+    """
+    server_faults = [fault for fault in history.faults
+                     if fault.kind in OUTAGE_KINDS and history.servers.issuperset(fault.nodes)]
+
+    def lacks_quorum_at(time, candidates):
+        return denies_quorum(history, [fault for fault in candidates
+                                       if fault.overlaps_interval(time - RECOVERY_TIMEOUT, time)],
+                             node)
+
+    return [fault for fault in faults
+            if lacks_quorum_at(fault.start, faults + server_faults)
+            or any(lacks_quorum_at(other.end, server_faults) for other in server_faults
+                   if other.kind == "kill" and fault.start < other.end < fault.end)]
 
 
 def find_member_nodes(history, lookup):
