@@ -326,7 +326,10 @@ class ModelCluster {
     const ModelLog& log = etcd.get_log();
     if (draw_below(4) == 0 && etcd.count_votes()) {
       const MemberKey key = get_key(stores_[index]);
-      ASSERT_EQ(leaders_.try_emplace(log.term, key).first->second, key) << "in term " << log.term;
+      // The term of an only voter has no witness, so a rollback erases it along with its entries.
+      if (!etcd.is_majority({key})) {
+        ASSERT_EQ(leaders_.try_emplace(log.term, key).first->second, key) << "in term " << log.term;
+      }
       etcd.propose_entry(++value_count_, log.entries.back().members);
       return;
     }
