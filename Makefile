@@ -37,8 +37,10 @@ check:
 
 test: test-unit test-integration
 
-test-unit: build-tests
+# In CI, an earlier stage has reported any compile error, and the tests that did compile still run.
+test-unit:
 	@scripts/install_packages.sh test
+	$(if $(CI),-)$(MAKE) build-tests
 	@mkdir -p $(REPORT_DIRECTORY)
 	ctest --test-dir $(BUILD) -j $(UNIT_JOBS) --output-on-failure --timeout 1200 \
 	  --output-junit $(abspath $(REPORT_DIRECTORY))/unit.xml $(CTEST_FLAGS)
