@@ -10,7 +10,7 @@ namespace alate {
 template <typename Argument>
 std::function<void(Argument)> accept_first_call(std::function<void(Argument)> callback) {
   return [pending = std::make_shared<decltype(callback)>(std::move(callback))](Argument argument) {
-    if (*pending) std::exchange(*pending, nullptr)(argument);
+    if (*pending) std::exchange(*pending, nullptr)(std::move(argument));
   };
 }
 

@@ -31,7 +31,7 @@ class QuorumMonitor {
     auto finish =
         accept_first_call<Result>([this, timer, on_done = std::move(on_done)](Result result) {
           endpoint_.cancel_timer(*timer);
-          on_done(result);
+          on_done(std::move(result));
         });
     schedule_check(timer, endpoint_.get_now(), [kind, action = std::move(action), finish] {
       finish(Failure{kind, "cannot " + action + ": the catalog has no quorum or is unreachable"});

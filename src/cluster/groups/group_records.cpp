@@ -19,7 +19,7 @@ GroupId compute_group_id(std::string_view name) {
 }
 
 Bytes HostRecord::encode() const {
-  Bytes bytes = encode_fields(transaction_number, run_id, is_client);
+  Bytes bytes = encode_fields(transaction_number, run_id, cluster_id, is_client);
   ByteWriter writer(bytes);
   writer.write_bytes(name);
   writer.write_bytes(machine);
@@ -28,9 +28,9 @@ Bytes HostRecord::encode() const {
 
 std::optional<HostRecord> HostRecord::decode(ByteView bytes) try {
   ByteReader reader(bytes);
-  return HostRecord{reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>(),
-                    reader.read_byte() != 0, std::string(reader.read_bytes()),
-                    std::string(reader.read_bytes())};
+  return HostRecord{reader.read_fixed<uint64_t>(),    reader.read_fixed<uint64_t>(),
+                    reader.read_fixed<ClusterId>(),   reader.read_byte() != 0,
+                    std::string(reader.read_bytes()), std::string(reader.read_bytes())};
 } catch (const DecodeError&) {
   return std::nullopt;
 }

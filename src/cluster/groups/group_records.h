@@ -35,6 +35,7 @@ struct HostRecord {
   uint64_t transaction_number = 0;
   /// Equal for the nodes of a store that were started together.
   uint64_t run_id = 0;
+  ClusterId cluster_id = 0;  ///< Zero if the node did not know it yet.
   bool is_client = false;
   std::string name;
   std::string machine;

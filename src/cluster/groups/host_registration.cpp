@@ -110,8 +110,8 @@ void HostRegistration::send_transaction() {
   if (!has_changes && (is_closed_ || (!is_renewal_due_ && waiters_.empty()))) return;
 
   const Member& self = context_.membership.get_self();
-  const HostRecord record{++transaction_count_, context_.run_id, self.is_client, self.name,
-                          self.machine};
+  const HostRecord record{++transaction_count_, context_.run_id, context_.get_cluster_id(),
+                          self.is_client,       self.name,       self.machine};
   const std::string host_key = make_host_key(self.store_id, self.id);
   CatalogTransaction transaction{{{host_key, revision_}}, {{host_key, record.encode()}}};
   for (const GroupId group : batch.added_groups)

@@ -26,7 +26,7 @@ void HostSweeper::start_sweeps() {
   const Member& self = context_.membership.get_self();
   if (self.is_client || std::exchange(has_started_, true)) return;
   if (self.store_id != 0) sweep_own_store();
-  schedule_sweep(kSweepInterval);
+  schedule_sweep(kShortSweepInterval);
 }
 
 void HostSweeper::handle_peer_exit() {
@@ -79,6 +79,12 @@ bool HostSweeper::is_predecessor(const Host& host) const {
          (host.record.name == self.name || host.record.run_id != context_.run_id);
 }
 
+bool HostSweeper::is_server_of_former_cluster(const HostRecord& record) const {
+  const ClusterId cluster_id = context_.get_cluster_id();
+  return !record.is_client && cluster_id != 0 && record.cluster_id != 0 &&
+         record.cluster_id != cluster_id;
+}
+
 void HostSweeper::sweep_own_store() {
   const auto retry = [this] {
     context_.endpoint.start_timer(kMinSweepInterval, [this] { sweep_own_store(); });
@@ -108,7 +114,7 @@ void HostSweeper::sweep_all_hosts() {
     const Membership& membership = context_.membership;
     std::vector<Host> down_servers;
     for (const Host& host : *hosts) {
-      if (context_.endpoint.has_exited(host.node)) {
+      if (context_.endpoint.has_exited(host.node) || is_server_of_former_cluster(host.record)) {
         delete_host(host);
       } else if (!host.record.is_client &&
                  (membership.find_member(host.node) == nullptr || membership.is_down(host.node))) {

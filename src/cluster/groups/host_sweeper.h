@@ -17,7 +17,7 @@ namespace alate {
 /// 1. a node that is known to have exited;
 /// 2. a server of an earlier run of a store, or whose name a later node of its store or machine
 ///    has;
-/// 3. a decommissioned server that is down;
+/// 3. a decommissioned server that is down, or a server from before a recovery of the catalog;
 /// 4. a client whose HostRecord has not changed for kAbandonmentTimeout beyond its next renewal.
 ///    Only time in which the catalog answers this node counts.
 ///
@@ -53,6 +53,7 @@ class HostSweeper {
   void sweep_all_hosts();
   void expire_clients(const std::vector<Host>& hosts);
   bool is_predecessor(const Host& host) const;
+  bool is_server_of_former_cluster(const HostRecord& record) const;
   void check_down_servers(const std::vector<Host>& hosts);
   void check_successor(const Host& host);
   /// Stops if another node changes the record. `on_done` gets whether the record is gone.

@@ -26,8 +26,13 @@ GroupContext make_group_context(Node& node) {
   const auto is_quorum_lost = [&catalog] {
     return catalog.get_cluster_id() != 0 && !catalog.get_status().has_quorum;
   };
-  return {node.get_endpoint(),   node.get_membership(),        node.get_requests(),
-          catalog.get_catalog(), get_router_id(node.get_id()), is_quorum_lost};
+  return {node.get_endpoint(),
+          node.get_membership(),
+          node.get_requests(),
+          catalog.get_catalog(),
+          get_router_id(node.get_id()),
+          is_quorum_lost,
+          [&catalog] { return catalog.get_cluster_id(); }};
 }
 
 }  // namespace

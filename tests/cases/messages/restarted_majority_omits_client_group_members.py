@@ -11,6 +11,7 @@ check_equal("the join", "joined" if IS_CONTROL else "node-down", subscriber.eval
 with pause_processes([subscriber.process.pid]):
     cluster.stop_machines("bc" if IS_CONTROL else "c")
     cluster.start_machines("ab")
+    cluster.resume_catalog("c")
     output = cluster.connect_client(user="bob").evaluate_source(
         "(guard (error ((node-down-error? error) 'node-down)) (group-members 'subscribers))")
 expected_outputs = ["node-down"] if IS_CONTROL else ["node-down", "()"]

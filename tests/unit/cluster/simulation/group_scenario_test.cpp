@@ -536,6 +536,7 @@ TEST_F(GroupScenario, ConnectedClientNeverExpires) {
 
 TEST_F(GroupScenario, RecordsOfManyGroupsAreAddedAndDeletedDespiteLostRequests) {
   std::vector<GroupId> groups;
+  groups.reserve(5 * kMaxGroupsPerTransaction);
   for (uint64_t index = 0; index < 5 * kMaxGroupsPerTransaction; ++index)
     groups.push_back({index, index});
   std::vector<GroupReservation> reservations;
