@@ -16,3 +16,5 @@
     [readers and drained daemons ran out of memory](bug-larger-bundles-exceed-memory-of-receiver.md). It was undone.
 - **Test:** The case `drain_breaks_identity_in_long_cell_list`, and `tests/scheme/cluster/cell_identity_test.scm`.
   `remote_reads_break_identity_in_very_long_list` is an expected failure.
+
+What is open above has since been closed: see [identity](identity.md).

@@ -14,3 +14,5 @@
   raised a storage error, while all 15 work with the limit. It was undone. A fix needs a thunk that refers to the dataset's file and keeps it.
 - **Tests:** `job_rerun_breaks_identity_with_dataset` and `job_rerun_keeps_identity_of_dataset_parts` in `tests/cases/datasets`;
   `job_rerun_copies_part_of_large_dataset` is an expected failure.
+
+What is open above has since been closed: see [identity](identity.md).

@@ -15,3 +15,5 @@
   - Copies of up to 64 MB, with a total that grows with the sender's share (83103e0b): [a smaller server ran out of memory](bug-receipt-copies-exceed-share-of-smaller-server.md).
 - **Test:** The case `large_private_copies_are_aliased_in_cell`, and `tests/scheme/cluster/cell_identity_test.scm`.
   `huge_private_copies_are_aliased_in_cell` is an expected failure.
+
+What is open above has since been closed: see [identity](identity.md).

@@ -1,4 +1,4 @@
-# The receipts that tasks store in a cell become one object (open)
+# The receipts that tasks store in a cell become one object
 
 - **Found by:** The model developer of [a memory fix](bug-progress-counter-copies-receipt-per-worker.md), as its cost.
 - **Symptom:** The tasks of two processes each store their copy of a vector of 4 MB. The cell has one object twice.
@@ -9,3 +9,5 @@
   `progress_counter_copies_receipt_per_worker` took 220 MB per node. Counting one only if the code names `unbox` passed both, but the same 24 workers took 219 MB
   per node, instead of under 100 MB, if their tasks read the counter.
 - **Test:** `tasks_alias_large_receipts_in_cell` is an expected failure.
+
+What is open above has since been closed: see [identity](identity.md).

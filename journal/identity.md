@@ -1,0 +1,130 @@
+# Identity in shared cells
+
+## The problem
+
+`eq?` compares addresses, and a node knew an object of another node only through the hash of its whole segment. Every mechanism that sent or kept
+whole segments needed a cap, and each cap fell back to another answer:
+
+| Cap | Fallback | Case |
+| --- | --- | --- |
+| 4,096 segments, 16,384 references, 8 MB, a quarter reachable, 32,768 entries per node | The chain was merged into a new segment, so each read gave new objects | `remote_reads_break_identity_in_very_long_list` |
+| Segments in replies for the updated cell, or of 1 KB | A remote update got a copy | `remote_update_copies_part_of_other_cell` |
+| 16 MB per receipt, 64 MB per node | Distinct receipts became one object | `huge_private_copies_are_aliased_in_cell`, `dead_receipt_copies_break_identity_after_migration` |
+| 2 MB and 8 MB for tasks | Likewise | `tasks_alias_large_receipts_in_cell` |
+| 16 MB of a dataset that a thunk does not reach | A rerun got a copy | `job_rerun_copies_part_of_large_dataset` |
+| 256 stored continuations | The copy was resumed, with read-only data | none |
+
+Raising the caps had been tried twice, and undone: see [larger bundles](bug-larger-bundles-exceed-memory-of-receiver.md) and
+[receipt copies](bug-receipt-copies-exceed-share-of-smaller-server.md). The cases of those regressions constrain every design below.
+
+The rule now: a part of a cell's content is one object on every node, distinct objects stay distinct, and a cap selects only a slower path or a limit error.
+
+## Objects travel with names
+
+An object's name is (segment id, offset). Options for a content beyond the bundle limits:
+
+| Option | Result |
+| --- | --- |
+| Send whole segments, as a model reviewer had proposed | Not coded. A store costs its receiver 0.9 KB, so 8 lists of 25,000 take 180 MB at a reader whose share is 64 MB (`cell_reads_exceed_share_of_smaller_reader`). A list cut to 1.6 MB would bring 160 MB. |
+| Partly filled segments at their final addresses | Not coded. The collector, `get_reach` and every other scan would race with the filling, and a partial segment has no hash. |
+| An *excerpt*: the merged segment, plus a table of names, and a weak directory per node from names to addresses | Chosen. An excerpt is an ordinary immutable segment, so chunking, admission, accounting and the collector are unchanged. It costs 16 bytes per run of objects, and 80 in the directory. |
+
+The hard case is a whole segment that arrives after an excerpt of it. It then stays unregistered, and a payload that refers to it is resolved by copying
+what is not yet known into a further excerpt. That is the same code that imports an excerpt. Bundles stay, as the path that transfers only new stores.
+
+- A content that points to an unregistered segment stays unregistered too. Resolving it in place would make the sender's pin keep the receiver's
+  large segment alive, and its blob would keep each reader's excerpt alive at the home. Other segments, such as captures, are resolved in place.
+- A dataset is named by its hash, not its id. The id covers only the name, which a refused put of another value has too, and the put compares the two.
+  The cost: after an upgrade that changes the wire encoding of segments, a stored thunk's part of a large dataset is a copy again. Thunks whose
+  dataset has at most 16 MB more are still stored whole, which does not depend on that hash.
+- **Wrong guess:** only segments that a store has made need names. A store that has the size of an earlier one is moved first, so 7 of 60 updates in
+  `remote_update_retains_whole_source_content` still brought whole segments (8 MB instead of under 2). Any content with a blob now has names.
+- The proposal for jobs was to fetch the dataset at a rerun. An annotation with the names needs no protocol and works after a drop.
+
+### Identity retains memory
+
+`remote_update_retains_replaced_stored_batch` passed only because the row was a copy. With identity, the row is the batch's object on both nodes, and keeps
+2.4 MB alive per step, as it always has in a local update. The proposal had missed that.
+
+| Option | Result |
+| --- | --- |
+| Move the row, or free the pages around it, in the node collector | Not coded. Readers have no barrier, and blobs depend on whole segments. |
+| Spread the elements of a large content over up to 16 segments | The case passed once and then failed, at 100 MB. Storing 100,000 lists took 100 ms instead of 65, and sending that content 69 ms instead of 25, because its closed form copies each object through a hash table. |
+| The same, only if the mean object has 128 bytes | Chosen. That store is no slower than before. A row of a content of small objects still keeps all of it alive. |
+| Also move a stored value only if its middle or last object has been stored before, not if it merely has a similar size | Chosen. Moved contents are not split, and each was held twice. The case then passed in every run. |
+
+## Receipts
+
+A store always copies. The copy's blob has the id and depends on the original, and the blob table replaces the table of copies.
+
+- The earlier attempt at a stepwise copy hung, because only a blob with a body is resumed and awaited. A large copy now has a body of one byte, so the
+  transfer protocol is unchanged, and the copy passes admission with its real size.
+- The creator's original was recognized by an id on the segment, so a receipt that came back after the original had been dropped was taken for it. It is now an
+  entry among the receipt ids, which a receipt erases.
+
+### The home's memory
+
+`stored_receipts_inflate_home_memory` stores 400 receipts of 12 MB. The home's peak, in five alternating runs on a loaded machine:
+
+| Version | Peak in MB | Time |
+| --- | --- | --- |
+| 0.3.0, which aliases most of the 400 | 100 to 246 (up to 825 in earlier runs) | 1.0 to 1.8 s |
+| Every store copies | 1,006 to 1,235 | 6.4 to 8.2 s |
+| And the home waits after each 64 MB | 172 to 174 | 6.8 to 10.1 s |
+
+The cause is the sender's pins, not the home's collector. A copy costs no transfer, so it arrives at the speed of `memcpy`, and stays pinned until a sweep of the
+sender, once a second, finds its own copy freed, or until the pins reach a quarter of `--max-memory`: 1 GB, the second row. In 0.3.0 the peak depended on how often the sender's
+collector freed room under its cap between two sweeps. Waiting makes the home ask for the release of its pins. The proposal to wait at the sender would not have released any.
+
+### Tasks
+
+| Option | Result |
+| --- | --- |
+| Copy at the capture | 24 workers that only count progress take 200 MB per node ([measured earlier](bug-progress-counter-copies-receipt-per-worker.md)). |
+| Map the same pages at several addresses | Not coded. It helps only data without pointers. |
+| Switch at the first store, as proposed | Incomplete: a task that has not stored must find the object that another task of its map has stored. |
+| Switch at the first such store, or at a read while the node has the copy | Chosen. A read costs one comparison of counters. |
+
+- Captured receipts have a segment kind of their own. Otherwise the creator's tasks would store the address that stands for every other receipt.
+- The ids are the last object of the capture, so tasks, jobs and updates carry them with no change of protocol.
+- Only the captured objects that reach a receipt move to the switched capture. A cell may already hold the others.
+- Parameter bindings and the raised value of an update leave the process read-only without the ids, so they switch first.
+
+## Found on the way
+
+- Equal requests of remote updates had one hash, so equal vectors that they stored in another cell became one. Giving every request an identity made an update take
+  31 to 51 µs instead of 19 to 49, so only a request that captures data has one.
+- A stored continuation cannot be remembered without a bound, because its copy may live on any node. Its segments now have consecutive ids, so the process
+  recognizes a forgotten copy in constant space, and raises.
+- `refused_stores_delay_small_store`: a deadline that starts when a store is queued would refuse stores that fit alone. Small operations now get the request after each refusal:
+  the case takes 5 s instead of 20 s or more.
+
+## The test
+
+`tests/integration/test_identity.py` compares `eq?` with labels after random stores, updates, tasks, migrations and drains, with random path limits.
+0.3.0 failed all four seeds within the first round. The new code passed each of 32 seeds at the first attempt.
+
+## Costs
+
+Time per operation with one server, in three alternating runs at a load average of 39 on 32 cores, so only large differences count:
+
+| Operation | 0.3.0 | Now |
+| --- | --- | --- |
+| Remote update of a counter | 32 to 76 µs | 29 to 57 µs |
+| Remote store and read of a small list | 87 to 177 µs | 97 to 116 µs |
+| Remote update that conses, 3,500 times | 226 to 282 µs | 279 to 300 µs |
+| Task that captures a receipt | 41 to 51 µs | 41 to 55 µs |
+| Remote read of 20,000 stores after one more | 9.3 to 10.3 ms | 14.2 to 15.3 ms |
+| Remote store of 100,000 new lists | 70 to 84 ms | 44 to 51 ms |
+| Local store of those, then a send of the content | 23 to 25 ms | 34 to 37 ms |
+
+The last two rows presumably differ because such a value is no longer moved. Storing 400 distinct receipts of 12 MB takes about five times as long as aliasing them did.
+
+## Not done
+
+- A task's capture of a small part of a content or dataset is a copy, and that of a large part is the object. The manual leaves this unspecified. Referring to the parts needs an exception for
+  stubs and forced promises, and another for moved structures that hold a part. It would also make an executor copy a dataset that it loads after it has received a row.
+  Registering the objects that reach no known one in place would remove that copy.
+- Reading a list of over 2,000 stores after each `cons` is still quadratic. An excerpt could refer to earlier ones.
+- Resolving an excerpt holds the directory's lock, and for a segment that arrives, the node's lock, for time linear in its size.
+- `large_capture_exceeds_client_share`: the second 300 MB is the read-only instance that the capture points to, beside the sender's copy-on-write one. It is not an encoding.
