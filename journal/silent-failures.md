@@ -13,7 +13,7 @@ the node-down error. Its claimed and pinned tasks failed as `unknown`, although 
 | Make the receiver's `recv` raise | Rejected. Any client's short-lived sender could then end a daemon's receive loop, and the work is still lost. |
 | Do not end the epoch with a silent client; only fire its watches | Rejected on paper. It covers messages, tasks and cells at once, but every other service relies on "applied, or the epoch ends within 3.5 s" at both ends, and a daemon would block on a sleeping client's full channel. |
 | Block `send` until the client returns | Misses the messages that were in flight in the first 3.5 s. |
-| Resume in each of the three protocols | Chosen; see docs/protocols.md. |
+| Resume in each of the three protocols | Chosen; see docs/internals/protocols.md. |
 
 - **Messages.** Tagging a resent frame with its old position fails when the resend is lost too: it then needs a list of tags. Asking for
   receipts first costs one round trip, and a resent message is an ordinary one. The fast path gains one store per frame.

@@ -20,7 +20,7 @@ INTRODUCTION = """# Known issues
 <!-- `make known-issues` generates this page. Edit the header comments of the tests. -->
 
 Each entry is a test that fails today. Its name states the bug, and its text the scenario, usually
-with the correct behaviour. [Testing](testing.md#cases) explains how to run one.
+with the correct behaviour. [Testing](internals/testing.md#cases) explains how to run one.
 """
 UNIT_TEST_PATTERN = re.compile(
     r"^// An expected failure[:.] ?(.*\n(?://.*\n)*)TEST(?:_[FP])?\((\w+),\s+(\w+)\)", re.MULTILINE)

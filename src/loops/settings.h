@@ -15,7 +15,7 @@ struct Settings {
   math::InstructionSet instruction_set = math::InstructionSet::kBaseline;
 };
 
-/// From the environment variables in docs/vectorizer.md. Throws std::invalid_argument.
+/// From the environment variables in docs/internals/vectorizer.md. Throws std::invalid_argument.
 const Settings& get_settings();
 
 }  // namespace alate::loops

@@ -47,7 +47,7 @@ class MigrationHost {
   virtual void handle_departed_exit(GlobalId pid) = 0;
 };
 
-/// Moves processes between nodes so that each runs on one node. docs/protocols.md has the steps.
+/// Moves processes between nodes so that each runs on one node; see docs/internals/protocols.md.
 ///
 /// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
 /// is. That differs from the requested one if the process cannot migrate. A draining destination

@@ -11,7 +11,7 @@
 namespace alate {
 
 /// Carries signals to processes wherever they are. It owns the parts that do so, and passes the
-/// endpoint's events to them. docs/protocols.md explains the rules.
+/// endpoint's events to them. docs/internals/protocols.md explains the rules.
 ///
 /// Invariants:
 /// 1. The signals of a (sender, target) pair are applied in send order, each at most once.

@@ -1,7 +1,7 @@
 # One of three machines, with ample free space, restarts from a crash. If the others are lost before
 # it has caught up, a recovery on it has the catalog. The control loses them before the restart.
-# Promise: docs/catalog.md#restarts, "A removed member keeps etcd's files for a recovery, until it
-# has caught up as a new member", unless its disk has no space for both replicas.
+# Promise: docs/internals/catalog.md#restarts, "A removed member keeps etcd's files for a recovery,
+# until it has caught up as a new member", unless its disk has no space for both replicas.
 # case: timeout=120 severity=1
 import contextlib
 import signal

@@ -1,5 +1,5 @@
-# Nobody dials a decommissioned store that has stopped (docs/catalog.md), also if it is in the
-# --join list that the remaining machines were started with. So the first two machines, after
+# Nobody dials a decommissioned store that has stopped (docs/internals/catalog.md), also if it is in
+# the --join list that the remaining machines were started with. So the first two machines, after
 # decommission and reset, make a new cluster when they start with a --join list of their own
 # addresses. They do not take the id of the former cluster or serve its datasets.
 # case: severity=1
