@@ -358,3 +358,13 @@ def test_unchanged_macro_follows_its_helper_wherever_that_is_defined(alate):
     repl = alate.start_repl()
     for source, expected in steps:
         assert repl.evaluate(f"{source} (await (async (lambda () ((unbox model)))))") == expected
+
+
+def test_stored_procedure_follows_the_definition_of_a_reimported_name(alate):
+    library = """(define-library (fees) (export fee) (import (scheme base))
+                   (begin (define fee {}))) (import (fees))"""
+    source = f"""{library.format(1)} (define model (box #f)) (send (self) model)
+                 (set-box! model (lambda () fee))
+                 {library.format(2)} ((unbox model))
+                 (define fee 3) ((unbox model))"""
+    assert alate.run_command("repl", input=source).stdout == "2\n3\n"

@@ -166,8 +166,10 @@ class Namespace::Linker {
     for (const Denotation denotation : candidates) {
       if (std::ranges::count(replaced, get_source(denotation)) == 0) continue;
       const std::optional<DefinitionKey> key = find_name_key(denotation);
-      if (key && (names_.has_migrated_ || names_.used_name_keys_.contains(key->get_name_key())))
-        replaced_names_.push_back(*key);
+      if (!key || (!names_.has_migrated_ && !names_.used_name_keys_.contains(key->get_name_key())))
+        continue;
+      replaced_names_.push_back(*key);
+      if (get_source(denotation) != denotation) replaced_aliases_.push_back(denotation);
     }
   }
 
@@ -220,6 +222,7 @@ class Namespace::Linker {
   Value recompile_dependents(const std::vector<Denotation>& replaced, Value programs) {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
+    std::ranges::copy(replaced_aliases_, std::back_inserter(reexpanded));
     Value replacements = kNull;
     for (const auto [original, has_closure] : names_.redefinitions_.list_dependents(
              bindings_, programs, reexpanded, names_.pending_summaries_,
@@ -469,6 +472,8 @@ class Namespace::Linker {
   /// Empty if later compilations may follow, so that every form needs a stamp.
   std::optional<std::unordered_set<const Expression*>> stamped_forms_;
   std::vector<DefinitionKey> replaced_names_;
+  /// The earlier versions of replaced variables, which a closure in a shared cell may still use.
+  std::vector<Denotation> replaced_aliases_;
   int64_t replacement_generation_ = 0;
   std::vector<std::pair<Value, Value>> replaced_codes_;
   /// The tracker gets these only once the compilation can no longer be interrupted.

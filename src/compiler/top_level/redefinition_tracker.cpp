@@ -88,6 +88,7 @@ void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value pr
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_sources() {
   std::vector<FormSource*> sources;
+  sources.reserve(definitions_.size() + older_sources_.size() + recent_sources_.size());
   for (auto& [variable, source] : definitions_) sources.push_back(&source);
   for (FormSource& source : older_sources_) sources.push_back(&source);
   for (FormSource& source : recent_sources_) sources.push_back(&source);
