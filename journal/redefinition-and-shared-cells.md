@@ -82,3 +82,10 @@ A call of a stub that is not vectorized takes about 35 ns in a process with a to
   process, and redefines a variable that way, its stored procedures keep the old definition.
 - The source of an anonymous `lambda` from `eval` is not kept, because that memory would not be bounded by the number of names. It raises after the replacement of a name that it uses.
 - The stored format has no stamp, so a job that restarts from disk stores procedures that keep their definitions.
+
+## Found by longer runs of the model test
+
+- Between seeds 60 and 100: a reimport leaves a stored procedure on the old version's variable, which is an alias of the new one. A later `define` of the name marked the alias as replaced but did not
+  recompile its users, so the call raised.
+- Between seeds 100 and 500, a wrong value: the replay log of a migration replaced an entry with an equal later one, and lost the variable that only the first had allocated. All later library variables shifted by one.
+  Keeping the sources of `eval` definitions had exposed that. The later entry now inherits the first one's index.

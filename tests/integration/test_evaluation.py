@@ -368,3 +368,13 @@ def test_stored_procedure_follows_the_definition_of_a_reimported_name(alate):
                  {library.format(2)} ((unbox model))
                  (define fee 3) ((unbox model))"""
     assert alate.run_command("repl", input=source).stdout == "2\n3\n"
+
+
+def test_repeated_definition_of_an_imported_name_survives_a_migration(cluster):
+    library = """(define-library (fees) (export get-fee get-total) (import (scheme base))
+                   (begin (define (get-fee) {}) (define (get-total) (+ 1000 (get-fee)))))
+                 (import (fees))"""
+    forms = f"""{library.format(1)} (define (get-fee) 2) (define (get-fee) 2) {library.format(3)}
+                (migrate! (self) 'n1) (list (get-fee) (get-total))"""
+    source = f"(await (async 'n0 (lambda () (last (map-in-order eval '({forms}))))))"
+    assert cluster.evaluate(source) == "(3 1003)"

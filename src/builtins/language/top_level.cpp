@@ -277,8 +277,15 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
   Value log = load_slot(state_, kReplayLog);
   // Loading one file repeatedly does not lengthen the log, but a later load cannot stand for
   // one that made a library.
-  if (!compiled.has_library && log.is_pair() && is_equal(load_slot(get_car(log), kSource), fields))
+  Value replay_index = convert_result(heap_, *compiled.replay_index);
+  bool has_only_procedures = compiled.has_only_procedures;
+  if (!compiled.has_library && log.is_pair() &&
+      is_equal(load_slot(get_car(log), kSource), fields)) {
+    // The replay has the effects of the first load, such as its new variables.
+    replay_index = load_slot(get_car(log), kReplayIndex);
+    has_only_procedures &= !load_slot(get_car(log), kHasOnlyProcedures).is_false();
     log = get_cdr(log);
+  }
   if (compiled.has_only_procedures) {
     // Pruning searches the heap, so the log first grows in proportion to that.
     auto added_bytes = convert_argument<size_t>(load_slot(state_, kUnprunedBytes)) + kLogEntryBytes;
@@ -291,10 +298,9 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
     heap_.store_slot(state_, kUnprunedBytes, convert_result(heap_, added_bytes));
   }
   const Value entry = heap_.make_object(
-      ObjectType::kVector, {convert_result(heap_, *compiled.replay_index), fields,
-                            heap_.make_object(ObjectType::kVector, compiled.tracked_codes),
-                            Value::from_boolean(compiled.has_only_procedures),
-                            Value::from_fixnum(get_bindings().get_serial())});
+      ObjectType::kVector,
+      {replay_index, fields, heap_.make_object(ObjectType::kVector, compiled.tracked_codes),
+       Value::from_boolean(has_only_procedures), Value::from_fixnum(get_bindings().get_serial())});
   heap_.store_slot(state_, kReplayLog, heap_.make_pair(entry, log));
 }
 
