@@ -12,15 +12,17 @@ sys.path.append(str(REPOSITORY_ROOT / "tests/cases"))
 from run_cases import find_cases, get_case_name, read_expected_failures, read_options  # noqa: E402
 
 PAGE_PATH = REPOSITORY_ROOT / "docs/known-issues.md"
+APPENDIX_PATH = REPOSITORY_ROOT / "tests/cases/issues_without_tests.md"
 CASE_DIRECTORIES = ["tests/cases", "bench/speed"]
 SEVERITY_HEADINGS = {"1": "Losses, wrong answers and crashes", "2": "Hangs and outages",
                      "3": "Needless errors, costs and others"}
 INTRODUCTION = """# Known issues
 
-<!-- `make known-issues` generates this page. Edit the header comments of the tests. -->
+<!-- `make known-issues` generates this page. Edit the header comments of the tests,
+     or tests/cases/issues_without_tests.md. -->
 
-Each entry is a test that fails today. Its name states the bug, and its text the scenario, usually
-with the correct behaviour. [Testing](internals/testing.md#cases) explains how to run one.
+Each named entry is a test that fails today. Its name states the bug, and its text the scenario,
+usually with the correct behaviour. [Testing](internals/testing.md#cases) explains how to run one.
 """
 UNIT_TEST_PATTERN = re.compile(
     r"^// An expected failure[:.] ?(.*\n(?://.*\n)*)TEST(?:_[FP])?\((\w+),\s+(\w+)\)", re.MULTILINE)
@@ -75,8 +77,9 @@ def format_page() -> str:
     sections = {heading: [entry for severity, entry in case_entries if severity == section_severity]
                 for section_severity, heading in SEVERITY_HEADINGS.items()}
     sections["Found in simulation"] = list_unit_test_entries()
-    return INTRODUCTION + "".join(f"\n## {heading}\n\n{''.join(entries)}"
-                                  for heading, entries in sections.items() if entries)
+    body = "".join(f"\n## {heading}\n\n{''.join(entries)}"
+                   for heading, entries in sections.items() if entries)
+    return f"{INTRODUCTION}{body}\n{APPENDIX_PATH.read_text()}"
 
 
 def main() -> None:

@@ -174,7 +174,7 @@ void add_start_options(Command command, ClusterCommandOptions& options) {
   add_secret_option(command, options.secret_file);
   command
       .add_option("--batch-microseconds", configuration.batch_microseconds,
-                  "How long the router collects messages under diffuse load (2000)")
+                  "How long the router collects messages under diffuse load (4000)")
       .set_range(0, 20'000);
   command.add_flag("--router-sockets", configuration.uses_sockets_for_frames,
                    "Reach the router through Unix sockets instead of shared memory (slower)");

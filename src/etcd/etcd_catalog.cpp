@@ -1,3 +1,22 @@
+// How the gateway uses etcd, and why:
+// - The gateway calls etcd through gRPC. Through etcd's JSON interface, a put takes twice the CPU
+//   time.
+// - Up to 256 concurrent transactions on disjoint keys share one etcd transaction, with two in
+//   flight per store. One sync and one gRPC call serve them all.
+// - Each batch compares and sets a key under `gateway/` with its request id. A proposal that timed
+//   out may commit at any later time. With the fence, a retry applies at most once and learns the
+//   outcome.
+// - Waiting reads share one entry in Raft's log, and then read at its revision. A linearizable read
+//   of etcd 3.4 can be stale after a pause or a change of leader.
+// - Changes are published once their member has shown that it has not compacted the preceding ones.
+//   A slow watch of etcd 3.4 can skip changes after a compaction, without notice.
+// - There is one etcd watch per first segment of a prefix, with the last 100,000 changes. etcd
+//   encodes each change again for every watch.
+// - Watches report deletions at once, and other changes every 50 ms. Waking every node for each
+//   commit would delay the reply to it.
+// - One key in 512 is also written under `sample/`, and a listing reads from sample to sample. An
+//   etcd range visits every key up to its end, whatever its limit, and blocks writes meanwhile.
+
 #include "etcd/etcd_catalog.h"
 
 #include "cluster/catalog/catalog_state.h"

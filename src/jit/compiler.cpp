@@ -1,3 +1,17 @@
+// The parts of the compiler:
+// - Context (`context.h`): The type and location of each stack word at one point.
+// - Samples (`samples.h`): The actual values when compilation starts, evaluated forwards. They
+//   choose guards and branch layout.
+// - Version (`versions.h`): A block compiled for one context. Their number per block is bounded.
+// - Scope (`scope.h`): The outermost frame or an inlined call. Inlined frames have the
+// interpreter's
+//   layout, and are stored only when something can see the stack.
+// - Frame state (`frame_state.h`): The register allocator.
+// - Intrinsic (`operations.h`): Inline code for a built-in procedure, found by name. The procedure
+//   handles all other cases.
+// - Code cache (`code_cache.h`): Dual-mapped memory. Running code changes only by one atomic store
+//   to a jump.
+
 #include "jit/compiler.h"
 
 #include "base/check.h"

@@ -1,3 +1,7 @@
+// Between 32 MiB and its maximum size, the code cache counts as full only if it filled at under 2
+// MiB/s. The node collector frees a discarded cache. While three await it, nothing is compiled,
+// which bounds the memory.
+
 // The native tier's shared state. One mutex serializes compilation; running code never takes it.
 #include "jit/tier.h"
 

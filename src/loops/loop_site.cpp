@@ -1,3 +1,34 @@
+// The steps from a hot loop to a batch:
+// - Selection (`loop_site.h`): Polls sample the stack and arm the loops on it. A loop whose batches
+//   lose time, by the cost model or against timed scalar iterations (`scalar_trial.h`), is
+//   disarmed.
+// - Profile (`profile.h`): Interprets one iteration, records its paths, types and callees, and
+//   undoes its stores.
+// - Translation (`translator.h`, `path_translator.h`): Inlines the calls, and turns branches and
+//   inner loops into predicated SSA (`graph.h`), which hoists invariant nodes.
+// - Objects (`object_model.h`): New objects are SSA values, or lie in a lane's private memory. Only
+//   those that escape are allocated.
+// - Intrinsics (`intrinsics.h`): The translation of each supported built-in procedure.
+// - Scheduling (`schedule.h`): Finds inductions, turns bounds checks into an iteration count,
+//   resolves aliases, and assigns stages.
+// - Execution (`compiled_loop.h`): Runs a batch.
+//
+// A batch has five stages. The setup computes and checks the invariant values. The head runs cheap
+// recurrences, such as list cursors, in sequence. The body runs in all lanes. The tail runs the
+// other recurrences, such as sums, in sequence. The commit allocates what escapes and updates the
+// frame.
+//
+// In `src/simd`, each run of varying instructions between two math calls or branches becomes one
+// loop over the registers of up to 128 lanes (`fusion.h`), and uniform instructions become scalar
+// code. Anything else calls a precompiled primitive, as the batch interpreter does for every
+// instruction.
+//
+// A batch is sized for 40 to 250 us, or up to 2.5 ms if its lanes share much of their work. It has
+// at least 32 lanes, and is abandoned after an estimated 8 ms.
+//
+// A loop keeps up to 16 variants for different callees, and one variant serves all definitions that
+// differ only in float, string and list literals and in source positions.
+
 #include "loops/loop_site.h"
 
 #include <fmt/format.h>

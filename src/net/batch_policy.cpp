@@ -1,3 +1,24 @@
+// Traffic is diffuse with at least 80 distinct pairs of nodes, in either direction, in each of four
+// consecutive 10 ms windows. A busy pair or one job's fan-out does not qualify. The batch interval
+// then grows with the frame rate, from zero at 2,000 frames/s per core to `--batch-microseconds`
+// (4,000) at 12,000. In each interval the router:
+//
+// 1. delivers the received frames, which wakes each node once;
+// 2. waits 30% of the interval while the nodes run;
+// 3. transmits their output, with one write per connection.
+//
+// Meanwhile a node's timers wait for the next delivery, so a `sleep` can last up to 1.5 intervals
+// longer.
+//
+// An urgent frame is forwarded at once, along with whatever is queued before it. The sending node
+// decides, separately for each kind of traffic. A kind that stays above its rate is batched until
+// it slows down. These are urgent:
+// - Bulk data, and acknowledgements that open a window: Always
+// - Tasks, datasets, and transfers of code: Up to 2,000 packets/s, in bursts of 4,096
+// - Plain messages; calls, replies, spawns and other signals; cell operations; each other service:
+//   Up to 50 packets/s, in bursts of 256
+// - Heartbeats, gossip and reference counts: Never
+
 #include "net/batch_policy.h"
 
 #include <algorithm>

@@ -1,3 +1,6 @@
+// A cycle waits for the long calls in progress, up to four times. Until then the node keeps its
+// unreferenced symbols, code and segments.
+
 #include "node/node_collector.h"
 
 #include <malloc.h>

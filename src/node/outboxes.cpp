@@ -1,3 +1,24 @@
+// The path of a message to another node:
+//
+// 1. The sending worker encodes the value. A tree of up to 1 KB of plain data takes one pass
+//    (`codec/wire/small_value.h`).
+// 2. It appends the bytes to its outbox, without the node's lock, if the send gate admits the
+//    target: its node is live and not congested, and it has not migrated, lost a message or had one
+//    held. Calls, replies and exit signals go the same way. Any other signal, and a value that
+//    exceeds 4 KB or refers to code, segments or cells, takes the lock, which first drains every
+//    outbox. After the eighth message to one target in one activation of a process, the rest form a
+//    burst, which is one frame. A long built-in call by the sender delays its open bursts.
+// 3. Every 100 us, and before it idles, a worker drains its outbox into the channels. One thread at
+//    a time encrypts and writes for all workers. While all workers are busy and traffic is diffuse
+//    among pairs of processes, by the router's rule, a channel waits up to 2 ms for 4 KB of plain
+//    messages.
+// 4. The polling thread takes the receiving node's lock once per 32 packets, and sorts plain
+//    messages into one inbox per worker, by target. It releases the lock and copies them into
+//    mailboxes. Above 300,000 messages/s, each worker does that for its own inbox, so a process
+//    stays in one core's cache. Any other signal or frame waits for the messages before it.
+// 5. `recv` decodes straight into the receiver's heap, unless the message refers to code, segments
+//    or cells.
+
 #include "node/outboxes.h"
 
 #include <bit>

@@ -1,3 +1,20 @@
+// Each direction of a lane is a byte stream of frames with a 1 MiB window, and a gap is resent from
+// the first missing byte. A client's windows start at 128 KiB and follow the rate of its link, so
+// that its heartbeats wait behind little data. They grow by half of the acknowledged bytes, and
+// hold about 0.4 s of that rate. A server's are fixed.
+//
+// A channel that is idle for a minute shrinks to its epoch and four offsets.
+//
+// Every packet carries a timestamp, an echo and an acknowledgement. An acknowledgement waits
+// 250-500 ms for a packet to join. While a channel has a watch or unacknowledged frames, and no
+// traffic, it is probed every 750 ms.
+//
+// A stall notice postpones the timeout, but acknowledges nothing and does not confirm the epoch. An
+// acknowledgement that reopens a full window also postpones it, because heartbeats wait behind that
+// data. A node that was itself stalled probes for five more ticks before it ends an epoch. The peer
+// is then probed until it answers, which tells it of the new epoch. A probe confirms nothing, so
+// the peer's own timeout continues.
+
 // The calls that services make. Packet handling is in endpoint_packets.cpp, and timers and failure
 // detection are in endpoint_timers.cpp.
 #include "cluster/channel/endpoint.h"

@@ -1,3 +1,6 @@
+// Packets beyond 0.5 ms of work in one poll are applied in later polls, for at least half of the
+// time. Their heartbeats are applied and answered on arrival.
+
 #include "cluster/channel/packet_backlog.h"
 
 namespace alate {

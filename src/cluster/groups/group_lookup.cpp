@@ -1,3 +1,11 @@
+// The first request asks a host for its count of departures, and the second for its members,
+// including those that have departed since that count. The second also commits the migrations that
+// were in transit. If the source of a migration ends before the destination has the commit, the
+// process is not listed unless it starts.
+//
+// A group with over 1,000 hosts does not fit one read, so its lookup needs every node that has had
+// members of any group.
+
 #include "cluster/groups/group_lookup.h"
 
 #include <algorithm>

@@ -1,3 +1,22 @@
+// Every node probes a suspect that has not refuted that within 0.2 s, and considers it down if it
+// gets neither a refutation nor an answer in a further 0.8 s, and has had none for 3.5 s. If the
+// suspect's machine has most of the servers, one server of each other machine probes all of those.
+//
+// A client that reaches another suspect sees that the servers are split, and waits 3.5 s for the
+// first answer. So that it has a recent answer, it watches one server on each of up to 16 machines.
+// If half of the servers are down when it joins, or its catalog host has no quorum, it asks each
+// down server to refute that. A client that reaches none of the servers that it takes for live
+// tries those that it was told are down, and its seed addresses. It probes each server that its new
+// subscription does not know, as after a restart of the whole cluster, and reports those that are
+// down.
+//
+// Periodic checksums repair the records that a flood missed, and a server that is reachable again
+// is sent the last 512 client exits. A server that joins gets the last 65,536. The first live
+// server probes the down ones, which may know no current server. A joining server asks the down
+// ones to refute that, and waits 250 ms for them. A client asks each that becomes reachable again.
+// A seed refuses a name whose holder still answers; of two concurrent joins with one name, the
+// later withdraws.
+
 #include "cluster/membership/membership.h"
 
 #include <algorithm>

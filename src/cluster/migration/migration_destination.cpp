@@ -1,3 +1,7 @@
+// An undecided snapshot is discarded 10 minutes after its source has exited or, if that is a
+// client, after 10 minutes in which the destination could reach a server. The latter does not apply
+// to a process of another live client, or to a daemon.
+
 #include "base/format_count.h"
 #include "cluster/migration/migration.h"
 #include "cluster/migration/migration_frames.h"

@@ -1,3 +1,6 @@
+// After a slow transfer, the source follows its commit with the time for which each watched node
+// has been silent, so that no failure timeout restarts.
+
 #include <algorithm>
 
 #include "cluster/migration/migration.h"

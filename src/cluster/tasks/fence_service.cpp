@@ -1,3 +1,8 @@
+// `job-cancel!` issues the fence of a job whenever it finds the job cancelled or lost. A node
+// forwards fences to the clients on which it has started a process. It keeps the latest 16,384,
+// each for 24 hours. `alate kill` holds a temporary fence on each server until two rounds in a row
+// have found no process.
+
 #include "cluster/tasks/fence_service.h"
 
 #include <algorithm>

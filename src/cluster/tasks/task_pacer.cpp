@@ -1,3 +1,11 @@
+// Per client and depth of nesting, 256 unstarted attempts may be at each executor, and 2,048
+// unplaced ones at the entry; fewer if their arguments are large.
+//
+// While tasks queue at an entry, it distributes the maps of about three accounts per thread at a
+// time, each for at most a second, and divides those turns equally among users. It admits the
+// newest waiting map three times in four, and otherwise the oldest, so that latency recovers when a
+// burst ends. Batch work, nested and pinned tasks and a single task do not wait.
+
 #include "cluster/tasks/task_pacer.h"
 
 #include <algorithm>

@@ -1,3 +1,14 @@
+// If the epoch ends before the caller has acknowledged the request to adopt an attempt, the relays
+// report a loss, which a caller that has adopted it ignores.
+//
+// A pinned task, and one with an argument of over 64 KB, goes straight to its executor, because a
+// relay would only add a copy. If the entry finds no holder for a task, or a wrong one, the client
+// places it, since it may reach nodes that the entry cannot.
+//
+// When an attempt times out and no server has answered since the start of its map, the client
+// probes all of them, and fails the map 0.6 s later. Trying them in turn would take a failure
+// timeout each.
+
 // The part of TaskRelay that takes attempts and cancellations towards the executors.
 #include "cluster/tasks/task_relay.h"
 

@@ -1,3 +1,19 @@
+// What happens to a direct attempt at the end of an epoch:
+// - Running, not permitted. The executor kills it. The caller reruns it.
+// - Only child processes, not permitted. The executor keeps them, and repeats its join or claim for
+//   5 minutes. The caller reruns an unclaimed task, and answers the join.
+// - Permitted, for a client. The executor lets it run, and keeps an unacknowledged result for 6
+//   minutes. In a drain, it sends that to a reachable client unasked. The caller asks to resume it
+//   if the executor is reachable, or if the client woke in the last 30 s and gossip lists the
+//   executor. An executor that is a client has 7 s from the wake, or from the return of the
+//   network. The answer is the result, not found (never permitted, so it may run again) or lost.
+// - Permitted, for a server. The executor lets it run, and drops the result. The caller fails it
+//   with the outcome `unknown`.
+// - Permitted, for a map on a server. The executor lets it run until the caller has exited or been
+//   unreachable for 5 minutes, and then fences it. If it is `idempotent` and the caller may be
+//   alive, kills only its local processes. The caller fails the map and fences its tasks, unless
+//   they are `idempotent`.
+
 // The part of TaskExecutor that carries attempts and results past the end of an epoch.
 #include <algorithm>
 #include <utility>

@@ -1,3 +1,13 @@
+// Executors and relays add the results of a sum, for up to 50 ms, into a partial sum that lists its
+// attempts. They add only attempts with the same number and path, so none has a task twice. Direct
+// attempts and the hedges of stragglers return single terms. The caller accepts a partial sum
+// whole, and it replaces single terms that arrived earlier. If another attempt of one of its tasks
+// had an effect or output, or is already in a sum, the caller discards it and reruns the other
+// tasks.
+//
+// After sending over 256 KiB of a sum, a node waits until the receiver has finished the additions
+// that it was running. Meanwhile it adds its own further parts.
+
 // The part of TaskDispatcher that counts each task exactly once in a sum.
 #include <algorithm>
 #include <utility>

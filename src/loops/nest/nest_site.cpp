@@ -1,3 +1,21 @@
+// A nest is translated from the same profile and with the same intrinsics as a batch, but to basic
+// blocks:
+// - Selection (`nest_site.h`): Compiles a loop that has run for 2.5 ms, and drops a nest whose
+// exits
+//   cost more than it saves.
+// - Translation (`translator.h`, `flow_graph.h`, `variables.h`): SSA with a snapshot of the frames
+//   after each effect. A version per alias class orders the loads.
+// - Objects (`heap_model.h`): Stores directly, and allocates a virtual object where it escapes.
+// - Inner loops (`inner_batch.h`): After one scalar iteration, runs a batch whose setup is inlined.
+// - Code (`linear_code.h`, `register_assignment.h`, `code_generator.h`): Each value has one
+// register
+//   or stack word, by its frequency of use.
+//
+// A failed check rebuilds the frames of its snapshot, and the interpreter continues from there. The
+// nest is compiled again if the code after the snapshot shows a new path or type, or if the check
+// had been hoisted. A nest polls at the head of its outermost loop every 40 us, and leaves an inner
+// loop after 1.5 ms, by its estimates.
+
 #include "loops/nest/nest_site.h"
 
 #include <fmt/format.h>

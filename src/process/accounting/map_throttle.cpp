@@ -1,3 +1,7 @@
+// A large task holds over 256 KiB. The throttle applies while large tasks keep every worker busy
+// and have taken a fifth of the share that was free, or have taken half of it. A large task waits
+// only while every worker is busy.
+
 #include "process/accounting/map_throttle.h"
 
 #include <bit>

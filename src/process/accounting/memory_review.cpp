@@ -1,3 +1,7 @@
+// If the client that made a shared object exits, or the object came from another server, the first
+// payer that is found to hold it pays. When such objects might exceed the share, the payer's
+// processes pause for one cycle of the node collector.
+
 #include "process/accounting/memory_review.h"
 
 #include "process/accounting/memory_quota.h"

@@ -1,3 +1,8 @@
+// All payers together get 3/4 of --max-memory, less 256 KiB each for up to 1/8. The growth of
+// others never lowers a process share below 1.5 times its use, so many payers can fill a node from
+// about 55%. A payer that finds the node full gets 1/64, falling to 1/4096 as more such payers
+// arrive.
+
 #include "process/accounting/owner_table.h"
 
 #include <unistd.h>

@@ -1,3 +1,6 @@
+// An account's further tasks wait while results of 8 MiB or 1/8 of its share are in transit, or of
+// 256 KiB once its service exceeds 50 ms.
+
 #include "process/accounting/result_backlog.h"
 
 namespace alate {

@@ -1,3 +1,8 @@
+// The pool's 8 threads run, in order for each object, another node's operations on a port or on a
+// cell with over 32 KB of content or operands. They also kill the processes of a task or evaluation
+// that has over 5,000. A message, spawn or migrated process of over 32 KB is decoded by the
+// receiving process instead.
+
 #include "process/workers/background_pool.h"
 
 #include <algorithm>

@@ -1,3 +1,9 @@
+// A worker whose account has over 2 ms of service holds a token, and loses it to a worker of any
+// node whose account has less service; users are not compared between nodes. Without a token, an
+// account with over 20 ms of service, or only batch work on a node with several workers, runs just
+// its woken processes, for 100 us each. A node's sole worker that shares its CPU with another
+// holder moves to a CPU that has none.
+
 #include "process/workers/core_tokens.h"
 
 #include <fcntl.h>

@@ -1,3 +1,15 @@
+// A node learns of an account's service on other servers from its tasks and their results. Work
+// that starts no task and ends with nothing left to run is refunded, for up to half of a worker's
+// time.
+//
+// Within an account, processes that a message or timer has woken get half of the 1 ms time slices,
+// computing processes (those preempted twice in a row) a quarter, and tasks that have not started a
+// quarter. Unused shares go to the others, in that order. While a killed process waits behind many
+// processes of its account, they get minimal time slices.
+//
+// For 0.5 s after a node gets tasks of an account that is not batch work, batch work leaves two of
+// its workers free: an eighth of over 16 workers, and never more than half.
+
 #include "process/workers/process_selector.h"
 
 namespace alate {

@@ -1,3 +1,11 @@
+// A holder of a core token that is its node's only worker runs batch work in the idle scheduling
+// class while over half of the tokens are held. It returns to the normal class if that stalls it
+// for 10 to 20 ms. Such a worker also enters that class, without a token, for a call that lasts
+// over 30 ms while it shares a CPU.
+//
+// A node of `cluster start` with several workers lowers their niceness to -10, except while they
+// run batch work.
+
 #include "process/workers/thread_priority.h"
 
 #include <sched.h>

@@ -1,3 +1,7 @@
+// A spare worker retires when the stalled call returns, and its thread ends after 5 idle seconds. A
+// node may have one spare thread per worker, or up to 16 with one per 128 MiB of --max-memory. A
+// worker that only waits for a core or for the node's lock gets no spare.
+
 #include "process/workers/worker_threads.h"
 
 #include "process/workers/worker.h"
