@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/channel/endpoint.h"
 #include "cluster/frame_codec.h"
 
@@ -16,11 +18,15 @@ OverloadSet(Handlers...) -> OverloadSet<Handlers...>;
 template <ServiceId kId, typename... Frames>
 struct ServiceFrames {
   template <typename Frame>
-  static Bytes encode(const Frame& frame) {
+  static consteval uint8_t get_index() {
     static_assert((std::is_same_v<Frame, Frames> + ...) == 1, "not a frame of this service");
-    uint8_t index = 0;
-    static_cast<void>(((std::is_same_v<Frame, Frames> || (++index, false)) || ...));
-    Bytes bytes(1, static_cast<char>(index));
+    constexpr std::array kMatches{std::is_same_v<Frame, Frames>...};
+    return std::ranges::find(kMatches, true) - kMatches.begin();
+  }
+
+  template <typename Frame>
+  static Bytes encode(const Frame& frame) {
+    Bytes bytes(1, static_cast<char>(get_index<Frame>()));
     ByteWriter writer(bytes);
     write_field(writer, frame);
     return bytes;

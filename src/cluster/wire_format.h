@@ -16,14 +16,6 @@ Bytes encode_fields(const Fields&... fields) {
   return bytes;
 }
 
-/// The start of a request or a reply: the enumerator `kind`, then `serial` as a varint.
-template <typename Kind>
-Bytes make_request_header(Kind kind, uint64_t serial) {
-  Bytes header = encode_fields(kind);
-  ByteWriter(header).write_varint(serial);
-  return header;
-}
-
 /// Reads an enumerator, and throws DecodeError if it is past `last`.
 template <typename Enum>
 Enum read_enum(ByteReader& reader, Enum last) {

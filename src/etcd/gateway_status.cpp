@@ -1,7 +1,6 @@
 #include "etcd/gateway_status.h"
 
-#include "cluster/catalog/catalog_messages.h"
-#include "cluster/wire_format.h"
+#include "cluster/catalog/catalog_frames.h"
 #include "net/stream_connection.h"
 
 namespace alate {
@@ -11,9 +10,9 @@ std::optional<CatalogStatus> fetch_gateway_status(const StoreDirectory& director
   std::optional<CatalogStatus> status;
   const auto connection = std::make_shared<StreamConnection>(reactor);
   connection->receive_messages([&](ByteView message) {
-    ByteReader reader(message);
-    reader.read_raw(make_request_header(CatalogMessage::kStatus, 0).size());
-    status = read_catalog_status(reader);
+    CatalogFrames::dispatch(
+        message, [&](const CatalogStatusFrame& frame) { status = frame.status; },
+        kRefuseCatalogFrame);
     connection->close();
   });
   connection->connect_to_path(directory.get_gateway_socket_path());

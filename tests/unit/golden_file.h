@@ -13,8 +13,8 @@
 namespace alate {
 
 inline constexpr char kWireChangeAdvice[] =
-    "the encoding has changed: increment kWireVersion, and run the tests to create its golden "
-    "files";
+    "the encoding has changed: delete the golden file, and run the test to create it again. If "
+    "released_wire_versions.txt lists kWireVersion, increment that instead";
 
 inline std::string read_golden_file(const std::string& name) {
   std::ostringstream content;
@@ -39,7 +39,7 @@ inline std::string read_wire_golden_file(std::string_view name, ByteView actual)
   const std::string file_name = fmt::format("wire_{}_{}", kWireVersion, name);
   if (const std::string path = "tests/golden/" + file_name; !std::filesystem::exists(path)) {
     std::ofstream(path) << actual;
-    ADD_FAILURE() << "created " << path << "; commit it, and delete that of the previous version";
+    ADD_FAILURE() << "created " << path << "; commit it, and delete any of a previous version";
   }
   return read_golden_file(file_name);
 }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/catalog/catalog_messages.h"
+#include "cluster/catalog/catalog_frames.h"
 #include "cluster/catalog/memory_catalog.h"
 
 namespace alate {
@@ -128,9 +128,7 @@ void CatalogService::set_status(const CatalogStatus& status) {
 
 void CatalogService::handle_frame(NodeId source, ByteView payload) {
   if (source == host_) return remote_catalog_->handle_message(payload);
-  const bool is_from_former_host =
-      ByteReader(payload).read_fixed<CatalogMessage>() >= CatalogMessage::kResult;
-  if (is_from_former_host) {
+  if (is_from_session(payload)) {  // The sender is a former host.
     if (remote_catalog_ != nullptr) remote_catalog_->handle_late_message(payload);
     return;
   }

@@ -42,7 +42,7 @@ class CatalogSession {
 
  private:
   Catalog::Callback make_reply_callback(uint64_t serial) const;
-  void start_watch(uint64_t serial, ByteReader& reader);
+  void start_watch(uint64_t serial, std::string prefix, Revision after_revision);
   void send_update(uint64_t serial, const WatchUpdate& update);
 
   Catalog& catalog_;

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/catalog_messages.h"
-#include "cluster/wire_format.h"
+#include "cluster/catalog/catalog_frames.h"
 
 namespace alate {
 namespace {
@@ -17,21 +16,19 @@ CatalogResult make_unreachable_result(bool may_have_applied) {
 }  // namespace
 
 void RemoteCatalog::get_entry(std::string key, Callback callback) {
-  Bytes message = make_request_header(CatalogMessage::kGet, ++serial_count_);
-  ByteWriter(message).write_bytes(key);
-  submit_request(std::move(message), /*is_write=*/false, std::move(callback));
+  submit_request(CatalogFrames::encode(CatalogGetFrame{++serial_count_, std::move(key)}),
+                 /*is_write=*/false, std::move(callback));
 }
 
 void RemoteCatalog::list_entries(CatalogRange range, Callback callback) {
-  Bytes message = make_request_header(CatalogMessage::kList, ++serial_count_);
-  write_range(ByteWriter(message), range);
-  submit_request(std::move(message), /*is_write=*/false, std::move(callback));
+  submit_request(CatalogFrames::encode(CatalogListFrame{++serial_count_, std::move(range)}),
+                 /*is_write=*/false, std::move(callback));
 }
 
 void RemoteCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
-  Bytes message = make_request_header(CatalogMessage::kCommit, ++serial_count_);
-  write_transaction(ByteWriter(message), transaction);
-  submit_request(std::move(message), !transaction.writes.empty(), std::move(callback));
+  const bool is_write = !transaction.writes.empty();
+  submit_request(CatalogFrames::encode(CatalogCommitFrame{++serial_count_, std::move(transaction)}),
+                 is_write, std::move(callback));
 }
 
 void RemoteCatalog::submit_request(Bytes message, bool is_write, Callback callback) {
@@ -64,7 +61,7 @@ void RemoteCatalog::close_connection() {
 }
 
 void RemoteCatalog::send_cancellation(WatchId id) {
-  link_.send_message(make_request_header(CatalogMessage::kCancelWatch, id));
+  link_.send_message(CatalogFrames::encode(CancelWatchFrame{id}));
 }
 
 WatchId RemoteCatalog::start_watch(std::string prefix, Revision after_revision,
@@ -84,11 +81,8 @@ void RemoteCatalog::cancel_watch(WatchId watch) {
 }
 
 void RemoteCatalog::send_watch(WatchId id, const Watch& watch) {
-  Bytes message = make_request_header(CatalogMessage::kStartWatch, id);
-  ByteWriter writer(message);
-  writer.write_bytes(watch.prefix);
-  writer.write_varint(watch.after_revision);
-  link_.send_message(message);
+  link_.send_message(
+      CatalogFrames::encode(StartWatchFrame{id, watch.prefix, watch.after_revision}));
 }
 
 void RemoteCatalog::deliver_update(WatchId id, const WatchUpdate& update) {
@@ -109,10 +103,7 @@ void RemoteCatalog::set_store_usage(const std::optional<StoreUsage>& usage) {
 }
 
 void RemoteCatalog::send_node_state() {
-  Bytes message =
-      make_request_header(CatalogMessage::kNodeState, static_cast<uint64_t>(node_phase_));
-  write_store_usage(ByteWriter(message), store_usage_);
-  link_.send_message(message);
+  link_.send_message(CatalogFrames::encode(NodeStateFrame{node_phase_, store_usage_}));
 }
 
 void RemoteCatalog::handle_connected() {
@@ -152,11 +143,15 @@ void RemoteCatalog::handle_status(const CatalogStatus& status) {
 }
 
 void RemoteCatalog::handle_late_message(ByteView message) {
-  ByteReader reader(message);
-  if (reader.read_fixed<CatalogMessage>() != CatalogMessage::kResult) return;
-  const auto request = requests_.find(reader.read_varint());
+  CatalogFrames::dispatch(
+      message,
+      [this](const CatalogResultFrame& frame) { handle_late_result(frame.serial, frame.result); },
+      [](const auto& /*frame*/) {});
+}
+
+void RemoteCatalog::handle_late_result(uint64_t serial, const CatalogResult& result) {
+  const auto request = requests_.find(serial);
   if (request == requests_.end() || !request->second.is_detached) return;
-  const CatalogResult result = read_catalog_result(reader);
   if (!is_connected_ || !result.failure ||
       result.failure->kind != CatalogFailure::Kind::kNotApplied)
     return complete_request(request->first, result);
@@ -165,19 +160,12 @@ void RemoteCatalog::handle_late_message(ByteView message) {
 }
 
 void RemoteCatalog::handle_message(ByteView message) {
-  ByteReader reader(message);
-  const auto type = reader.read_fixed<CatalogMessage>();
-  const uint64_t serial = reader.read_varint();
-  switch (type) {
-    case CatalogMessage::kResult:
-      return complete_request(serial, read_catalog_result(reader));
-    case CatalogMessage::kWatchUpdate:
-      return deliver_update(serial, read_watch_update(reader));
-    case CatalogMessage::kStatus:
-      return handle_status(read_catalog_status(reader));
-    default:
-      throw DecodeError("unexpected catalog message type");
-  }
+  CatalogFrames::dispatch(
+      message,
+      [this](const CatalogResultFrame& frame) { complete_request(frame.serial, frame.result); },
+      [this](const WatchUpdateFrame& frame) { deliver_update(frame.serial, frame.update); },
+      [this](const CatalogStatusFrame& frame) { handle_status(frame.status); },
+      kRefuseCatalogFrame);
 }
 
 }  // namespace alate

@@ -73,6 +73,7 @@ class RemoteCatalog final : public Catalog {
   void send_watch(WatchId id, const Watch& watch);
   void send_cancellation(WatchId id);
   void send_node_state();
+  void handle_late_result(uint64_t serial, const CatalogResult& result);
   void handle_status(const CatalogStatus& status);
   void deliver_update(WatchId id, const WatchUpdate& update);
 

@@ -164,13 +164,9 @@ void CellMigration::complete_notice(NodeId receiver, uint64_t serial, bool is_co
   --pending_notice_count_;
 }
 
-Payload CellMigration::decode_payload(NodeId source, ByteView bytes) {
-  ByteReader reader(bytes);
-  return transfer_.read_payload(reader, source);
-}
-
 void CellMigration::handle_notice(NodeId source, const CellNoticeFrame& frame) {
-  std::vector<BoundReference> cells = decode_payload(source, frame.payload).dependencies.references;
+  std::vector<BoundReference> cells =
+      transfer_.decode_payload(frame.payload, source).dependencies.references;
   boost::unordered_flat_set<GlobalId> ids;
   for (const BoundReference& cell : cells) ids.insert(get_handle(cell).get_id());
   if (frame.holder != endpoint_.get_node_id()) start_notice(frame.holder, std::move(cells));
@@ -178,7 +174,7 @@ void CellMigration::handle_notice(NodeId source, const CellNoticeFrame& frame) {
 }
 
 void CellMigration::handle_snapshot(NodeId source, const CellSnapshotFrame& frame) {
-  const Payload payload = decode_payload(source, frame.payload);
+  const Payload payload = transfer_.decode_payload(frame.payload, source);
   Payload reply;
   if (!membership_.get_self().is_draining && !payload.dependencies.is_refused)
     reply.dependencies.references = host_.restore_cells(payload);
@@ -194,7 +190,7 @@ void CellMigration::handle_frame(NodeId source, ByteView frame) {
   CellMigrationFrames::dispatch(
       frame, [&](const CellSnapshotFrame& snapshot) { handle_snapshot(source, snapshot); },
       [&](CellSuccessorsFrame successors) {
-        const Payload payload = decode_payload(source, successors.payload);
+        const Payload payload = transfer_.decode_payload(successors.payload, source);
         if (source == departure_.destination) end_departure(payload.dependencies.references);
       },
       [&](const CellNoticeFrame& notice) { handle_notice(source, notice); },

@@ -92,7 +92,6 @@ class CellMigration final : public Service {
   void start_notice(NodeId holder, std::vector<BoundReference> cells);
   void send_notice(const std::shared_ptr<const Notice>& notice);
   void retry_notice(const std::shared_ptr<const Notice>& notice);
-  Payload decode_payload(NodeId source, ByteView bytes);
   void handle_snapshot(NodeId source, const CellSnapshotFrame& frame);
   void handle_notice(NodeId source, const CellNoticeFrame& frame);
   void confirm_notice(NodeId source, uint64_t serial, boost::unordered_flat_set<GlobalId> cells,

@@ -1,11 +1,9 @@
 #include "cluster/proxy/cycle_collector.h"
 
+#include "cluster/proxy/proxy_frames.h"
+
 namespace alate {
 namespace {
-
-constexpr char kReportMethod[] = "report-idle-graph";
-constexpr char kCheckMethod[] = "check-idle-vertices";
-constexpr char kReleaseMethod[] = "release-idle-vertices";
 
 /// Reports that arrive within this time share a round.
 constexpr std::chrono::milliseconds kRoundDelay{250};
@@ -23,16 +21,15 @@ CycleCollector::CycleCollector(Endpoint& endpoint, const Membership& membership,
       requests_(requests),
       references_(references),
       is_idle_since_(std::move(is_idle_since)) {
-  requests.register_method(kReportMethod, [this](ReplyAddress address, ByteView request) {
-    handle_report(address.node, IdleGraph::decode(request));
-    requests_.send_reply(address, {});
+  requests.register_method<ReportIdleGraphRequest>([this](auto request, auto respond) {
+    handle_report(respond.get_requester(), std::move(request.graph));
+    respond();
   });
-  requests.register_method(kCheckMethod, [this](ReplyAddress address, ByteView request) {
-    requests_.send_reply(address, check_vertices(IdleGraph::decode(request)));
-  });
-  requests.register_method(kReleaseMethod, [this](ReplyAddress address, ByteView request) {
-    release_vertices(IdleGraph::decode(request));
-    requests_.send_reply(address, {});
+  requests.register_method<CheckIdleVerticesRequest>(
+      [this](const auto& request, auto respond) { respond(check_vertices(request.graph)); });
+  requests.register_method<ReleaseIdleVerticesRequest>([this](const auto& request, auto respond) {
+    release_vertices(request.graph);
+    respond();
   });
 }
 
@@ -46,9 +43,10 @@ void CycleCollector::report_graph(IdleGraph graph) {
       graph.vertices == sent_report_.vertices) {
     return;
   }
-  requests_.send_request(coordinator, kReportMethod, graph.encode(),
-                         [](std::optional<ByteView>) {});
-  sent_report_ = {coordinator, endpoint_.get_now() + kRefreshInterval, std::move(graph.vertices)};
+  ReportIdleGraphRequest request{std::move(graph)};
+  requests_.send_request(coordinator, request);
+  sent_report_ = {coordinator, endpoint_.get_now() + kRefreshInterval,
+                  std::move(request.graph.vertices)};
 }
 
 Bytes CycleCollector::check_vertices(const IdleGraph& graph) {
@@ -96,7 +94,7 @@ void CycleCollector::start_round() {
   pending_check_count_ = candidates.size();
   if (candidates.empty()) return round_.reset();
   for (const auto& entry : candidates) {
-    const auto handle_reply = [this, entry](std::optional<ByteView> idle_flags) {
+    const auto handle_reply = [this, entry](std::optional<TrailingView> idle_flags) {
       const auto& [node, indexes] = entry;
       const bool is_valid = idle_flags && idle_flags->size() == indexes.size();
       for (size_t position = 0; position < indexes.size(); ++position) {
@@ -105,16 +103,16 @@ void CycleCollector::start_round() {
       }
       if (--pending_check_count_ == 0) finish_round();
     };
-    requests_.send_request(entry.first, kCheckMethod,
-                           round_->select_vertices(entry.first, entry.second).encode(),
-                           handle_reply);
+    requests_.send_request(
+        entry.first, CheckIdleVerticesRequest{round_->select_vertices(entry.first, entry.second)},
+        handle_reply);
   }
 }
 
 void CycleCollector::finish_round() {
   for (const auto& [node, indexes] : round_->list_unreachable()) {
-    requests_.send_request(node, kReleaseMethod, round_->select_vertices(node, indexes).encode(),
-                           [](std::optional<ByteView>) {});
+    requests_.send_request(node,
+                           ReleaseIdleVerticesRequest{round_->select_vertices(node, indexes)});
   }
   round_.reset();
   schedule_round();

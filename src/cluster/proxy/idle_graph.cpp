@@ -3,31 +3,21 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "cluster/wire_format.h"
+#include "cluster/frame_codec.h"
 
 namespace alate {
 
-Bytes IdleGraph::encode() const {
-  Bytes bytes = encode_fields(collection_mark);
-  ByteWriter writer(bytes);
-  writer.write_varint(vertices.size());
-  for (const Vertex& vertex : vertices) {
-    writer.write_fixed(vertex.id);
-    write_fixed_list(writer, vertex.targets);
-    write_fixed_list(writer, vertex.grant_numbers);
-  }
-  return bytes;
+void IdleGraph::write(ByteWriter& writer) const {
+  write_field(writer, collection_mark);
+  write_field(writer, vertices);
 }
 
-IdleGraph IdleGraph::decode(ByteView bytes) {
-  ByteReader reader(bytes);
-  IdleGraph graph{.collection_mark = reader.read_fixed<uint32_t>()};
-  const size_t vertex_count = reader.read_count();
-  while (graph.vertices.size() < vertex_count) {
-    graph.vertices.push_back({reader.read_fixed<GlobalId>(), read_fixed_list<uint32_t>(reader),
-                              read_fixed_list<uint64_t>(reader)});
-    for (const uint32_t target : graph.vertices.back().targets) {
-      if (target >= vertex_count) throw DecodeError("a target in an idle graph is out of range");
+IdleGraph IdleGraph::read(ByteReader& reader) {
+  IdleGraph graph{read_field<uint32_t>(reader), read_field<std::vector<Vertex>>(reader)};
+  for (const Vertex& vertex : graph.vertices) {
+    for (const uint32_t target : vertex.targets) {
+      if (target >= graph.vertices.size())
+        throw DecodeError("a target in an idle graph is out of range");
     }
   }
   return graph;

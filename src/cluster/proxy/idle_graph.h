@@ -23,9 +23,9 @@ struct IdleGraph {
     bool operator==(const Vertex&) const = default;
   };
 
-  Bytes encode() const;
-  /// Throws DecodeError.
-  static IdleGraph decode(ByteView bytes);
+  void write(ByteWriter& writer) const;
+  /// Throws DecodeError, also for a target that is out of range.
+  static IdleGraph read(ByteReader& reader);
 
   /// Identifies the start of the collection that found the graph.
   uint32_t collection_mark = 0;

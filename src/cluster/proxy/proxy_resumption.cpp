@@ -2,10 +2,10 @@
 //
 // Invariants:
 // 1. The home remembers the request until the requester has confirmed its answer.
-// 2. The request is sent again only after FrameKind::kUnseen in a later epoch. By then the earlier
-//    copy can no longer arrive.
+// 2. The request is sent again only after a RequestUnseenFrame in a later epoch. By then the
+//    earlier copy can no longer arrive.
+#include "cluster/proxy/proxy_frames.h"
 #include "cluster/proxy/proxy_service.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -20,21 +20,20 @@ bool ProxyService::try_resume_request(NodeId home, uint64_t serial) {
   if (request.awaits_reconnection && !may_reconnect_(home)) return false;
   if (!request.expiry) request.expiry = endpoint_.get_now() + kRedeliveryTimeout;
   if (endpoint_.get_now() >= *request.expiry) return false;
-  endpoint_.send_frame(home, ServiceId::kProxy, make_request_header(FrameKind::kInquiry, serial));
+  ProxyFrames::send(endpoint_, home, RequestInquiryFrame{serial});
   return true;
 }
 
-void ProxyService::handle_resumption_frame(NodeId source, FrameKind kind, uint64_t serial) {
-  const std::pair key(source, serial);
-  if (kind == FrameKind::kConfirmation) {
-    unconfirmed_answers_.erase(key);
-  } else if (kind == FrameKind::kInquiry) {
-    if (unconfirmed_answers_.contains(key) && is_enabled(Safeguard::kResumedRequestCheck)) return;
-    endpoint_.send_frame(source, ServiceId::kProxy,
-                         make_request_header(FrameKind::kUnseen, serial));
-  } else if (const auto request = pending_requests_.find(key); request != pending_requests_.end()) {
-    transmit_request(serial, request->second);
-  }
+void ProxyService::handle_inquiry(NodeId requester, uint64_t serial) {
+  if (unconfirmed_answers_.contains({requester, serial}) &&
+      is_enabled(Safeguard::kResumedRequestCheck))
+    return;
+  ProxyFrames::send(endpoint_, requester, RequestUnseenFrame{serial});
+}
+
+void ProxyService::handle_unseen_request(NodeId home, uint64_t serial) {
+  const auto request = pending_requests_.find({home, serial});
+  if (request != pending_requests_.end()) transmit_request(serial, request->second);
 }
 
 void ProxyService::confirm_answer(NodeId home, uint64_t serial) {
@@ -42,8 +41,7 @@ void ProxyService::confirm_answer(NodeId home, uint64_t serial) {
   if (queued_confirmations_.size() > 1) return;
   endpoint_.start_timer(kConfirmationDelay, [this] {
     for (const auto& [node, confirmed_serial] : std::exchange(queued_confirmations_, {})) {
-      endpoint_.send_frame(node, ServiceId::kProxy,
-                           make_request_header(FrameKind::kConfirmation, confirmed_serial));
+      ProxyFrames::send(endpoint_, node, AnswerConfirmationFrame{confirmed_serial});
     }
   });
 }
@@ -54,7 +52,7 @@ void ProxyService::repeat_answers(NodeId requester) {
     if (endpoint_.has_exited(requester)) {
       unconfirmed_answers_.erase(entry);
     } else if (const auto& answer = entry->second; answer && !endpoint_.is_unreachable(requester)) {
-      transmit_answer(requester, serial, *answer);
+      transmit_answer(requester, *answer);
     }
   }
 }

@@ -1,7 +1,7 @@
 #include "cluster/proxy/proxy_service.h"
 
+#include "cluster/proxy/proxy_frames.h"
 #include "cluster/transfer/transfer.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -41,11 +41,9 @@ std::vector<GlobalId> ProxyService::list_requested_objects(NodeId home) const {
 }
 
 void ProxyService::transmit_request(uint64_t serial, const PendingRequest& request) {
-  Bytes header = make_request_header(
-      request.is_resumable ? FrameKind::kResumableRequest : FrameKind::kRequest, serial);
-  ByteWriter writer(header);
-  writer.write_varint(request.object.serial);
-  writer.write_bytes(request.details);
+  const ProxyRequestFields fields{serial, request.object.serial, request.details};
+  Bytes header = request.is_resumable ? ProxyFrames::encode(ResumableRequestFrame{fields})
+                                      : ProxyFrames::encode(ProxyRequestFrame{fields});
   transfer_.send_payload_frame(request.object.node, ServiceId::kProxy, std::move(header),
                                {&request.payload, 1}, serial);
 }
@@ -64,14 +62,14 @@ void ProxyService::probe_peer(NodeId peer) {
   const Instant now = endpoint_.get_now();
   std::erase_if(next_probe_times_, [&](const auto& entry) { return entry.second <= now; });
   if (!endpoint_.has_exited(peer) && next_probe_times_.emplace(peer, now + kProbeInterval).second) {
-    endpoint_.send_frame(peer, ServiceId::kProxy, make_request_header(FrameKind::kProbe, 0));
+    ProxyFrames::send(endpoint_, peer, ProxyProbeFrame());
   }
 }
 
 void ProxyService::send_reply(const ProxyRequest& request, const Payload& payload) {
   ++served_request_count_;
   if (!is_awaited(request)) return;
-  answer_request(request, {FrameKind::kReply, payload});
+  answer_request(request, {ProxyFrames::encode(ProxyReplyFrame{request.serial}), payload});
 }
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
@@ -79,19 +77,19 @@ void ProxyService::refuse_request(const ProxyRequest& request) {
   Payload payload;
   // The reference carries the successor, of which the requester may not have been notified.
   if (request.object) payload.dependencies.references = {request.object};
-  answer_request(request, {FrameKind::kRefusal, std::move(payload)});
+  answer_request(request,
+                 {ProxyFrames::encode(ProxyRefusalFrame{request.serial}), std::move(payload)});
 }
 
 void ProxyService::answer_request(const ProxyRequest& request, const AnswerFrame& answer) {
   if (const auto entry = unconfirmed_answers_.find({request.source, request.serial});
       entry != unconfirmed_answers_.end())
     entry->second = answer;
-  transmit_answer(request.source, request.serial, answer);
+  transmit_answer(request.source, answer);
 }
 
-void ProxyService::transmit_answer(NodeId requester, uint64_t serial, const AnswerFrame& answer) {
-  transfer_.send_payload_frame(requester, ServiceId::kProxy,
-                               make_request_header(answer.kind, serial), {&answer.payload, 1},
+void ProxyService::transmit_answer(NodeId requester, const AnswerFrame& answer) {
+  transfer_.send_payload_frame(requester, ServiceId::kProxy, answer.header, {&answer.payload, 1},
                                ++last_serial_);
 }
 
@@ -104,43 +102,45 @@ void ProxyService::dispatch_request(ProxyRequest&& request) {
   handler_(std::move(request));
 }
 
-void ProxyService::handle_frame(NodeId source, ByteView frame) {
-  ByteReader reader(frame);
-  const auto kind = reader.read_fixed<FrameKind>();
-  const uint64_t serial = reader.read_varint();
-  switch (kind) {
-    case FrameKind::kRequest:
-    case FrameKind::kResumableRequest: {
-      ProxyRequest request = {
-          .object = store_.find_reference({endpoint_.get_node_id(), reader.read_varint()}),
-          .details = Bytes(reader.read_bytes()),
-          .payload = transfer_.read_payload(reader, source),
-          .source = source,
-          .epoch = endpoint_.get_epoch(source),
-          .serial = serial,
-          .is_resumable = kind == FrameKind::kResumableRequest};
-      if (request.is_resumable) unconfirmed_answers_.try_emplace({source, serial});
-      if (request.payload.dependencies.is_refused)
-        return answer_request(request, {FrameKind::kTooLarge});
-      return dispatch_request(std::move(request));
-    }
-    case FrameKind::kReply:
-      return complete_request(
-          source, serial, {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source)});
-    case FrameKind::kRefusal:
-      return complete_request(
-          source, serial,
-          {ProxyReply::Status::kNotApplied, transfer_.read_payload(reader, source)});
-    case FrameKind::kTooLarge:
-      return complete_request(source, serial, {.status = ProxyReply::Status::kTooLarge});
-    case FrameKind::kInquiry:
-    case FrameKind::kUnseen:
-    case FrameKind::kConfirmation:
-      return handle_resumption_frame(source, kind, serial);
-    case FrameKind::kProbe:
-      return;
-  }
-  throw DecodeError("unknown kind of proxy frame");
+void ProxyService::handle_request(NodeId source, const ProxyRequestFields& fields,
+                                  bool is_resumable) {
+  ProxyRequest request = {
+      .object = store_.find_reference({endpoint_.get_node_id(), fields.object_serial}),
+      .details = Bytes(fields.details),
+      .payload = transfer_.decode_payload(fields.payload, source),
+      .source = source,
+      .epoch = endpoint_.get_epoch(source),
+      .serial = fields.serial,
+      .is_resumable = is_resumable};
+  if (is_resumable) unconfirmed_answers_.try_emplace({source, request.serial});
+  if (request.payload.dependencies.is_refused)
+    return answer_request(request, {ProxyFrames::encode(RequestTooLargeFrame{request.serial})});
+  dispatch_request(std::move(request));
+}
+
+void ProxyService::handle_frame(NodeId source, ByteView payload) {
+  using enum ProxyReply::Status;
+  const auto handle_answer = [&](const auto& frame, ProxyReply::Status status) {
+    complete_request(source, frame.serial,
+                     {status, transfer_.decode_payload(frame.payload, source)});
+  };
+  ProxyFrames::dispatch(
+      payload,
+      [&](const ProxyRequestFrame& frame) {
+        handle_request(source, frame.request, /*is_resumable=*/false);
+      },
+      [&](const ResumableRequestFrame& frame) {
+        handle_request(source, frame.request, /*is_resumable=*/true);
+      },
+      [&](const ProxyReplyFrame& frame) { handle_answer(frame, kApplied); },
+      [&](const ProxyRefusalFrame& frame) { handle_answer(frame, kNotApplied); },
+      [&](const RequestTooLargeFrame& frame) { handle_answer(frame, kTooLarge); },
+      [](ProxyProbeFrame) {},
+      [&](RequestInquiryFrame frame) { handle_inquiry(source, frame.serial); },
+      [&](RequestUnseenFrame frame) { handle_unseen_request(source, frame.serial); },
+      [&](AnswerConfirmationFrame frame) {
+        unconfirmed_answers_.erase({source, frame.serial});
+      });
 }
 
 void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyReply& reply) {

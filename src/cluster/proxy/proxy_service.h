@@ -10,6 +10,7 @@
 namespace alate {
 
 class Transfer;
+struct ProxyRequestFields;
 
 struct ProxyReply {
   enum class Status : uint8_t { kApplied, kNotApplied, kUnknown, kTooLarge };
@@ -75,24 +76,12 @@ class ProxyService final : public Service {
   Endpoint& get_endpoint() { return endpoint_; }
   uint64_t get_served_request_count() const { return served_request_count_; }
 
-  void handle_frame(NodeId source, ByteView frame) override;
+  void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override { repeat_answers(peer); }
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameKind : uint8_t {
-    kRequest,
-    kResumableRequest,
-    kReply,
-    kRefusal,
-    kTooLarge,
-    kProbe,
-    kInquiry,       ///< The epoch of a resumable request has ended.
-    kUnseen,        ///< Answers kInquiry if the request never arrived.
-    kConfirmation,  ///< The answer to a resumable request has arrived.
-  };
-
   struct PendingRequest {
     GlobalId object;
     Bytes details;
@@ -103,20 +92,22 @@ class ProxyService final : public Service {
     std::optional<Instant> expiry;     // Set when the epoch of a resumable request first ends.
   };
   struct AnswerFrame {
-    FrameKind kind;
+    Bytes header;
     Payload payload;
   };
 
   void transmit_request(uint64_t serial, const PendingRequest& request);
   void answer_request(const ProxyRequest& request, const AnswerFrame& answer);
-  void transmit_answer(NodeId requester, uint64_t serial, const AnswerFrame& answer);
+  void transmit_answer(NodeId requester, const AnswerFrame& answer);
+  void handle_request(NodeId source, const ProxyRequestFields& fields, bool is_resumable);
   void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
   void handle_refusal(PendingRequest request);
   void probe_peer(NodeId peer);
 
   // In proxy_resumption.cpp.
   bool try_resume_request(NodeId home, uint64_t serial);
-  void handle_resumption_frame(NodeId source, FrameKind kind, uint64_t serial);
+  void handle_inquiry(NodeId requester, uint64_t serial);
+  void handle_unseen_request(NodeId home, uint64_t serial);
   void confirm_answer(NodeId home, uint64_t serial);
   void repeat_answers(NodeId requester);
 

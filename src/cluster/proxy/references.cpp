@@ -131,41 +131,35 @@ void ReferenceService::handle_proxy_collected(GlobalId id) {
 }
 
 void ReferenceService::handle_frame(NodeId source, ByteView frame) {
-  for (ByteReader reader(frame); !reader.is_at_end();) {
-    const auto kind = reader.read_fixed<RecordKind>();
-    const GlobalId id = read_id(reader);
-    const uint64_t number = reader.read_varint();
-    if (kind == RecordKind::kRelease) {
-      handle_release(source, id, number);
-      continue;
-    }
-    const BoundReference reference = store_.find_reference(id);
-    if (kind == RecordKind::kRegister) {
-      // The grant of a collected object only ends the registration.
-      queue_record(source, RecordKind::kGrant, id, reference ? add_grant(source, reference) : 0);
-    } else if (kind != RecordKind::kGrant) {
-      throw DecodeError("unknown kind of reference record");
-    } else if (reference) {
-      handle_grant(source, id, number);
-    } else {
-      queue_record(source, RecordKind::kRelease, id, number);
-    }
+  ReferenceFrames::dispatch(frame, [&](const ReferenceRecordsFrame& batch) {
+    for (const ReferenceRecord& record : batch.records) handle_record(source, record);
+  });
+}
+
+void ReferenceService::handle_record(NodeId source, const ReferenceRecord& record) {
+  const GlobalId id{record.object_node, record.object_serial};
+  if (record.kind == RecordKind::kRelease) return handle_release(source, id, record.grant_number);
+  const BoundReference reference = store_.find_reference(id);
+  if (record.kind == RecordKind::kRegister) {
+    // The grant of a collected object only ends the registration.
+    queue_record(source, RecordKind::kGrant, id, reference ? add_grant(source, reference) : 0);
+  } else if (reference) {
+    handle_grant(source, id, record.grant_number);
+  } else {
+    queue_record(source, RecordKind::kRelease, id, record.grant_number);
   }
 }
 
 void ReferenceService::queue_record(NodeId destination, RecordKind kind, GlobalId id,
                                     uint64_t number) {
-  ByteWriter writer(queued_records_[destination]);
-  writer.write_fixed(kind);
-  write_id(writer, id);
-  writer.write_varint(number);
+  queued_records_[destination].records.push_back({kind, id.node, id.serial, number});
   endpoint_.request_flush(ServiceId::kReferences);
 }
 
 void ReferenceService::handle_flush() {
   for (const auto& [destination, records] : std::exchange(queued_records_, {})) {
     if (endpoint_.has_exited(destination)) continue;
-    endpoint_.send_frame(destination, ServiceId::kReferences, records);
+    ReferenceFrames::send(endpoint_, destination, records);
   }
 }
 

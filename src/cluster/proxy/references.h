@@ -8,6 +8,7 @@
 #include "base/bound_handle.h"
 #include "cluster/channel/endpoint.h"
 #include "cluster/proxy/idle_graph.h"
+#include "cluster/proxy/reference_frames.h"
 
 namespace alate {
 
@@ -72,7 +73,7 @@ class ReferenceService final : public Service {
   bool can_move_state() const override { return false; }
 
  private:
-  enum class RecordKind : uint8_t { kGrant, kRelease, kRegister };
+  using RecordKind = ReferenceRecord::Kind;
 
   struct Grant {
     BoundReference reference;
@@ -93,6 +94,7 @@ class ReferenceService final : public Service {
   uint64_t add_grant(NodeId holder, const BoundReference& reference);
   void handle_grant(NodeId source, GlobalId id, uint64_t number);
   void handle_release(NodeId source, GlobalId id, uint64_t number);
+  void handle_record(NodeId source, const ReferenceRecord& record);
   void end_registration(GlobalId id);
   void queue_record(NodeId destination, RecordKind kind, GlobalId id, uint64_t number = 0);
   void reconcile(NodeId peer);
@@ -109,7 +111,7 @@ class ReferenceService final : public Service {
   /// The number of the home's latest grant, for each proxy that has one.
   boost::unordered_flat_map<GlobalId, uint64_t> home_grants_;
   std::map<GlobalId, Registration> registrations_;
-  std::map<NodeId, Bytes> queued_records_;
+  std::map<NodeId, ReferenceRecordsFrame> queued_records_;
   Instant last_recovery_time_;  ///< When a peer last became reachable again.
   TimerId check_timer_;
   std::function<void()> successor_listener_ = [] {};

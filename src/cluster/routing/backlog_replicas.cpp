@@ -1,12 +1,10 @@
 #include "cluster/routing/backlog_replicas.h"
 
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
 
-/// The request is the client, followed by further notices, or by none to withdraw all.
-constexpr std::string_view kUpdateMethod = "backlog_replicas.update";
 constexpr std::chrono::seconds kCheckInterval{1};
 
 }  // namespace
@@ -14,8 +12,10 @@ constexpr std::chrono::seconds kCheckInterval{1};
 BacklogReplicas::BacklogReplicas(Endpoint& endpoint, const Membership& membership,
                                  RequestService& requests, MissedMessages& missed)
     : endpoint_(endpoint), membership_(membership), requests_(requests), missed_(missed) {
-  requests.register_method(Bytes(kUpdateMethod),
-                           std::bind_front(&BacklogReplicas::handle_update, this));
+  requests.register_method<UpdateBacklogReplicaRequest>([this](const auto& request, auto respond) {
+    handle_update(respond.get_requester(), request);
+    respond();
+  });
 }
 
 void BacklogReplicas::record_message(NodeId client, const LostSignal& message) {
@@ -62,40 +62,36 @@ void BacklogReplicas::update_backup(NodeId client) {
     source.unsent_notices = source.notices;
   }
   if (source.backup == kNoNode || source.unsent_notices.empty()) return;
-  Bytes request = encode_fields(client);
+  UpdateBacklogReplicaRequest request{client};
   for (const auto& [target, notice] : std::exchange(source.unsent_notices, {}))
-    ByteWriter(request).write_fixed(notice);
-  requests_.send_request(source.backup, kUpdateMethod, request,
-                         [this, client](std::optional<ByteView> reply) {
-                           const auto entry = sources_.find(client);
-                           if (!reply && entry != sources_.end())
-                             entry->second.unsent_notices = entry->second.notices;
-                         });
+    request.notices.push_back(notice);
+  requests_.send_request(source.backup, request, [this, client](std::optional<EmptyReply> reply) {
+    const auto entry = sources_.find(client);
+    if (!reply && entry != sources_.end()) entry->second.unsent_notices = entry->second.notices;
+  });
 }
 
 void BacklogReplicas::send_withdrawal(NodeId backup, NodeId client) {
   if (backup == kNoNode || endpoint_.is_abandoned(backup)) return;
   requests_.send_request(
-      backup, kUpdateMethod, encode_fields(client),
-      [this, backup, client](std::optional<ByteView> reply) {
+      backup, UpdateBacklogReplicaRequest{client},
+      [this, backup, client](std::optional<EmptyReply> reply) {
         const auto source = sources_.find(client);
         if (!reply && (source == sources_.end() || source->second.backup != backup))
           send_withdrawal(backup, client);
       });
 }
 
-void BacklogReplicas::handle_update(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const ReplicaKey key(address.node, reader.read_fixed<NodeId>());
+void BacklogReplicas::handle_update(NodeId source, const UpdateBacklogReplicaRequest& request) {
+  const ReplicaKey key(source, request.client);
   const auto [replica, is_new] = replicas_.try_emplace(key);
   if (is_new) {
     endpoint_.watch_peer(key.second);
     schedule_check(key);
   }
-  if (reader.is_at_end()) replica->second.clear();
-  while (!reader.is_at_end())
-    MissedMessages::merge_notice(replica->second, reader.read_fixed<MissedMessages::Notice>());
-  requests_.send_reply(address, {});
+  if (request.notices.empty()) replica->second.clear();
+  for (const MissedMessages::Notice& notice : request.notices)
+    MissedMessages::merge_notice(replica->second, notice);
 }
 
 void BacklogReplicas::schedule_check(ReplicaKey key) {

@@ -7,6 +7,8 @@
 
 namespace alate {
 
+struct UpdateBacklogReplicaRequest;
+
 /// A sender is not told that its messages wait for its sleeping client, so a crash of its node
 /// would lose them silently. The node therefore keeps a notice for each target on another server,
 /// the backup, which sends the notices if the client returns and that node is down.
@@ -37,7 +39,7 @@ class BacklogReplicas {
   void schedule_update(NodeId client, Duration delay);
   void update_backup(NodeId client);
   void send_withdrawal(NodeId backup, NodeId client);
-  void handle_update(ReplyAddress address, ByteView request);
+  void handle_update(NodeId source, const UpdateBacklogReplicaRequest& request);
   void schedule_check(ReplicaKey key);
 
   Endpoint& endpoint_;

@@ -6,8 +6,8 @@
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
+#include "cluster/routing/routing_frames.h"
 #include "cluster/routing/signal_sender.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -152,12 +152,10 @@ void HoldTable::refresh_routes() {
   for (const auto& [node, locations] : locations_by_node) {
     if (context_.membership.is_down(node) || !nodes_with_pending_refresh_.insert(node).second)
       continue;
-    Bytes request;
-    ByteWriter writer(request);
-    write_fixed_list(writer, locations);
-    context_.requests.send_request(
-        node, kRefreshRoutesMethod, request,
-        [this, peer = node](std::optional<ByteView>) { nodes_with_pending_refresh_.erase(peer); });
+    context_.requests.send_request(node, RefreshRoutesRequest{locations},
+                                   [this, peer = node](std::optional<EmptyReply>) {
+                                     nodes_with_pending_refresh_.erase(peer);
+                                   });
   }
 }
 

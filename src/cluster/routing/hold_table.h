@@ -34,9 +34,6 @@ struct Hold {
 /// Keeps, in order, the signals that wait for a route, a lookup or their dependencies.
 class HoldTable {
  public:
-  /// The request is a list of Locations. The reply follows a kRoute for each that is outdated.
-  static constexpr std::string_view kRefreshRoutesMethod = "signals.refresh-routes";
-
   explicit HoldTable(RoutingContext& context) : context_(context) {}
 
   Hold* find_hold(GlobalId pid) const {

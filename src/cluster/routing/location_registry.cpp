@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/mix_bits.h"
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
@@ -11,9 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 using RoutesBySerial = boost::unordered_flat_map<uint64_t, Route>;
 
-enum class FrameType : uint8_t { kAnnounce, kWithdraw, kUpdate };
-
-constexpr std::string_view kLookupMethod = "list_locations";
 constexpr size_t kRegistrarCount = 3;
 /// After the first reply a lookup waits this long for registrars that may have failed too.
 constexpr auto kLateReplyTimeout = 500ms;
@@ -22,20 +19,16 @@ constexpr auto kIncompleteLookupLifetime = 60s;
 constexpr size_t kMaxListedRouteCount = 1024;
 constexpr auto kSweepInterval = 10min;
 
-Bytes encode_routes(const RoutesBySerial& routes) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  for (const auto& [serial, route] : routes) {
-    writer.write_fixed(serial);
-    writer.write_fixed(route);
-  }
-  return bytes;
+std::vector<SerialRoute> list_routes(const RoutesBySerial& routes) {
+  std::vector<SerialRoute> list;
+  list.reserve(routes.size());
+  for (const auto& [serial, route] : routes) list.push_back({serial, route});
+  return list;
 }
 
-void merge_routes(ByteView bytes, RoutesBySerial& routes) {
-  for (ByteReader reader(bytes); !reader.is_at_end();) {
-    Route& known = routes[reader.read_fixed<uint64_t>()];
-    const auto route = reader.read_fixed<Route>();
+void merge_routes(const std::vector<SerialRoute>& updates, RoutesBySerial& routes) {
+  for (const auto& [serial, route] : updates) {
+    Route& known = routes[serial];
     if (route.version > known.version) known = route;
   }
 }
@@ -50,11 +43,9 @@ LocationRegistry::LocationRegistry(Endpoint& endpoint, Membership& membership,
       requests_(requests),
       handle_lookup_end_(std::move(handle_lookup_end)) {
   endpoint.register_service(ServiceId::kLocations, *this);
-  requests.register_method(Bytes(kLookupMethod), [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const auto pid = reader.read_fixed<GlobalId>();
-    if (reader.read_byte() != 0) add_subscriber(pid.node, address.node);
-    requests_.send_reply(address, answer_lookup(pid));
+  requests.register_method<ListLocationsRequest>([this](const auto& request, auto respond) {
+    if (request.is_subscription) add_subscriber(request.pid.node, respond.get_requester());
+    respond(answer_lookup(request.pid));
   });
   remove_orphaned_registrations();
 }
@@ -84,9 +75,9 @@ std::vector<NodeId> LocationRegistry::select_reachable_registrars(NodeId home) c
   return registrars;
 }
 
-void LocationRegistry::announce_routes(NodeId registrar, NodeId home, ByteView routes) {
-  endpoint_.send_frame(registrar, ServiceId::kLocations, encode_fields(FrameType::kAnnounce, home),
-                       Lane::kNormal, routes);
+void LocationRegistry::announce_routes(NodeId registrar, NodeId home,
+                                       std::vector<SerialRoute> routes) {
+  LocationFrames::send(endpoint_, registrar, LocationAnnouncementFrame{home, std::move(routes)});
 }
 
 void LocationRegistry::add_resident(GlobalId pid, uint64_t version) {
@@ -95,7 +86,7 @@ void LocationRegistry::add_resident(GlobalId pid, uint64_t version) {
   const Route route{endpoint_.get_node_id(), version};
   residents.routes[pid.serial] = route;
   for (const NodeId registrar : residents.registrars) {
-    announce_routes(registrar, pid.node, encode_fields(pid.serial, route));
+    announce_routes(registrar, pid.node, {{pid.serial, route}});
   }
 }
 
@@ -104,8 +95,7 @@ void LocationRegistry::remove_resident(GlobalId pid, bool has_exited) {
   if (residents == residents_.end() || residents->second.routes.erase(pid.serial) == 0) return;
   if (has_exited) {
     for (const NodeId registrar : residents->second.registrars) {
-      endpoint_.send_frame(registrar, ServiceId::kLocations,
-                           encode_fields(FrameType::kWithdraw, pid));
+      LocationFrames::send(endpoint_, registrar, LocationWithdrawalFrame{pid});
     }
   }
   if (residents->second.routes.empty()) residents_.erase(residents);
@@ -151,55 +141,51 @@ const LocationRegistry::Lookup& LocationRegistry::find_or_start_lookup(const Loo
                           [this, key] { lookups_.erase(key); });
     handle_lookup_end_();
   };
-  const auto handle_reply = [this, lookup, end_lookup](std::optional<ByteView> reply) {
+  const auto handle_reply = [this, lookup,
+                             end_lookup](const std::optional<ListLocationsReply>& reply) {
     if (reply) {
-      ByteReader reader(*reply);
-      lookup->is_complete &= reader.read_byte() != 0;
-      merge_routes(reader.get_remaining(), lookup->routes);
+      lookup->is_complete &= reply->is_complete;
+      merge_routes(reply->routes, lookup->routes);
     }
     if (lookup->pending_count <= 1) return end_lookup();
     --lookup->pending_count;
     if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
   };
   for (const NodeId registrar : registrars) {
-    requests_.send_request(registrar, kLookupMethod, encode_fields(pid, std::get<bool>(key)),
-                           handle_reply);
+    requests_.send_request(registrar, ListLocationsRequest{pid, std::get<bool>(key)}, handle_reply);
   }
   return *lookup;
 }
 
-/// Returns whether the answer is complete, then the routes.
-Bytes LocationRegistry::answer_lookup(GlobalId pid) const {
+ListLocationsReply LocationRegistry::answer_lookup(GlobalId pid) const {
   const auto entry = registrations_.find(pid.node);
-  if (entry == registrations_.end()) return encode_fields(true);
+  if (entry == registrations_.end()) return {};
   const RoutesBySerial& routes = entry->second;
   if (pid.serial == 0) {
-    return routes.size() > kMaxListedRouteCount ? encode_fields(false)
-                                                : encode_fields(true) + encode_routes(routes);
+    if (routes.size() > kMaxListedRouteCount) return {.is_complete = false};
+    return {.routes = list_routes(routes)};
   }
   const auto route = routes.find(pid.serial);
-  return route == routes.end() ? encode_fields(true)
-                               : encode_fields(true, pid.serial, route->second);
+  if (route == routes.end()) return {};
+  return {.routes = {SerialRoute{pid.serial, route->second}}};
 }
 
 void LocationRegistry::handle_frame(NodeId /*source*/, ByteView payload) {
-  ByteReader reader(payload);
-  const auto type = reader.read_fixed<FrameType>();
-  const auto home = reader.read_fixed<NodeId>();
-  if (type == FrameType::kWithdraw) {
-    registrations_[home].erase(reader.read_fixed<uint64_t>());
-  } else if (type == FrameType::kAnnounce) {
-    merge_routes(reader.get_remaining(), registrations_[home]);
-    for (auto entry = subscribers_.lower_bound({home, kNoNode});
-         entry != subscribers_.end() && entry->first == home;
-         entry = subscribers_.upper_bound(*entry)) {
-      endpoint_.send_frame(entry->second, ServiceId::kLocations,
-                           encode_fields(FrameType::kUpdate, home), Lane::kNormal,
-                           reader.get_remaining());
-    }
-  } else {
-    update_lookups(home, reader.get_remaining());
-  }
+  LocationFrames::dispatch(
+      payload,
+      [this](const LocationAnnouncementFrame& frame) {
+        merge_routes(frame.routes, registrations_[frame.home]);
+        for (auto entry = subscribers_.lower_bound({frame.home, kNoNode});
+             entry != subscribers_.end() && entry->first == frame.home;
+             entry = subscribers_.upper_bound(*entry)) {
+          LocationFrames::send(endpoint_, entry->second,
+                               LocationUpdateFrame{frame.home, frame.routes});
+        }
+      },
+      [this](LocationWithdrawalFrame frame) {
+        registrations_[frame.pid.node].erase(frame.pid.serial);
+      },
+      [this](const LocationUpdateFrame& frame) { update_lookups(frame.home, frame.routes); });
 }
 
 void LocationRegistry::add_subscriber(NodeId home, NodeId node) {
@@ -208,14 +194,14 @@ void LocationRegistry::add_subscriber(NodeId home, NodeId node) {
                         [this, entry] { subscribers_.erase(entry); });
 }
 
-void LocationRegistry::update_lookups(NodeId home, ByteView bytes) {
+void LocationRegistry::update_lookups(NodeId home, const std::vector<SerialRoute>& updates) {
   RoutesBySerial routes;
-  merge_routes(bytes, routes);
+  merge_routes(updates, routes);
   for (const auto& [serial, route] : routes) {
     for (const GlobalId subject : {GlobalId{home, 0}, GlobalId{home, serial}}) {
       for (auto entry = lookups_.lower_bound({subject, kNoNode, 0, false});
            entry != lookups_.end() && std::get<GlobalId>(entry->first) == subject; ++entry)
-        merge_routes(encode_fields(serial, route), entry->second->routes);
+        merge_routes({{serial, route}}, entry->second->routes);
     }
   }
 }
@@ -227,7 +213,7 @@ void LocationRegistry::handle_epoch_end(NodeId peer) {
 void LocationRegistry::handle_peer_reachable(NodeId peer) {
   for (const auto& [home, residents] : residents_) {
     if (std::ranges::count(residents.registrars, peer) > 0) {
-      announce_routes(peer, home, encode_routes(residents.routes));
+      announce_routes(peer, home, list_routes(residents.routes));
     }
   }
 }
@@ -241,7 +227,7 @@ void LocationRegistry::handle_flush() {
     const auto previous = std::exchange(residents.registrars, select_registrars(home));
     for (const NodeId registrar : residents.registrars) {
       if (std::ranges::count(previous, registrar) == 0) {
-        announce_routes(registrar, home, encode_routes(residents.routes));
+        announce_routes(registrar, home, list_routes(residents.routes));
       }
     }
   }

@@ -17,6 +17,9 @@
 
 namespace alate {
 
+struct ListLocationsReply;
+struct SerialRoute;
+
 /// Finds a migrated process when the last node known to have had it is down or draining. It is soft
 /// state: the node that has the process announces it to the registrars of the pid's home node.
 ///
@@ -64,13 +67,13 @@ class LocationRegistry final : public Service {
 
   std::vector<NodeId> select_registrars(NodeId home) const;
   const Lookup& find_or_start_lookup(const LookupKey& key);
-  Bytes answer_lookup(GlobalId pid) const;
+  ListLocationsReply answer_lookup(GlobalId pid) const;
   std::vector<NodeId> select_reachable_registrars(NodeId home) const;
-  void announce_routes(NodeId registrar, NodeId home, ByteView routes);
+  void announce_routes(NodeId registrar, NodeId home, std::vector<SerialRoute> routes);
   /// `node` caches a lookup for a node that it cannot reach, but which may still move processes. It
   /// gets the announcements for `home` until that lookup has expired.
   void add_subscriber(NodeId home, NodeId node);
-  void update_lookups(NodeId home, ByteView bytes);
+  void update_lookups(NodeId home, const std::vector<SerialRoute>& updates);
   void remove_orphaned_registrations();
 
   Endpoint& endpoint_;

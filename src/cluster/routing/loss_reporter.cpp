@@ -7,9 +7,9 @@
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
+#include "cluster/routing/routing_frames.h"
 #include "cluster/routing/signal_receiver.h"
 #include "cluster/routing/signal_retries.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -213,9 +213,7 @@ void LossReporter::handle_refusal(NodeId source, uint64_t frame_offset) {
   for (HeldSignal& held : signals) {
     if (follows_gap_at(first, held.signal)) dropped.push_back({std::move(held)});
   }
-  context_.endpoint.send_frame(
-      source, ServiceId::kRoutes,
-      encode_fields(RoutingFrameType::kRefusalEnd, first.sender, first.target));
+  RouteFrames::send(context_.endpoint, source, RefusalEndFrame{first.sender, first.target});
   refuse_messages(first, source, std::move(dropped));
 }
 

@@ -1,12 +1,10 @@
 #include "cluster/routing/missed_messages.h"
 
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
 
-constexpr std::string_view kNoticeMethod = "missed_messages";
-constexpr std::string_view kHandoverMethod = "missed_messages.hand_over";
 /// A sender has between one and two of these to send again, once the client has returned.
 constexpr std::chrono::seconds kCheckInterval{2};
 constexpr LostSignal::Position kUnsentPosition{UINT64_MAX, 0};
@@ -17,21 +15,18 @@ MissedMessages::MissedMessages(Endpoint& endpoint, const Membership& membership,
                                RequestService& requests, const UndeliveredMessages& undelivered,
                                Callback on_missed)
     : endpoint_(endpoint), membership_(membership), requests_(requests) {
-  requests.register_method(
-      Bytes(kNoticeMethod), [this, &undelivered, on_missed = std::move(on_missed)](
-                                ReplyAddress address, ByteView request) {
-        for (ByteReader reader(request); !reader.is_at_end();) {
-          const auto notice = reader.read_fixed<Notice>();
+  requests.register_method<MissedMessagesRequest>(
+      [&undelivered, on_missed = std::move(on_missed)](const auto& request, auto respond) {
+        for (const Notice& notice : request.notices) {
           if (!undelivered.was_applied_here(notice.sender_node, notice.position)) on_missed(notice);
         }
-        requests_.send_reply(address, {});
+        respond();
       });
-  requests.register_method(Bytes(kHandoverMethod), [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    for (const auto node = reader.read_fixed<NodeId>(); !reader.is_at_end();)
-      add_notice(node, reader.read_fixed<Notice>());
-    requests_.send_reply(address, {});
-  });
+  requests.register_method<HandOverMissedMessagesRequest>(
+      [this](const auto& request, auto respond) {
+        for (const Notice& notice : request.notices) add_notice(request.node, notice);
+        respond();
+      });
 }
 
 void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
@@ -102,17 +97,18 @@ size_t MissedMessages::hand_over_notices() {
 }
 
 void MissedMessages::send_notices(NodeId node, NodeId recipient) {
-  auto notices = std::exchange(notices_.at(node), {});
-  const bool is_handover = recipient != node;
-  Bytes request = is_handover ? encode_fields(node) : Bytes();
-  for (const auto& [target, notice] : notices) ByteWriter(request).write_fixed(notice);
+  TrailingList<Notice> notices;
+  for (const auto& [target, notice] : std::exchange(notices_.at(node), {}))
+    notices.push_back(notice);
   in_flight_count_ += notices.size();
-  requests_.send_request(recipient, is_handover ? kHandoverMethod : kNoticeMethod, request,
-                         [this, node, sent = std::move(notices)](std::optional<ByteView> reply) {
-                           in_flight_count_ -= sent.size();
-                           if (reply) return;
-                           for (const auto& [target, notice] : sent) add_notice(node, notice);
-                         });
+  const auto handle_reply = [this, node, notices](std::optional<EmptyReply> reply) {
+    in_flight_count_ -= notices.size();
+    if (reply) return;
+    for (const Notice& notice : notices) add_notice(node, notice);
+  };
+  if (recipient == node)
+    return requests_.send_request(node, MissedMessagesRequest{notices}, handle_reply);
+  requests_.send_request(recipient, HandOverMissedMessagesRequest{node, notices}, handle_reply);
 }
 
 }  // namespace alate

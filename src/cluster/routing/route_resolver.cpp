@@ -3,8 +3,8 @@
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
+#include "cluster/routing/routing_frames.h"
 #include "cluster/routing/signal_sender.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -68,8 +68,7 @@ void RouteResolver::update_route(GlobalId pid, Route route) {
 }
 
 void RouteResolver::send_route(NodeId node, const Location& location) {
-  context_.endpoint.send_frame(node, ServiceId::kRoutes,
-                               encode_fields(RoutingFrameType::kRoute, location));
+  RouteFrames::send(context_.endpoint, node, RouteFrame{location});
 }
 
 void RouteResolver::set_route_retained(GlobalId pid, bool is_retained) {

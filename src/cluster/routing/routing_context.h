@@ -21,9 +21,6 @@ class SignalReceiver;
 class SignalRetries;
 class SignalSender;
 
-/// The first byte of a frame for ServiceId::kRoutes.
-enum class RoutingFrameType : uint8_t { kBounce, kRoute, kFence, kRefusal, kRefusalEnd };
-
 /// How the parts of a SignalService reach each other, and the tables that they share.
 struct RoutingContext {
   Endpoint& endpoint;

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
-
-enum class FrameType : uint8_t { kRequest, kGrant };
 
 constexpr uint32_t kMinLeaseSize = 256;
 constexpr uint32_t kMaxLeaseSize = 32768;
@@ -28,8 +26,7 @@ std::optional<GlobalId> SerialLeases::take_pid(NodeId node, GlobalId waiter) {
   if (lease.next.count == 0 && lease.current.count <= lease.last_request_size / 2 &&
       !std::exchange(lease.is_request_pending, true)) {
     lease.last_request_size = std::clamp(lease.last_request_size * 8, kMinLeaseSize, kMaxLeaseSize);
-    endpoint_.send_frame(node, ServiceId::kLeases,
-                         encode_fields(FrameType::kRequest, lease.last_request_size));
+    LeaseFrames::send(endpoint_, node, LeaseRequestFrame{lease.last_request_size});
   }
   if (lease.current.count == 0) {
     lease.waiters.push_back(waiter);
@@ -40,19 +37,20 @@ std::optional<GlobalId> SerialLeases::take_pid(NodeId node, GlobalId waiter) {
 }
 
 void SerialLeases::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  if (reader.read_fixed<FrameType>() == FrameType::kGrant) {
+  const auto handle_request = [&](LeaseRequestFrame frame) {
+    const uint32_t count = std::clamp(frame.serial_count, kMinLeaseSize, kMaxLeaseSize);
+    const SerialRange range{host_.lease_serials(count), count};
+    granted_leases_[range.first] = {source, std::vector<bool>(count)};
+    first_serials_by_holder_.add_key(source, range.first);
+    LeaseFrames::send(endpoint_, source, LeaseGrantFrame{range});
+  };
+  const auto handle_grant = [&](LeaseGrantFrame frame) {
     HeldLease& lease = held_leases_[source];
-    lease.next = reader.read_fixed<SerialRange>();
+    lease.next = frame.range;
     lease.is_request_pending = false;
     for (const GlobalId waiter : std::exchange(lease.waiters, {})) host_.wake_sender(waiter);
-    return;
-  }
-  const uint32_t count = std::clamp(reader.read_fixed<uint32_t>(), kMinLeaseSize, kMaxLeaseSize);
-  const SerialRange range{host_.lease_serials(count), count};
-  granted_leases_[range.first] = {source, std::vector<bool>(count)};
-  first_serials_by_holder_.add_key(source, range.first);
-  endpoint_.send_frame(source, ServiceId::kLeases, encode_fields(FrameType::kGrant, range));
+  };
+  LeaseFrames::dispatch(payload, handle_request, handle_grant);
 }
 
 SerialLeases::GrantedLeases::iterator SerialLeases::find_unspawned_lease(GlobalId pid) {

@@ -12,6 +12,11 @@
 
 namespace alate {
 
+struct SerialRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+};
+
 /// Blocks of pid serials that one node leases from another for one epoch, so that a remote spawn
 /// knows its pid without a round trip. After the epoch a lease still accepts the spawns that a
 /// client sends again when it wakes.
@@ -38,10 +43,6 @@ class SerialLeases final : public Service {
   void handle_epoch_end(NodeId peer) override;
 
  private:
-  struct SerialRange {
-    uint64_t first = 0;
-    uint64_t count = 0;
-  };
   struct HeldLease {
     SerialRange current;
     SerialRange next;

@@ -3,34 +3,28 @@
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/route_resolver.h"
+#include "cluster/routing/routing_frames.h"
 #include "cluster/routing/signal_sender.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
 
 void SignalReceiver::handle_frame(NodeId source, ByteView payload) {
-  ByteReader reader(payload);
-  switch (reader.read_fixed<RoutingFrameType>()) {
-    case RoutingFrameType::kBounce: {
-      const auto frame_offset = reader.read_fixed<uint64_t>();
-      return context_.holds.handle_bounce(source, frame_offset, reader.read_fixed<Route>());
-    }
-    case RoutingFrameType::kRoute: {
-      const auto location = reader.read_fixed<Location>();
-      return context_.resolver.update_route(location.pid, location.route);
-    }
-    case RoutingFrameType::kRefusal:
-      return context_.reporter.handle_refusal(source, reader.read_fixed<uint64_t>());
-    case RoutingFrameType::kRefusalEnd:
-      refused_pairs_.erase(
-          {source, {reader.read_fixed<GlobalId>(), reader.read_fixed<GlobalId>()}});
-      return;
-    case RoutingFrameType::kFence: {
-      const auto fence = reader.read_fixed<EpochFence>();
-      return context_.endpoint.fence_epoch(fence.source, fence.epoch);
-    }
-  }
-  throw DecodeError("unknown routing frame type");
+  RouteFrames::dispatch(
+      payload,
+      [&](const BounceFrame& frame) {
+        context_.holds.handle_bounce(source, frame.frame_offset, frame.route);
+      },
+      [&](const RouteFrame& frame) {
+        context_.resolver.update_route(frame.location.pid, frame.location.route);
+      },
+      [&](const EpochFenceFrame& frame) {
+        context_.endpoint.fence_epoch(frame.fence.source, frame.fence.epoch);
+      },
+      [&](RefusalFrame frame) { context_.reporter.handle_refusal(source, frame.frame_offset); },
+      [&](const RefusalEndFrame& frame) {
+        refused_pairs_.erase({source, {frame.sender, frame.target}});
+      });
 }
 
 void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
@@ -63,8 +57,7 @@ void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
     // The sender waits for the admission of a large blob, but not for that of a small one.
     if (dependencies.is_refused && signal.kind == SignalKind::kMessage) {
       refused_pairs_.insert({source, {signal.sender, signal.target}});
-      context_.endpoint.send_frame(source, ServiceId::kRoutes,
-                                   encode_fields(RoutingFrameType::kRefusal, frame_offset));
+      RouteFrames::send(context_.endpoint, source, RefusalFrame{frame_offset});
       return context_.endpoint.order_acknowledgements_after_frame(source);
     }
     if (header.is_burst) return accept_burst(signal, source, reader.get_remaining());
@@ -75,8 +68,7 @@ void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }
   if (must_retry) context_.resolver.get_frozen_process(signal.target).bounced_nodes.insert(source);
-  context_.endpoint.send_frame(source, ServiceId::kRoutes,
-                               encode_fields(RoutingFrameType::kBounce, frame_offset, route));
+  RouteFrames::send(context_.endpoint, source, BounceFrame{frame_offset, route});
   context_.endpoint.order_acknowledgements_after_frame(source);
 }
 

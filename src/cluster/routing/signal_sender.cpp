@@ -7,8 +7,8 @@
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
+#include "cluster/routing/routing_frames.h"
 #include "cluster/routing/signal_receiver.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -267,8 +267,7 @@ void SignalSender::send_fences(NodeId peer) {
   const auto pending = pending_fences_.find(peer);
   if (pending == pending_fences_.end() || std::exchange(pending->second.are_sent, true)) return;
   for (const EpochFence& fence : pending->second.fences) {
-    context_.endpoint.send_frame(peer, ServiceId::kRoutes,
-                                 encode_fields(RoutingFrameType::kFence, fence));
+    RouteFrames::send(context_.endpoint, peer, EpochFenceFrame{fence});
   }
 }
 

@@ -1,12 +1,10 @@
 #include "cluster/routing/signal_service.h"
 
 #include "base/format_count.h"
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
-
-constexpr std::string_view kHasExitedMethod = "has_exited";
 
 /// Returns the reachable server that joined first, other than this node, or kNoNode.
 NodeId select_oldest_server(const Membership& membership) {
@@ -50,26 +48,18 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .replicas{endpoint, membership, requests, context_.missed}} {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, receiver_);
-  requests.register_method(std::string(WatchTable::kAwaitReleaseMethod),
-                           [this, &requests](ReplyAddress address, ByteView request) {
-                             ByteReader reader(request);
-                             holds_.call_when_all_released(
-                                 read_fixed_list<GlobalId>(reader),
-                                 [&requests, address] { requests.send_reply(address, {}); });
-                           });
-  requests.register_method(
-      Bytes(HoldTable::kRefreshRoutesMethod), [this](ReplyAddress address, ByteView request) {
-        ByteReader reader(request);
-        for (const auto& [pid, known_route] : read_fixed_list<Location>(reader)) {
-          if (const Route route = get_route(pid); route.version > known_route.version)
-            resolver_.send_route(address.node, {pid, route});
-        }
-        context_.requests.send_reply(address, {});
-      });
-  requests.register_method(Bytes(kHasExitedMethod), [this](ReplyAddress address, ByteView request) {
-    const auto node = ByteReader(request).read_fixed<NodeId>();
-    context_.requests.send_reply(address,
-                                 encode_fields(context_.membership.has_client_exited(node)));
+  requests.register_method<AwaitReleaseRequest>([this](const auto& request, auto respond) {
+    holds_.call_when_all_released(request.pids, respond);
+  });
+  requests.register_method<RefreshRoutesRequest>([this](const auto& request, auto respond) {
+    for (const auto& [pid, known_route] : request.locations) {
+      if (const Route route = get_route(pid); route.version > known_route.version)
+        resolver_.send_route(respond.get_requester(), {pid, route});
+    }
+    respond();
+  });
+  requests.register_method<HasClientExitedRequest>([this](const auto& request, auto respond) {
+    respond(context_.membership.has_client_exited(request.client));
   });
   resolver_.sweep_routes();
 }
@@ -80,9 +70,9 @@ void SignalService::query_client_exit(NodeId client, const std::function<void()>
   const NodeId server = select_oldest_server(context_.membership);
   if (server == kNoNode) return on_no_exit();
   context_.requests.send_request(
-      server, kHasExitedMethod, encode_fields(client),
-      [this, client, on_no_exit](std::optional<ByteView> reply) {
-        reply == encode_fields(true) ? context_.endpoint.report_peer_exit(client) : on_no_exit();
+      server, HasClientExitedRequest{client},
+      [this, client, on_no_exit](std::optional<bool> has_exited) {
+        has_exited.value_or(false) ? context_.endpoint.report_peer_exit(client) : on_no_exit();
       });
 }
 

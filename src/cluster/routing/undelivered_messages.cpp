@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
 
-constexpr std::string_view kReceiptsMethod = "epoch_receipts";
 constexpr size_t kMaxByteCountPerNode = 4 << 20;
 constexpr std::chrono::seconds kSweepInterval{10};
 
@@ -38,8 +37,9 @@ UndeliveredMessages::UndeliveredMessages(Endpoint& endpoint, const Membership& m
       membership_(membership),
       requests_(requests),
       on_removed_(std::move(on_removed)) {
-  requests.register_method(Bytes(kReceiptsMethod),
-                           std::bind_front(&UndeliveredMessages::send_receipts, this));
+  requests.register_method<EpochReceiptsRequest>([this](const auto& request, auto respond) {
+    respond(list_receipts(respond.get_requester(), request.first_epoch));
+  });
 }
 
 const UndeliveredMessages::Backlog* UndeliveredMessages::find_backlog(
@@ -142,14 +142,10 @@ void UndeliveredMessages::handle_peer_exit(NodeId peer) {
   remove_destination(peer, std::nullopt);
 }
 
-void UndeliveredMessages::send_receipts(ReplyAddress address, ByteView request) {
-  const std::vector<EpochReceipt>& receipts = receipts_[address.node];
-  const auto first = std::ranges::lower_bound(receipts, ByteReader(request).read_fixed<uint64_t>(),
-                                              {}, &EpochReceipt::epoch);
-  Bytes reply;
-  ByteWriter writer(reply);
-  write_fixed_list(writer, std::span(first, receipts.end()));
-  requests_.send_reply(address, reply);
+std::vector<EpochReceipt> UndeliveredMessages::list_receipts(NodeId sender, uint64_t first_epoch) {
+  const std::vector<EpochReceipt>& receipts = receipts_[sender];
+  return {std::ranges::lower_bound(receipts, first_epoch, {}, &EpochReceipt::epoch),
+          receipts.end()};
 }
 
 // The end of an epoch fails the request before it adds a message, so a reply covers every position.
@@ -158,14 +154,11 @@ void UndeliveredMessages::start_delivery(NodeId node) {
   if (entry == destinations_.end() || entry->second.backlogs.empty() || membership_.is_down(node) ||
       std::exchange(entry->second.is_request_in_flight, true))
     return;
-  const auto handle_reply = [this, node](std::optional<ByteView> reply) {
+  const auto handle_reply = [this, node](const std::optional<std::vector<EpochReceipt>>& receipts) {
     destinations_.at(node).is_request_in_flight = false;
-    if (!reply) return;
-    ByteReader reader(*reply);
-    remove_destination(node, read_fixed_list<EpochReceipt>(reader));
+    if (receipts) remove_destination(node, receipts);
   };
-  requests_.send_request(node, kReceiptsMethod, encode_fields(entry->second.first_epoch),
-                         handle_reply);
+  requests_.send_request(node, EpochReceiptsRequest{entry->second.first_epoch}, handle_reply);
 }
 
 void UndeliveredMessages::remove_destination(

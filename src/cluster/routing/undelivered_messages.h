@@ -85,7 +85,7 @@ class UndeliveredMessages {
   const Backlog* find_backlog(NodeId node, const ProcessPair& pair) const;
   void abandon_backlogs_if(NodeId node,
                            const std::function<bool(const ProcessPair&, const Backlog&)>& matches);
-  void send_receipts(ReplyAddress address, ByteView request);
+  std::vector<EpochReceipt> list_receipts(NodeId sender, uint64_t first_epoch);
   /// Without `receipts`, gives every backlog up.
   void remove_destination(NodeId node, const std::optional<std::vector<EpochReceipt>>& receipts);
   void schedule_sweep(NodeId node);

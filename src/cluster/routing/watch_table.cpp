@@ -7,7 +7,7 @@
 #include <boost/multi_index_container.hpp>
 #include <deque>
 
-#include "cluster/wire_format.h"
+#include "cluster/routing/routing_frames.h"
 
 namespace alate {
 namespace {
@@ -193,17 +193,14 @@ void WatchTable::await_confirmations(NodeId former_node, std::vector<Entry> entr
 
 void WatchTable::await_release(NodeId former_node, const std::vector<GlobalId>& watchers,
                                const std::function<void()>& on_done) {
-  Bytes request;
-  ByteWriter writer(request);
-  write_fixed_list(writer, watchers);
-  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+  const auto handle_reply = [=, this](std::optional<EmptyReply> reply) {
     // The next migration of a watcher has returned the released confirmation to the hold.
     const auto has_bounced = [&](GlobalId watcher) { return has_bounced_(watcher, former_node); };
     if (!reply || std::ranges::none_of(watchers, has_bounced)) return on_done();
     endpoint_.start_timer(kRoundTripDelay,
                           [=, this] { await_release(former_node, watchers, on_done); });
   };
-  requests_.send_request(former_node, kAwaitReleaseMethod, request, handle_reply);
+  requests_.send_request(former_node, AwaitReleaseRequest{watchers}, handle_reply);
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {

@@ -26,9 +26,6 @@ namespace alate {
 /// several later steps, whatever its two processes do meanwhile, unless it is removed first.
 class WatchTable {
  public:
-  /// The request is a list of pids. The reply follows the signals that are held for them.
-  static constexpr std::string_view kAwaitReleaseMethod = "signals.await-release";
-
   /// Failing this many watches takes a few milliseconds.
   static constexpr size_t kStepSize = 8192;
 

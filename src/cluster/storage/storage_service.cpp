@@ -1,13 +1,13 @@
 #include "cluster/storage/storage_service.h"
 
 #include "base/format_count.h"
+#include "cluster/storage/datasets/dataset_requests.h"
+#include "cluster/storage/files/file_requests.h"
 
 namespace alate {
 namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{500};
-/// The reply is the ReplicaDrain::count_dependent_files() of a store leader, or is empty.
-constexpr char kCountDependentFilesMethod[] = "file.count_dependent";
 
 }  // namespace
 
@@ -19,42 +19,34 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
                                                  quota} {
   endpoint.register_service(ServiceId::kDatasets, *this);
   placement_.set_catalog_member_source([&host] { return host.get_catalog_members(); });
-  requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
+  requests.register_method<FindMarkerRequest>([this](const auto& request, auto respond) {
     update_leadership();
-    const auto send_reply = [this, address](const MarkerReply& reply) {
-      context_.requests.send_reply(address, reply.encode());
-    };
-    leader_ ? leader_->get_index().find_marker(std::string(key), send_reply) : send_reply({});
+    leader_ ? leader_->get_index().find_marker(std::string(request.key), respond) : respond();
   });
-  requests.register_method("file.damaged", [this](ReplyAddress address, ByteView key) {
+  requests.register_method<ReportDamagedReplicaRequest>([this](const auto& request, auto respond) {
     update_leadership();
-    if (leader_) leader_->get_reconciler().record_damaged_replica(std::string(key));
-    context_.requests.send_reply(address, {});
+    if (leader_) leader_->get_reconciler().record_damaged_replica(std::string(request.key));
+    respond();
   });
-  requests.register_method(kMoveReplicaMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const auto source = reader.read_fixed<StoreId>();
-    if (leader_)
-      leader_->get_reconciler().request_move(std::string(reader.get_remaining()), source);
-    context_.requests.send_reply(address, {});
+  requests.register_method<MoveReplicaRequest>([this](const auto& request, auto respond) {
+    if (leader_) leader_->get_reconciler().request_move(std::string(request.key), request.source);
+    respond();
   });
-  requests.register_method(kCountDependentFilesMethod, [this](ReplyAddress address, ByteView) {
+  requests.register_method<CountDependentFilesRequest>([this](auto /*request*/, auto respond) {
     update_leadership();
-    const std::optional<size_t> count = leader_ && ReplicaDrain::is_needed(context_)
-                                            ? leader_->get_drain().count_dependent_files()
-                                            : std::nullopt;
-    context_.requests.send_reply(address, count ? encode_fields(*count) : "");
+    const bool is_draining = leader_ && ReplicaDrain::is_needed(context_);
+    respond(is_draining ? leader_->get_drain().count_dependent_files() : std::nullopt);
   });
-  requests.register_method(kAssignSubstitutesMethod, [this](ReplyAddress address, ByteView) {
+  requests.register_method<AssignSubstitutesRequest>([this](auto /*request*/, auto respond) {
     if (leader_) leader_->request_assignment();
-    context_.requests.send_reply(address, {});
+    respond();
   });
-  requests.register_method(kReassignDatasetsMethod, [this](ReplyAddress address, ByteView) {
+  requests.register_method<ReassignDatasetsRequest>([this](auto /*request*/, auto respond) {
     // The node must read each record that is assigned at a revision before the start of its watch.
     context_.catalog.commit_transaction(FileIndex::make_barrier(), [=, this](const CatalogResult&) {
-      if (leader_) leader_->reassign_datasets(address.node);
+      if (leader_) leader_->reassign_datasets(respond.get_requester());
     });
-    context_.requests.send_reply(address, {});
+    respond();
   });
 }
 
@@ -96,10 +88,11 @@ void StorageService::update_leadership() {
 
 void StorageService::handle_frame(NodeId /*source*/, ByteView payload) {
   update_leadership();
-  for (ByteReader reader(payload); leader_ && !reader.is_at_end();) {
-    const std::string key(reader.read_bytes());
-    leader_->get_index().add_announced_record(key, FileRecord::read(reader));
-  }
+  StorageFrames::dispatch(payload, [this](const FileAnnouncementsFrame& frame) {
+    for (const auto& [key, record] : frame.announcements) {
+      if (leader_) leader_->get_index().add_announced_record(key, record);
+    }
+  });
 }
 
 void StorageService::handle_member_change(const Member& member) {
@@ -132,14 +125,12 @@ void StorageService::continue_drain(std::vector<std::string>& remaining) {
                         " without a verified replica elsewhere");
   }
   if (std::exchange(is_counting_dependent_files_, true)) return;
-  context_.requests.send_request(
-      leader, kCountDependentFilesMethod, {}, [=, this](std::optional<ByteView> reply) {
-        is_counting_dependent_files_ = false;
-        dependent_count_version_ = version;
-        dependent_file_count_.reset();
-        if (reply && !reply->empty())
-          dependent_file_count_ = ByteReader(*reply).read_fixed<size_t>();
-      });
+  context_.requests.send_request(leader, CountDependentFilesRequest(),
+                                 [=, this](const auto& reply) {
+                                   is_counting_dependent_files_ = false;
+                                   dependent_count_version_ = version;
+                                   dependent_file_count_ = reply.value_or(std::nullopt);
+                                 });
 }
 
 std::optional<StoreUsage> StorageService::get_store_usage() const {

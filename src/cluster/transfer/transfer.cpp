@@ -100,6 +100,11 @@ Payload Transfer::read_payload(ByteReader& reader, NodeId source) {
   return {.bytes = Bytes(reader.read_bytes()), .dependencies = read_dependencies(reader, source)};
 }
 
+Payload Transfer::decode_payload(ByteView bytes, NodeId source) {
+  ByteReader reader(bytes);
+  return read_payload(reader, source);
+}
+
 bool Transfer::try_send_frame(NodeId destination, ServiceId service, Bytes& header,
                               std::span<const Payload> payloads) {
   bool is_ready = true;
@@ -141,36 +146,20 @@ size_t Transfer::get_entry_count() const {
   return sender_.get_blob_count() + receiver_.get_entry_count() + held_frames_.size();
 }
 
-void Transfer::handle_frame(NodeId source, ByteView frame) {
-  ByteReader reader(frame);
+void Transfer::handle_frame(NodeId source, ByteView payload) {
   schedule_sweep();
-  switch (reader.read_fixed<TransferFrameKind>()) {
-    case TransferFrameKind::kDefine:
-      receiver_.handle_define(source, reader);
-      break;
-    case TransferFrameKind::kSettled:
-      sender_.handle_settled(source, reader);
-      answered_peers_.insert(source);
-      endpoint_.request_flush(ServiceId::kTransfer);
-      break;
-    case TransferFrameKind::kRelease:
-      receiver_.handle_release(source, reader);
-      break;
-    case TransferFrameKind::kFetch:
-      receiver_.handle_fetch(source, reader);
-      break;
-    case TransferFrameKind::kChunk:
-      receiver_.handle_chunk(source, reader);
-      break;
-    case TransferFrameKind::kMissing:
-      receiver_.handle_missing(source, reader);
-      break;
-    case TransferFrameKind::kReclaim:
-      handle_reclaim(source);
-      break;
-    default:
-      throw DecodeError("unknown transfer frame kind");
-  }
+  TransferFrames::dispatch(
+      payload, [&](DefineBlobFrame frame) { receiver_.handle_define(source, frame); },
+      [&](const BlobSettledFrame& frame) {
+        sender_.handle_settled(source, frame);
+        answered_peers_.insert(source);
+        endpoint_.request_flush(ServiceId::kTransfer);
+      },
+      [&](const ReleaseBlobsFrame& frame) { receiver_.handle_release(source, frame); },
+      [&](const FetchChunksFrame& frame) { receiver_.handle_fetch(source, frame); },
+      [&](const ChunkFrame& frame) { receiver_.handle_chunk(source, frame); },
+      [&](const BlobMissingFrame& frame) { receiver_.handle_missing(source, frame); },
+      [&](ReclaimBlobsFrame) { handle_reclaim(source); });
   update_watched_peers();
 }
 

@@ -45,6 +45,8 @@ class Transfer final : public Service, private TransferHost {
   /// Reads one payload of a frame from `source`. Call it inside Service::handle_frame, on every
   /// payload, even of a frame that will be ignored. Throws DecodeError.
   Payload read_payload(ByteReader& reader, NodeId source);
+  /// As read_payload(), for the last field of a frame.
+  Payload decode_payload(ByteView bytes, NodeId source);
 
   // The steps of those two, for a service that holds its own frames.
 
@@ -74,7 +76,7 @@ class Transfer final : public Service, private TransferHost {
   size_t get_entry_count() const;
   TransferSender::Waits get_waits() const { return sender_.get_waits(); }
 
-  void handle_frame(NodeId source, ByteView frame) override;
+  void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
   void handle_flush() override;
 

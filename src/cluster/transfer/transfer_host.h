@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "cluster/safeguards.h"
+#include "cluster/transfer/transfer_frames.h"
 
 namespace alate {
 
@@ -24,25 +25,5 @@ class TransferHost {
   /// Whether other nodes may be told to fetch chunks from `node`. False for a client.
   virtual bool can_serve_chunks(NodeId node) = 0;
 };
-
-/// The first byte of each frame of the transfer protocol.
-enum class TransferFrameKind : uint8_t {
-  kDefine,   ///< Manifest, references, whether to answer, and for a body its source and rank.
-  kSettled,  ///< Hash, and whether it is refused. Answers kDefine. A malformed blob is not refused.
-  kRelease,  ///< Hashes that the sender will define again before it next uses them.
-  kFetch,    ///< Hash, the requester's tree position, and a range of chunk indexes.
-  kChunk,    ///< Hash, chunk index, bytes.
-  kMissing,  ///< Hash. The answer to a kFetch that will not be served.
-  kReclaim,  ///< Asks for a kRelease of every blob that no held frame needs.
-};
-
-/// Returns a frame that holds `kind` and `hash`, to which further fields may be appended.
-inline Bytes make_transfer_frame(TransferFrameKind kind, const ContentHash& hash) {
-  Bytes frame;
-  ByteWriter writer(frame);
-  writer.write_fixed(kind);
-  writer.write_fixed(hash);
-  return frame;
-}
 
 }  // namespace alate

@@ -16,7 +16,8 @@ constexpr uint64_t kPinOverheadSize = 256;
 
 }  // namespace
 
-void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
+void TransferReceiver::handle_define(NodeId peer, DefineBlobFrame frame) {
+  ByteReader reader(frame.definition);
   Download definition{.manifest = BlobManifest::read(reader), .position = {.origin = peer}};
   for (size_t count = reader.read_count(); count > 0; --count) {
     definition.dependencies.references.push_back(store_.read_reference(reader, peer));
@@ -43,9 +44,8 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
 }
 
 void TransferReceiver::send_settled(NodeId sender, const ContentHash& hash) {
-  Bytes frame = make_transfer_frame(TransferFrameKind::kSettled, hash);
-  ByteWriter(frame).write_byte(is_refused(hash));
-  host_.send_ordered_frame(sender, frame);
+  host_.send_ordered_frame(sender,
+                           TransferFrames::encode(BlobSettledFrame{hash, is_refused(hash)}));
 }
 
 void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob) {
@@ -86,12 +86,12 @@ void TransferReceiver::request_releases() {
   for (const auto& [sender, size] : pinned_sizes_) {
     if (size > kMinReclaimedSize && size > store_.get_pin_limit(sender)) senders.insert(sender);
   }
-  const Bytes frame(1, static_cast<char>(TransferFrameKind::kReclaim));
+  const Bytes frame = TransferFrames::encode(ReclaimBlobsFrame());
   for (const NodeId sender : senders) host_.send_ordered_frame(sender, frame);
 }
 
-void TransferReceiver::handle_release(NodeId peer, ByteReader& reader) {
-  while (!reader.is_at_end()) release_pin(peer, reader.read_fixed<ContentHash>());
+void TransferReceiver::handle_release(NodeId peer, const ReleaseBlobsFrame& frame) {
+  for (const ContentHash& hash : frame.hashes) release_pin(peer, hash);
 }
 
 void TransferReceiver::release_pin(NodeId sender, const ContentHash& hash) {
@@ -112,11 +112,8 @@ void TransferReceiver::request_chunks(const ContentHash& hash, Download& downloa
       download.requested_chunk_count - download.received_chunk_count > window * 3 / 4) {
     return;
   }
-  Bytes frame = make_transfer_frame(TransferFrameKind::kFetch, hash);
-  ByteWriter writer(frame);
-  writer.write_fixed(download.position);
-  writer.write_varint(download.requested_chunk_count);
-  writer.write_varint(end_index);
+  const Bytes frame = TransferFrames::encode(
+      FetchChunksFrame{hash, download.position, download.requested_chunk_count, end_index});
   download.requested_chunk_count = end_index;
   host_.send_ordered_frame(download.source, frame);
 }
@@ -127,16 +124,16 @@ void TransferReceiver::fetch_from_sender(const ContentHash& hash, Download& down
   request_chunks(hash, download);
 }
 
-void TransferReceiver::handle_chunk(NodeId peer, ByteReader& reader) {
-  const auto entry = downloads_.find(reader.read_fixed<ContentHash>());
-  const uint64_t chunk_index = reader.read_varint();
+void TransferReceiver::handle_chunk(NodeId peer, const ChunkFrame& frame) {
+  const auto entry = downloads_.find(frame.hash);
+  const uint64_t chunk_index = frame.chunk_index;
   if (entry == downloads_.end()) return;
   Download& download = entry->second;
   if (peer != download.source || chunk_index != download.received_chunk_count ||
       chunk_index >= download.requested_chunk_count) {
     return;  // It answers a request that has been abandoned.
   }
-  const ByteView bytes = reader.get_remaining();
+  const ByteView bytes = frame.bytes;
   if (bytes.size() != download.manifest.get_chunk_size(chunk_index) ||
       compute_content_hash(bytes) != download.manifest.chunk_hashes[chunk_index]) {
     throw DecodeError("a chunk does not match the hash in its blob's manifest");
@@ -147,8 +144,8 @@ void TransferReceiver::handle_chunk(NodeId peer, ByteReader& reader) {
   advance_downloads({entry->first});
 }
 
-void TransferReceiver::handle_missing(NodeId peer, ByteReader& reader) {
-  const auto entry = downloads_.find(reader.read_fixed<ContentHash>());
+void TransferReceiver::handle_missing(NodeId peer, const BlobMissingFrame& frame) {
+  const auto entry = downloads_.find(frame.hash);
   if (entry == downloads_.end() || entry->second.source != peer) return;
   fetch_from_sender(entry->first, entry->second);
 }
@@ -237,11 +234,11 @@ void TransferReceiver::advance_downloads(std::vector<ContentHash> hashes) {
   advance_uploads();
 }
 
-void TransferReceiver::handle_fetch(NodeId peer, ByteReader& reader) {
-  const UploadKey key(reader.read_fixed<ContentHash>(), peer);
-  Upload upload{.requester_position = reader.read_fixed<TreePosition>(),
-                .next_chunk_index = reader.read_varint(),
-                .end_chunk_index = reader.read_varint(),
+void TransferReceiver::handle_fetch(NodeId peer, const FetchChunksFrame& frame) {
+  const UploadKey key(frame.hash, peer);
+  Upload upload{.requester_position = frame.requester_position,
+                .next_chunk_index = frame.first_chunk_index,
+                .end_chunk_index = frame.end_chunk_index,
                 .deadline = host_.get_time() + kUnknownBlobTimeout};
   if (const auto earlier = uploads_.find(key); earlier != uploads_.end()) {
     upload.next_chunk_index = std::min(upload.next_chunk_index, earlier->second.next_chunk_index);
@@ -254,8 +251,7 @@ bool TransferReceiver::advance_upload(const UploadKey& key, Upload& upload) {
   const auto send_chunks = [&](const auto& chunk_source, size_t available_count) {
     const size_t end_index = std::min(upload.end_chunk_index, available_count);
     for (; upload.next_chunk_index < end_index; ++upload.next_chunk_index) {
-      Bytes frame = make_transfer_frame(TransferFrameKind::kChunk, key.first);
-      ByteWriter(frame).write_varint(upload.next_chunk_index);
+      Bytes frame = TransferFrames::encode(ChunkFrame{key.first, upload.next_chunk_index});
       chunk_source.read_chunk(upload.next_chunk_index, frame);
       host_.send_bulk_frame(key.second, frame);
     }
@@ -278,7 +274,7 @@ bool TransferReceiver::advance_upload(const UploadKey& key, Upload& upload) {
     host_.request_timeout(upload.deadline);
     return false;
   }
-  host_.send_ordered_frame(key.second, make_transfer_frame(TransferFrameKind::kMissing, key.first));
+  host_.send_ordered_frame(key.second, TransferFrames::encode(BlobMissingFrame{key.first}));
   return true;
 }
 
@@ -319,7 +315,7 @@ void TransferReceiver::add_awaited_peers(std::set<NodeId>& peers) const {
 void TransferReceiver::probe_senders(uint64_t round) {
   constexpr uint64_t kSmallPinnedSize = 1 << 20;
   constexpr uint64_t kRoundsPerSmallProbe = 20;
-  const Bytes empty_release(1, static_cast<char>(TransferFrameKind::kRelease));
+  const Bytes empty_release = TransferFrames::encode(ReleaseBlobsFrame());
   for (const auto& [sender, size] : pinned_sizes_) {
     if (size >= kSmallPinnedSize || (mix_bits(sender) + round) % kRoundsPerSmallProbe == 0)
       host_.send_ordered_frame(sender, empty_release);

@@ -26,12 +26,12 @@ class TransferReceiver {
 
   TransferReceiver(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
 
-  // Each reads the fields that follow the frame's kind, and throws DecodeError.
-  void handle_define(NodeId peer, ByteReader& reader);
-  void handle_release(NodeId peer, ByteReader& reader);
-  void handle_fetch(NodeId peer, ByteReader& reader);
-  void handle_chunk(NodeId peer, ByteReader& reader);
-  void handle_missing(NodeId peer, ByteReader& reader);
+  // Each may throw DecodeError.
+  void handle_define(NodeId peer, DefineBlobFrame frame);
+  void handle_release(NodeId peer, const ReleaseBlobsFrame& frame);
+  void handle_fetch(NodeId peer, const FetchChunksFrame& frame);
+  void handle_chunk(NodeId peer, const ChunkFrame& frame);
+  void handle_missing(NodeId peer, const BlobMissingFrame& frame);
 
   void handle_epoch_end(NodeId peer);
   void handle_timeout();
@@ -57,10 +57,6 @@ class TransferReceiver {
  private:
   /// A position in one sender's distribution tree. A node with an incomplete body serves only
   /// higher ranks of its own tree, so downloads never wait for each other in a cycle.
-  struct TreePosition {
-    NodeId origin = kNoNode;
-    uint64_t rank = 0;
-  };
   struct Download {
     BlobManifest manifest;
     Dependencies dependencies;  ///< A blob is null until it has arrived.

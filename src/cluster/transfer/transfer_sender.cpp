@@ -68,9 +68,8 @@ void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
                           std::ranges::any_of(manifest.dependency_hashes, [&](const auto& hash) {
                             return find_recipient(peer, hash)->pending_blob != nullptr;
                           });
-  Bytes frame;
+  Bytes frame = TransferFrames::encode(DefineBlobFrame());
   ByteWriter writer(frame);
-  writer.write_fixed(TransferFrameKind::kDefine);
   manifest.write(writer);
   writer.write_varint(dependencies.references.size());
   for (const auto& reference : dependencies.references) {
@@ -114,11 +113,11 @@ bool TransferSender::is_refused(NodeId peer, const ContentHash& hash) {
   return recipient != nullptr && recipient->is_refused;
 }
 
-void TransferSender::handle_settled(NodeId peer, ByteReader& reader) {
-  const auto hash = reader.read_fixed<ContentHash>();
+void TransferSender::handle_settled(NodeId peer, const BlobSettledFrame& frame) {
+  const ContentHash& hash = frame.hash;
   Recipient* recipient = find_recipient(peer, hash);
   if (recipient == nullptr || !recipient->pending_blob) return;
-  recipient->is_refused = reader.read_byte() != 0;
+  recipient->is_refused = frame.is_refused;
   recipient->pending_blob.reset();
   if (PendingBlobs& pending = pending_blobs_[peer]; --pending.count == 0) {
     waits_.time += host_.get_time() - pending.start_time;
@@ -155,21 +154,19 @@ void TransferSender::mark_unneeded(NodeId peer) {
 }
 
 void TransferSender::release_unneeded(NodeId peer) {
-  Bytes frame;
-  ByteWriter writer(frame);
-  writer.write_fixed(TransferFrameKind::kRelease);
+  ReleaseBlobsFrame frame;
   for (const ContentHash& hash : hashes_by_recipient_.list_keys(peer)) {
     const Recipient& recipient = distributions_.at(hash).recipients.at(peer);
     if (recipient.is_needed || recipient.pending_blob) continue;
-    writer.write_fixed(hash);
+    frame.hashes.push_back(hash);
     remove_recipient(peer, hash);
   }
-  if (frame.size() > 1) host_.send_ordered_frame(peer, frame);
+  if (!frame.hashes.empty()) host_.send_ordered_frame(peer, TransferFrames::encode(frame));
 }
 
 void TransferSender::release_blobs(
     const std::function<bool(const ContentHash&, uint32_t)>& should_release) {
-  std::map<NodeId, Bytes> frames;
+  std::map<NodeId, ReleaseBlobsFrame> frames;
   erase_if(distributions_, [&](auto& entry) {
     auto& [hash, distribution] = entry;
     if (!should_release(hash, ++distribution.idle_sweep_count)) return false;
@@ -177,14 +174,13 @@ void TransferSender::release_blobs(
       if (recipient.pending_blob) return false;
     }
     for (const auto& [node, recipient] : distribution.recipients) {
-      ByteWriter writer(frames[node]);
-      if (frames[node].empty()) writer.write_fixed(TransferFrameKind::kRelease);
-      writer.write_fixed(hash);
+      frames[node].hashes.push_back(hash);
       hashes_by_recipient_.remove_key(node, hash);
     }
     return true;
   });
-  for (auto& [node, frame] : frames) host_.send_ordered_frame(node, frame);
+  for (const auto& [node, frame] : frames)
+    host_.send_ordered_frame(node, TransferFrames::encode(frame));
 }
 
 }  // namespace alate

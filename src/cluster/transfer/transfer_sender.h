@@ -36,7 +36,7 @@ class TransferSender {
   /// find them there.
   bool prepare_blob(NodeId peer, const BlobPtr& blob);
   bool is_refused(NodeId peer, const ContentHash& hash);
-  void handle_settled(NodeId peer, ByteReader& reader);
+  void handle_settled(NodeId peer, const BlobSettledFrame& frame);
   void handle_epoch_end(NodeId peer);
   /// Returns the peers that waited for other downloads, and whose blobs should be prepared again.
   std::set<NodeId> take_resumed_peers() { return std::exchange(resumed_peers_, {}); }

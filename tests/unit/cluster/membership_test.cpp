@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/frame_observer.h"
+#include "cluster/membership/membership_frames.h"
+#include "cluster/timing.h"
 #include "unit/cluster/simulated_network.h"
 
 namespace alate {
@@ -255,6 +258,24 @@ TEST(Membership, PeriodicProbeMergesWithADownServerThatWasNeverContacted) {
       network.run_until([&] { return successor.membership.is_down(servers[1]->get_id()); }, 1s));
   network.crash_node(*servers[0]);
   EXPECT_TRUE(network.run_until_converged(20s));
+}
+
+TEST(MembershipTiming, AntiEntropyBacksOffWithinTheInjectedRange) {
+  const Timing timing{.anti_entropy = {.min_delay = 2s, .max_delay = 8s}};
+  SimulatedNetwork network(1, timing);
+  const SimulatedNode& server = *network.add_servers(2).front();
+  network.run_for(1s);
+  std::vector<int64_t> checksum_seconds;
+  const Instant start_time = server.endpoint.get_now();
+  const auto previous = std::exchange(observe_frame, [&](const ObservedFrame& frame) {
+    if (frame.source == server.get_id() && frame.service == ServiceId::kMembership &&
+        frame.payload.front() == MembershipFrames::get_index<MemberChecksumFrame>())
+      checksum_seconds.push_back(
+          std::chrono::round<std::chrono::seconds>(server.endpoint.get_now() - start_time).count());
+  });
+  network.run_for(25s);
+  observe_frame = previous;
+  EXPECT_EQ(checksum_seconds, (std::vector<int64_t>{1, 5, 13, 21}));
 }
 
 }  // namespace

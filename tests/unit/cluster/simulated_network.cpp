@@ -21,7 +21,8 @@ void SimulatedNode::send_packet(NodeId destination, Lane lane, ByteView header, 
   network_.transmit_packet(get_id(), destination, lane, Bytes(header).append(body));
 }
 
-SimulatedNetwork::SimulatedNetwork(uint64_t seed) : random_state_(mix_bits(seed)) {}
+SimulatedNetwork::SimulatedNetwork(uint64_t seed, const Timing& timing)
+    : random_state_(mix_bits(seed)), timing_(timing) {}
 
 uint64_t SimulatedNetwork::draw_integer(uint64_t bound) {
   return mix_bits(random_state_ += kGoldenRatio) % bound;
@@ -39,7 +40,8 @@ Duration SimulatedNetwork::draw_duration(Duration minimum, Duration maximum) {
 SimulatedNode& SimulatedNetwork::add_node(Member member) {
   const EndpointOptions options{.node_id = 1 + draw_integer(UINT64_MAX),
                                 .random_seed = draw_integer(UINT64_MAX),
-                                .start_time = now_};
+                                .start_time = now_,
+                                .timing = &timing_};
   if (member.name.empty()) member.name = format_client_name(options.node_id);
   if (member.address.empty() && !member.is_client) member.address = member.name + ":1";
   if (!member.is_client) member.store_id = get_simulated_store_id(member.machine);

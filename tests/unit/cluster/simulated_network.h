@@ -74,7 +74,8 @@ struct NetworkConditions {
 /// A test may call a node's services directly between the run_* calls, which flush every node.
 class SimulatedNetwork {
  public:
-  explicit SimulatedNetwork(uint64_t seed);
+  /// `timing` is that of every node, and must outlive the network.
+  explicit SimulatedNetwork(uint64_t seed, const Timing& timing = kDefaultTiming);
 
   /// Starts a node, which founds the cluster if no server is running and otherwise joins it.
   /// The reference stays valid for the life of the network.
@@ -171,6 +172,7 @@ class SimulatedNetwork {
   static constexpr Instant kStartTime{std::chrono::hours(100)};
 
   uint64_t random_state_;
+  const Timing& timing_;
   Instant now_ = kStartTime;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;

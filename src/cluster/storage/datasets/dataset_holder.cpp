@@ -5,7 +5,7 @@
 
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
-#include "cluster/wire_format.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 
 namespace alate {
 namespace {
@@ -39,47 +39,37 @@ void DatasetHolder::start_holding(std::function<bool(const std::string&)> is_sta
   locator_.start_watching(std::bind_front(&DatasetHolder::reconcile_dataset, this), [this] {
     scan_.request_scan();
     const NodeId leader = context_.placement.find_leader(context_.get_store());
-    if (leader != kNoNode)
-      context_.requests.send_request(leader, kReassignDatasetsMethod, {}, [](auto) {});
+    if (leader != kNoNode) context_.requests.send_request(leader, ReassignDatasetsRequest());
   });
 }
 
 void DatasetHolder::register_methods() {
   RequestService& requests = context_.requests;
-  requests.register_method(kLoadDatasetMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    load_dataset(DatasetRecord::read(reader), [=, this](const std::optional<Failure>& failure) {
-      context_.requests.send_reply(address, encode_fields(!failure));
-    });
+  requests.register_method<LoadDatasetRequest>([this](const auto& request, auto respond) {
+    load_dataset(request.record,
+                 [respond](const std::optional<Failure>& failure) { respond(!failure); });
   });
-  requests.register_method(kAssignDatasetsMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
+  requests.register_method<AssignDatasetsRequest>([this](const auto& request, auto respond) {
     // The sender may not yet know of a drop that preceded this node's watch.
-    const bool is_current = locator_.watches_changes_after(reader.read_fixed<Revision>());
-    while (!reader.is_at_end()) {
-      const DatasetRecordPtr record = DatasetRecord::read(reader);
+    const bool is_current = locator_.watches_changes_after(request.revision);
+    for (const DatasetRecordPtr& record : request.records) {
       locator_.add_record(record, is_current);
       // This node's view of the servers may lag behind the sender's.
       if (const DatasetRecordPtr latest = locator_.find_record(record->name)) obtain_slot(*latest);
       reconcile_dataset(record->name);
     }
-    context_.requests.send_reply(address, {});
+    respond();
   });
-  requests.register_method(kReleaseDatasetMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const auto revision = reader.read_fixed<Revision>();
-    locator_.remove_record(std::string(reader.get_remaining()), revision);
-    context_.requests.send_reply(address, {});
+  requests.register_method<ReleaseDatasetRequest>([this](const auto& request, auto respond) {
+    locator_.remove_record(std::string(request.name), request.revision);
+    respond();
   });
-  requests.register_method(kFetchDatasetMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    const auto file_id = reader.read_fixed<UploadId>();
-    const std::string name(reader.get_remaining());
-    await_staged_value(name, kStageTimeout, [=, this] {
+  requests.register_method<FetchDatasetRequest>([this](const auto& request, auto respond) {
+    const std::string name(request.name);
+    await_staged_value(name, kStageTimeout, [=, this, file_id = request.file_id] {
       const Payload* value = find_value(name);
-      if (value == nullptr || slots_.at(name).file_id != file_id)
-        return context_.requests.send_reply(address, {});
-      context_.payload_requests.send_reply(address, *value, {});
+      if (value == nullptr || slots_.at(name).file_id != file_id) return respond();
+      context_.payload_requests.send_reply(respond.get_address(), *value, {});
     });
   });
 }
@@ -180,16 +170,12 @@ void DatasetHolder::load_dataset(const DatasetRecordPtr& record, CompletionCallb
 
 void DatasetHolder::request_loads(const DatasetRecordPtr& record, const std::vector<NodeId>& nodes,
                                   const std::function<void(const std::vector<NodeId>&)>& on_done) {
-  Bytes request;
-  ByteWriter writer(request);
-  record->write(writer);
   const auto loaded_nodes = std::make_shared<std::vector<NodeId>>();
   const auto arrive = make_completion_barrier(nodes.size(), [=] { on_done(*loaded_nodes); });
   for (const NodeId node : nodes) {
-    context_.requests.send_request(node, kLoadDatasetMethod, request,
-                                   [=](std::optional<ByteView> reply) {
-                                     if (reply == encode_fields(true))
-                                       loaded_nodes->push_back(node);
+    context_.requests.send_request(node, LoadDatasetRequest{record},
+                                   [=](std::optional<bool> is_loaded) {
+                                     if (is_loaded.value_or(false)) loaded_nodes->push_back(node);
                                      arrive();
                                    });
   }
@@ -287,7 +273,7 @@ void DatasetHolder::handle_tick() {
   // is now a substitute.
   const NodeId leader = context_.placement.find_leader(context_.get_store());
   if (has_view_changed && leader != kNoNode && leader != context_.endpoint.get_node_id())
-    context_.requests.send_request(leader, kAssignSubstitutesMethod, {}, [](auto) {});
+    context_.requests.send_request(leader, AssignSubstitutesRequest());
   next_scan_time_ = Instant::max();
   scan_.request_scan();
 }

@@ -95,15 +95,4 @@ class DatasetHolder {
   size_t active_review_count_ = 0;
 };
 
-/// Has a node load the dataset of a DatasetRecord::write(). The reply is whether it has.
-inline constexpr char kLoadDatasetMethod[] = "dataset.load";
-/// Tells a node of datasets that it should hold: any number of DatasetRecord::write().
-inline constexpr char kAssignDatasetsMethod[] = "dataset.assign";
-/// Asks a store leader to assign all datasets of the sender again.
-inline constexpr char kReassignDatasetsMethod[] = "dataset.reassign";
-/// Asks a store leader to assign the datasets of substitutes again.
-inline constexpr char kAssignSubstitutesMethod[] = "dataset.assign_substitutes";
-/// Tells a node of a drop: the revision, then the name.
-inline constexpr char kReleaseDatasetMethod[] = "dataset.release";
-
 }  // namespace alate

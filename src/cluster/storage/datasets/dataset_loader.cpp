@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/wire_format.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 
 namespace alate {
 
@@ -53,7 +53,7 @@ void DatasetLoader::load_from_nodes(const DatasetRecordPtr& record,
 
 ProgressCheck DatasetLoader::load_from_node(const DatasetRecordPtr& record, NodeId node,
                                             const ValueCallback& on_done) {
-  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+  const auto handle_reply = [=, this](std::optional<TrailingView> reply) {
     if (!reply || reply->empty()) return on_done(make_holders_lost_failure(record->name, node));
     ByteReader reader(*reply);
     on_done(context_.payload_requests.read_payload(reader, node));
@@ -62,8 +62,8 @@ ProgressCheck DatasetLoader::load_from_node(const DatasetRecordPtr& record, Node
     handle_reply(std::nullopt);
     return nullptr;
   }
-  context_.requests.send_request(node, kFetchDatasetMethod,
-                                 encode_fields(record->file.id) + record->name, handle_reply);
+  context_.requests.send_request(node, FetchDatasetRequest{record->file.id, record->name},
+                                 handle_reply);
   return make_liveness_check(context_.endpoint, node);
 }
 

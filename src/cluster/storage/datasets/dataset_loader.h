@@ -28,8 +28,4 @@ class DatasetLoader {
   FileStore& files_;
 };
 
-/// The request for the value of a dataset that a node has in memory: the file's id, then the name.
-/// The reply is a payload, or is empty.
-inline constexpr char kFetchDatasetMethod[] = "dataset.fetch";
-
 }  // namespace alate

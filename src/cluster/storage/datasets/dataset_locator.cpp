@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/failure_encoding.h"
 
 namespace alate {
@@ -51,8 +52,14 @@ struct DatasetLocator::ServerQuery {
 
 DatasetLocator::DatasetLocator(const StorageContext& context, FileStore& files)
     : context_(context), files_(files) {
-  context.requests.register_method("dataset.look_up",
-                                   std::bind_front(&DatasetLocator::handle_lookup, this));
+  context.requests.register_method<LookUpDatasetRequest>([this](const auto& request, auto respond) {
+    look_up_record(std::string(request.name), [=, this](const LookupResult& result) {
+      const Placement& placement = context_.placement;
+      const uint32_t split_store_count =
+          placement.may_be_outside_quorum() ? placement.count_running_stores() : 0;
+      respond({result, split_store_count});
+    });
+  });
 }
 
 void DatasetLocator::start_watching(std::function<void(const std::string& name)> on_change,
@@ -350,14 +357,14 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
       query->asked_servers.size() < kPromptQueryCount ? kQueryHedgeDelay : kLateQueryHedgeDelay,
       [=, this] { query_server(query); });
   context_.requests.send_request(
-      servers.front(), "dataset.look_up", query->name, [=, this](std::optional<ByteView> reply) {
+      servers.front(), LookUpDatasetRequest{query->name},
+      [=, this](const std::optional<LookUpDatasetReply>& reply) {
         --query->pending_count;
         if (!query->on_done) return;
         if (reply) {
-          ByteReader reader(*reply);
-          const std::optional<Failure> failure = read_completion(reader);
-          if (!failure) return accept_reply(query, reader);
-          query->failure = *failure;
+          if (const auto* record = std::get_if<DatasetRecordPtr>(&reply->result))
+            return accept_reply(query, *record, reply->split_store_count);
+          query->failure = std::get<Failure>(reply->result);
         }
         const bool is_final = query->failure.kind == FailureKind::kInvalidName;
         if (!is_final) query_server(query);
@@ -368,9 +375,8 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
       });
 }
 
-void DatasetLocator::accept_reply(const std::shared_ptr<ServerQuery>& query, ByteReader& reader) {
-  const DatasetRecordPtr record = DatasetRecord::read(reader);
-  const auto split_store_count = reader.read_fixed<uint32_t>();
+void DatasetLocator::accept_reply(const std::shared_ptr<ServerQuery>& query,
+                                  const DatasetRecordPtr& record, uint32_t split_store_count) {
   const LookupCallback on_done = query->take_callback(context_.endpoint);
   // A name has another value only after the catalog has been restored from a backup.
   const DatasetRecordPtr cached = find_record(query->name);
@@ -414,24 +420,6 @@ void DatasetLocator::read_record(const std::string& name, const LookupCallback& 
   // Without writes, this reads both keys atomically.
   context_.catalog.commit_transaction({{{get_dataset_key(name)}, {get_tombstone_key(name)}}},
                                       handle_result);
-}
-
-void DatasetLocator::handle_lookup(ReplyAddress address, ByteView request) {
-  look_up_record(std::string(request), [=, this](const LookupResult& result) {
-    const Placement& placement = context_.placement;
-    const uint32_t split_store_count =
-        placement.may_be_outside_quorum() ? placement.count_running_stores() : 0;
-    context_.requests.send_reply(address,
-                                 encode_lookup_result(result) + encode_fields(split_store_count));
-  });
-}
-
-Bytes encode_lookup_result(const DatasetLocator::LookupResult& result) {
-  if (const auto* failure = std::get_if<Failure>(&result)) return encode_completion(*failure);
-  Bytes bytes = encode_completion(std::nullopt);
-  ByteWriter writer(bytes);
-  std::get<DatasetRecordPtr>(result)->write(writer);
-  return bytes;
 }
 
 }  // namespace alate

@@ -95,9 +95,9 @@ class DatasetLocator {
   void queue_lookup(const std::string& name, LookupCallback on_done);
   void start_lookup(const std::string& name);
   void query_server(const std::shared_ptr<ServerQuery>& query);
-  void accept_reply(const std::shared_ptr<ServerQuery>& query, ByteReader& reader);
+  void accept_reply(const std::shared_ptr<ServerQuery>& query, const DatasetRecordPtr& record,
+                    uint32_t split_store_count);
   void accept_record(const DatasetRecordPtr& record, const LookupCallback& on_done);
-  void handle_lookup(ReplyAddress address, ByteView request);
 
   StorageContext context_;
   FileStore& files_;
@@ -114,8 +114,5 @@ class DatasetLocator {
   std::map<std::string, std::vector<LookupCallback>> lookups_;
   std::map<NodeId, bool> probe_results_;
 };
-
-/// An encode_completion(), followed by the record if there is one.
-Bytes encode_lookup_result(const DatasetLocator::LookupResult& result);
 
 }  // namespace alate

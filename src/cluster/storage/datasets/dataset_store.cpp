@@ -28,7 +28,7 @@ struct Listing {
 }  // namespace
 
 struct DatasetStore::Put {
-  PutRequest request;
+  PutDatasetRequest request;
   Payload value;
   Instant start_time;
   CallerCheck check_caller;
@@ -54,18 +54,15 @@ DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locato
     cache_.erase_value(record.file.id);
     ++removal_count_;
   });
-  context.requests.register_method(kConfirmPutMethod,
-                                   std::bind_front(&DatasetStore::handle_confirmation, this));
+  context.requests.register_method<ConfirmPutRequest>(
+      std::bind_front(&DatasetStore::handle_confirmation, this));
 }
 
-void DatasetStore::handle_confirmation(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto id = reader.read_fixed<uint64_t>();
-  const bool undoes_drop = reader.read_byte() != 0;
+void DatasetStore::handle_confirmation(ConfirmPutRequest request,
+                                       Responder<ConfirmPutRequest> respond) {
   const auto send_reply = [=, this](bool is_caller_current) {
-    const auto attempt = awaited_attempts_.find(id);
-    if (attempt == awaited_attempts_.end())
-      return context_.requests.send_reply(address, encode_fields(false));
+    const auto attempt = awaited_attempts_.find(request.attempt_id);
+    if (attempt == awaited_attempts_.end()) return respond(false);
     const std::shared_ptr<Put> put = attempt->second;
     if (!is_caller_current) {
       put->on_done(Failure{
@@ -74,10 +71,10 @@ void DatasetStore::handle_confirmation(ReplyAddress address, ByteView request) {
               " after its drop: the caller of this task is unreachable or has cancelled it"});
     }
     put->may_commit |= !put->is_done;
-    context_.requests.send_reply(address, encode_fields(!put->is_done));
+    respond(!put->is_done);
   };
-  const auto attempt = awaited_attempts_.find(id);
-  if (!undoes_drop || attempt == awaited_attempts_.end() || !attempt->second->check_caller)
+  const auto attempt = awaited_attempts_.find(request.attempt_id);
+  if (!request.undoes_drop || attempt == awaited_attempts_.end() || !attempt->second->check_caller)
     return send_reply(true);
   attempt->second->check_caller(send_reply);
 }
@@ -135,7 +132,7 @@ std::vector<NodeId> DatasetStore::select_holders(const std::set<NodeId>& failed_
 }
 
 void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
-  PutRequest& request = put->request;
+  PutDatasetRequest& request = put->request;
   if (request.holders.empty()) request.holders = select_holders({});
   if (request.holders.empty()) {
     return put->on_done(Failure{FailureKind::kNodeDownNotApplied, "no server is reachable"});
@@ -151,7 +148,7 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
   put->may_commit = !request.needs_confirmation;
   awaited_attempts_[request.attempt_id] = put;
   const Instant attempt_time = context_.endpoint.get_now();
-  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+  const auto handle_reply = [=, this](const std::optional<PutDatasetRequest::Reply>& reply) {
     awaited_attempts_.erase(put->request.attempt_id);
     const bool may_have_committed = std::exchange(put->may_commit, false);
     // The coordinator ends the epoch of a client that sleeps, which is no failure of its own. An
@@ -171,16 +168,14 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
                context_.membership.get_name(coordinator) + " is down",
            coordinator});
     }
-    ByteReader reader(*reply);
-    if (std::optional<Failure> failure = read_completion(reader))
-      return handle_put_failure(put, coordinator, std::move(*failure));
-    locator_.add_record(DatasetRecord::read(reader), false);
+    if (const auto* failure = std::get_if<Failure>(&*reply))
+      return handle_put_failure(put, coordinator, *failure);
+    locator_.add_record(std::get<DatasetRecordPtr>(*reply), false);
     locator_.confirm_existence(put->request.name, put->start_time);
     for (const NodeId node : put->request.holders) get_machine_failures(node).count = 0;
     put->on_done(std::nullopt);
   };
-  context_.payload_requests.send_request(coordinator, kPutDatasetMethod, put->value,
-                                         request.encode(), handle_reply);
+  context_.payload_requests.send_request(coordinator, put->value, request, handle_reply);
 }
 
 bool DatasetStore::replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full) {
@@ -346,9 +341,8 @@ void DatasetStore::release_holders(const DatasetRecord& record, Revision revisio
     finish_drop();
   });
   for (const NodeId node : holders) {
-    context_.requests.send_request(node, kReleaseDatasetMethod,
-                                   encode_fields(revision) + record.name,
-                                   [arrive](std::optional<ByteView>) { arrive(); });
+    context_.requests.send_request(node, ReleaseDatasetRequest{revision, record.name},
+                                   [arrive](std::optional<EmptyReply>) { arrive(); });
   }
 }
 

@@ -78,7 +78,7 @@ class DatasetStore {
     Instant expiry_time;
   };
 
-  void handle_confirmation(ReplyAddress address, ByteView request);
+  void handle_confirmation(ConfirmPutRequest request, Responder<ConfirmPutRequest> respond);
   MachineFailures& get_machine_failures(NodeId node);
   std::vector<NodeId> select_holders(const std::set<NodeId>& failed_nodes);
   void send_put(const std::shared_ptr<Put>& put);

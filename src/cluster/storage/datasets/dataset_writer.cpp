@@ -18,33 +18,14 @@ Failure make_conflict_failure(const std::string& name) {
 
 }  // namespace
 
-Bytes PutRequest::encode() const {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_bytes(name);
-  writer.write_bytes(user);
-  writer.write_fixed(digest);
-  writer.write_byte(has_fixed_holders);
-  write_fixed_list(writer, holders);
-  writer.write_varint(attempt_id);
-  writer.write_byte(needs_confirmation);
-  return bytes;
-}
-
-PutRequest PutRequest::read(ByteReader& reader) {
-  return {std::string(reader.read_bytes()), std::string(reader.read_bytes()),
-          reader.read_fixed<ContentHash>(), reader.read_byte() != 0,
-          read_fixed_list<NodeId>(reader),  reader.read_varint(),
-          reader.read_byte() != 0};
-}
-
 /// One put, on its coordinator. It assumes that the name is free until the catalog says otherwise.
 class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
  public:
-  Put(DatasetWriter& writer, ReplyAddress caller, Payload value, PutRequest request)
+  Put(DatasetWriter& writer, Responder<PutDatasetRequest> respond, Payload value,
+      PutDatasetRequest request)
       : writer_(writer),
         context_(writer.context_),
-        caller_(caller),
+        respond_(respond),
         value_(std::move(value)),
         request_(std::move(request)) {}
 
@@ -81,8 +62,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
       stage_failure_ ? finish_put(*stage_failure_) : on_staged();
     });
     for (const NodeId node : nodes) {
-      const auto handle_reply = [=, this](std::optional<ByteView> reply) {
-        ByteReader reader(reply.value_or(ByteView()));
+      const auto handle_reply = [=, this](const std::optional<StageDatasetRequest::Reply>& reply) {
         if (!reply) {
           // In a minority, the caller must replace this coordinator rather than `node`.
           const NodeId failed_node = context_.placement.get_servers().reaches_majority()
@@ -92,16 +72,17 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
                                    "cannot store dataset " + name_ + ": node " +
                                        context_.membership.get_name(node) + " is down",
                                    failed_node};
-        } else if (std::optional<Failure> failure = read_completion(reader)) {
-          stage_failure_ = std::move(failure);
+        } else if (const auto* failure = std::get_if<Failure>(&*reply)) {
+          stage_failure_ = *failure;
         } else {
-          holder_stores_.push_back(reader.read_fixed<StoreId>());
-          metadata_.holder_names.emplace_back(reader.get_remaining());
+          const auto& holder = std::get<StageDatasetRequest::Holder>(*reply);
+          holder_stores_.push_back(holder.store);
+          metadata_.holder_names.emplace_back(holder.name);
         }
         arrive();
       };
-      context_.payload_requests.send_request(
-          node, "dataset.stage", value_, encode_fields(serial_) + request_.encode(), handle_reply);
+      context_.payload_requests.send_request(node, value_, StageDatasetRequest{serial_, request_},
+                                             handle_reply);
     }
   }
 
@@ -194,10 +175,10 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void confirm_attempt(bool undoes_drop, const std::function<void()>& on_confirmed) {
     context_.requests.send_request(
-        caller_.node, kConfirmPutMethod, encode_fields(request_.attempt_id, undoes_drop),
-        [=, this, self = shared_from_this()](std::optional<ByteView> reply) {
+        respond_.get_requester(), ConfirmPutRequest{request_.attempt_id, undoes_drop},
+        [=, this, self = shared_from_this()](std::optional<bool> is_awaited) {
           request_.needs_confirmation = false;
-          if (reply == encode_fields(true)) return on_confirmed();
+          if (is_awaited.value_or(false)) return on_confirmed();
           finish_put(
               make_catalog_failure("put dataset " + name_, {.message = "its caller is down"}));
         });
@@ -251,29 +232,25 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     const auto* record = std::get_if<DatasetRecordPtr>(&result);
     const bool keeps_staged_value =
         record != nullptr && upload_ && (*record)->file.id == upload_->record.id;
-    Bytes request = encode_fields(serial_);
-    ByteWriter writer(request);
-    if (keeps_staged_value) (*record)->write(writer);
-    const auto arrive = make_completion_barrier(
-        1 + (keeps_staged_value ? request_.holders.size() : 0),
-        [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
-          requests.send_reply(caller, reply);
-        });
+    UnstageDatasetRequest request{serial_};
+    if (keeps_staged_value) request.record = *record;
+    const auto arrive =
+        make_completion_barrier(1 + (keeps_staged_value ? request_.holders.size() : 0),
+                                [respond = respond_, result] { respond(result); });
     arrive();
     if (!is_staged_) return;
     for (const NodeId node : request_.holders) {
-      context_.requests.send_request(node, "dataset.unstage", request,
-                                     [=](std::optional<ByteView>) {
-                                       if (keeps_staged_value) arrive();
-                                     });
+      context_.requests.send_request(node, request, [=](std::optional<EmptyReply>) {
+        if (keeps_staged_value) arrive();
+      });
     }
   }
 
   DatasetWriter& writer_;
   const StorageContext& context_;
-  ReplyAddress caller_;
+  Responder<PutDatasetRequest> respond_;
   Payload value_;
-  PutRequest request_;
+  PutDatasetRequest request_;
   const std::string& name_ = request_.name;
   uint64_t serial_ = ++writer_.put_count_;
   std::vector<CatalogTransaction::Condition> conditions_{{get_dataset_key(name_)},
@@ -298,45 +275,37 @@ DatasetWriter::DatasetWriter(const StorageContext& context, FileStore& files,
       holder_(holder),
       cluster_quota_(cluster_quota),
       history_(history) {
-  RequestService& requests = context.requests;
-  requests.register_method(kPutDatasetMethod, [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    Payload value = context_.payload_requests.read_payload(reader, address.node);
-    std::make_shared<Put>(*this, address, std::move(value), PutRequest::read(reader))->start_put();
-  });
-  requests.register_method("dataset.stage", std::bind_front(&DatasetWriter::handle_stage, this));
-  requests.register_method("dataset.unstage",
-                           std::bind_front(&DatasetWriter::handle_unstage, this));
+  context.payload_requests.register_method<PutDatasetRequest>(
+      [this](Payload value, auto request, auto respond) {
+        std::make_shared<Put>(*this, respond, std::move(value), std::move(request))->start_put();
+      });
+  context.payload_requests.register_method<StageDatasetRequest>(
+      std::bind_front(&DatasetWriter::handle_stage, this));
+  context.requests.register_method<UnstageDatasetRequest>(
+      std::bind_front(&DatasetWriter::handle_unstage, this));
 }
 
-void DatasetWriter::handle_stage(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const Payload value = context_.payload_requests.read_payload(reader, address.node);
-  const GlobalId id{address.node, reader.read_fixed<uint64_t>()};
-  const PutRequest put = PutRequest::read(reader);
+void DatasetWriter::handle_stage(const Payload& value, const StageDatasetRequest& request,
+                                 Responder<StageDatasetRequest> respond) {
+  const GlobalId id{respond.get_requester(), request.put_serial};
+  const PutDatasetRequest& put = request.put;
   if (stages_.contains(id)) throw DecodeError("the value of a put is already staged");
   auto result = holder_.reserve_memory(put.name, put.user, value);
-  if (const auto* failure = std::get_if<Failure>(&result)) {
-    return context_.requests.send_reply(address, encode_completion(*failure));
-  }
+  if (const auto* failure = std::get_if<Failure>(&result)) return respond(*failure);
   stages_[id] = {staged_names_.insert(put.name), std::move(std::get<StagedValue>(result))};
-  context_.endpoint.watch_peer(address.node);
-  context_.requests.send_reply(address, encode_completion(std::nullopt) +
-                                            encode_fields(context_.get_store()) +
-                                            context_.membership.get_self().name);
+  context_.endpoint.watch_peer(id.node);
+  respond(StageDatasetRequest::Holder{context_.get_store(), context_.membership.get_self().name});
 }
 
-void DatasetWriter::handle_unstage(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto stage = stages_.find({address.node, reader.read_fixed<uint64_t>()});
-  const auto send_reply = [=, this](const std::optional<Failure>&) {
-    context_.requests.send_reply(address, {});
-  };
-  if (reader.is_at_end()) {
-    send_reply(std::nullopt);
+void DatasetWriter::handle_unstage(const UnstageDatasetRequest& request,
+                                   Responder<UnstageDatasetRequest> respond) {
+  const auto stage = stages_.find({respond.get_requester(), request.put_serial});
+  if (!request.record) {
+    respond();
   } else {
-    holder_.load_dataset(DatasetRecord::read(reader), send_reply,
-                         stage != stages_.end() ? &stage->second.content : nullptr);
+    holder_.load_dataset(
+        *request.record, [respond](const std::optional<Failure>&) { respond(); },
+        stage != stages_.end() ? &stage->second.content : nullptr);
   }
   if (stage != stages_.end()) erase_stage(stage);
 }

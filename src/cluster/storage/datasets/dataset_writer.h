@@ -6,28 +6,12 @@
 #include <vector>
 
 #include "cluster/storage/datasets/dataset_holder.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/files/cluster_quota.h"
 #include "cluster/storage/files/put_limiter.h"
 #include "cluster/storage/recovery/catalog_history.h"
 
 namespace alate {
-
-/// What a caller sends to the first of `holders`, after the value. The reply is an
-/// encode_lookup_result().
-struct PutRequest {
-  std::string name;
-  std::string user;
-  ContentHash digest{};
-  bool has_fixed_holders = false;
-  std::vector<NodeId> holders;
-  uint64_t attempt_id = 0;  ///< Unique on the caller's node.
-  /// Every commit waits for kConfirmPutMethod, so until then the caller knows the outcome.
-  bool needs_confirmation = false;
-
-  Bytes encode() const;
-  static PutRequest read(ByteReader& reader);
-};
-inline constexpr char kPutDatasetMethod[] = "dataset.put";
 
 /// Carries out puts on a server: stages the value on its holders, writes its file, and commits it.
 ///
@@ -53,8 +37,10 @@ class DatasetWriter {
   };
   using StageMap = std::map<GlobalId, Stage>;  // By the coordinator and its serial of the put.
 
-  void handle_stage(ReplyAddress address, ByteView request);
-  void handle_unstage(ReplyAddress address, ByteView request);
+  void handle_stage(const Payload& value, const StageDatasetRequest& request,
+                    Responder<StageDatasetRequest> respond);
+  void handle_unstage(const UnstageDatasetRequest& request,
+                      Responder<UnstageDatasetRequest> respond);
   StageMap::iterator erase_stage(StageMap::iterator stage);
 
   StorageContext context_;
@@ -70,8 +56,5 @@ class DatasetWriter {
   uint64_t put_count_ = 0;
   uint64_t finished_put_count_ = 0;
 };
-/// Asks the caller of a put whether it still awaits an attempt: the id, then whether the commit
-/// would undo a drop.
-inline constexpr char kConfirmPutMethod[] = "dataset.confirm_put";
 
 }  // namespace alate

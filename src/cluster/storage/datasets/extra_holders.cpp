@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/wire_format.h"
-
 namespace alate {
 namespace {
 
@@ -22,8 +20,8 @@ constexpr std::chrono::seconds kUnusedCopyLifetime{60};
 ExtraHolders::ExtraHolders(const StorageContext& context, DatasetLocator& locator,
                            DatasetHolder& holder)
     : context_(context), locator_(locator), holder_(holder) {
-  context.requests.register_method("dataset.offer",
-                                   std::bind_front(&ExtraHolders::handle_offer, this));
+  context.requests.register_method<OfferDatasetRequest>(
+      std::bind_front(&ExtraHolders::handle_offer, this));
 }
 
 void ExtraHolders::record_task(const std::string& name, Duration duration) {
@@ -56,29 +54,26 @@ void ExtraHolders::offer_dataset(const std::string& name) {
   const DatasetRecordPtr record = locator_.find_record(name);
   const std::vector<NodeId> holders = context_.placement.compute_all_holders(*record);
   if (record->metadata.has_fixed_holders || holders.size() >= kMaxHolderCount) return;
-  Bytes request = encode_fields(compute_payload_size(*value));
-  ByteWriter writer(request);
-  record->write(writer);
+  const OfferDatasetRequest request{compute_payload_size(*value), record};
   if (const NodeId node = context_.placement.get_servers().select_random_server(holders);
       node != kNoNode) {
     is_offering_ = true;
-    context_.requests.send_request(node, "dataset.offer", request,
-                                   [=, this](std::optional<ByteView> reply) {
-                                     is_offering_ = false;
-                                     if (reply == encode_fields(true)) usages_.erase(name);
-                                   });
+    context_.requests.send_request(node, request, [=, this](std::optional<bool> is_accepted) {
+      is_offering_ = false;
+      if (is_accepted.value_or(false)) usages_.erase(name);
+    });
   }
 }
 
-void ExtraHolders::handle_offer(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto size = reader.read_fixed<uint64_t>();
-  const DatasetRecordPtr record = DatasetRecord::read(reader);
+void ExtraHolders::handle_offer(const OfferDatasetRequest& request,
+                                Responder<OfferDatasetRequest> respond) {
+  const uint64_t size = request.value_size;
+  const DatasetRecordPtr record = request.record;
   uint64_t used_bytes = 0;
   for (const auto& entry : copies_) used_bytes += entry.second.size;
   if (is_accepting_ || idle_interval_count_ < kIdleIntervalCount ||
       used_bytes + size > (used_bytes + context_.quota.get_free_bytes()) / kFreeMemoryDivisor) {
-    return context_.requests.send_reply(address, encode_fields(false));
+    return respond(false);
   }
   is_accepting_ = true;
   copies_[record->name] = {size, context_.endpoint.get_now()};
@@ -86,7 +81,7 @@ void ExtraHolders::handle_offer(ReplyAddress address, ByteView request) {
   update_record(*record, true, [=, this](bool is_committed) {
     const auto finish_offer = [=, this](const std::optional<Failure>& failure) {
       is_accepting_ = false;
-      context_.requests.send_reply(address, encode_fields(is_committed && !failure));
+      respond(is_committed && !failure);
     };
     is_committed ? holder_.load_dataset(record, finish_offer) : finish_offer(std::nullopt);
   });

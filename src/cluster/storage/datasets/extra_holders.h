@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/storage/datasets/dataset_holder.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 
 namespace alate {
 
@@ -31,7 +32,7 @@ class ExtraHolders {
   };
 
   void offer_dataset(const std::string& name);
-  void handle_offer(ReplyAddress address, ByteView request);
+  void handle_offer(const OfferDatasetRequest& request, Responder<OfferDatasetRequest> respond);
   void update_record(const DatasetRecord& record, bool is_extra_holder,
                      const std::function<void(bool is_committed)>& on_done);
   void remove_unused_copies();

@@ -7,7 +7,6 @@
 #include "cluster/jobs/job_adoption.h"
 #include "cluster/storage/datasets/dataset_record.h"
 #include "cluster/storage/job_keys.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -50,20 +49,6 @@ bool allows_outcome(const FileRecord& outcome, const CatalogEntry& entry) {
 }
 
 }  // namespace
-
-Bytes MarkerReply::encode() const {
-  Bytes bytes = encode_fields(freshness, revision);
-  ByteWriter writer(bytes);
-  if (record) record->write(writer);
-  return bytes;
-}
-
-MarkerReply MarkerReply::decode(ByteView bytes) {
-  ByteReader reader(bytes);
-  MarkerReply reply{read_enum(reader, Freshness::kCurrent), reader.read_fixed<Revision>()};
-  if (!reader.is_at_end()) reply.record = FileRecord::read(reader);
-  return reply;
-}
 
 FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& history,
                      ReplicaVerifier& verifier)

@@ -32,10 +32,6 @@ struct MarkerReply {
   Freshness freshness = Freshness::kUnchecked;
   Revision revision = 0;  ///< The leader knows every change up to this one.
   std::optional<FileRecord> record;
-
-  Bytes encode() const;
-  /// Throws DecodeError.
-  static MarkerReply decode(ByteView bytes);
 };
 
 /// A store leader's copy of every file record: loaded from the commit markers, then fed by a watch.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/storage/files/file_index.h"
+#include "cluster/storage/files/file_requests.h"
 
 namespace alate {
 
@@ -67,15 +68,15 @@ class FileStore::Lookup : public std::enable_shared_from_this<Lookup> {
 
   void ask_leader(NodeId leader) {
     ++pending_count_;
-    context_.requests.send_request(leader, "file.find_marker", key_,
+    context_.requests.send_request(leader, FindMarkerRequest{key_},
                                    std::bind_front(&Lookup::handle_marker, shared_from_this()));
   }
 
-  void handle_marker(std::optional<ByteView> bytes) {
+  void handle_marker(const std::optional<MarkerReply>& received) {
     using enum MarkerReply::Freshness;
     --pending_count_;
     if (!on_done_) return;
-    const MarkerReply reply = bytes ? MarkerReply::decode(*bytes) : MarkerReply();
+    const MarkerReply reply = received.value_or(MarkerReply());
     if (!reply.record) {
       absence_revision_ = std::max(absence_revision_, reply.revision);
     } else if (!is_removed(*reply.record)) {

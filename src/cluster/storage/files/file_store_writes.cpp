@@ -9,6 +9,7 @@
 
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
+#include "cluster/storage/files/file_requests.h"
 #include "cluster/storage/files/file_store.h"
 #include "cluster/wire_format.h"
 
@@ -278,7 +279,6 @@ void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Call
           return entry.exists() && entry.key.starts_with(kDecommissionedPrefix);
         }))
       stores_.expire_stores();
-    ByteWriter writer(announcements_);
     for (const auto& [key, value] : writes) {
       if (result.failure || !result.is_committed || !key.starts_with(kFileKeyPrefix)) continue;
       const std::string file_key = key.substr(std::strlen(kFileKeyPrefix));
@@ -286,8 +286,8 @@ void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Call
         record_removal(file_key, result.revision);
         continue;
       }
-      writer.write_bytes(file_key);
-      FileRecord::decode(*value, result.revision).value().write(writer);
+      announcements_ += encode_frame(
+          FileAnnouncement{file_key, FileRecord::decode(*value, result.revision).value()});
       context_.endpoint.request_flush(ServiceId::kDatasets);
     }
     callback(result);
@@ -304,11 +304,12 @@ std::optional<Failure> FileStore::check_second_disk() const {
 
 void FileStore::flush_announcements() {
   constexpr size_t kMaxLeaderCount = 8;
-  const Bytes frame = std::exchange(announcements_, {});
+  const Bytes announcements = std::exchange(announcements_, {});
   size_t leader_count = 0;
   for (const auto& entry : context_.placement.get_stores()) {
     if (++leader_count > kMaxLeaderCount) return;
-    context_.endpoint.send_frame(entry.second.leader, ServiceId::kDatasets, frame);
+    StorageFrames::send(context_.endpoint, entry.second.leader, FileAnnouncementsFrame(),
+                        announcements);
   }
 }
 

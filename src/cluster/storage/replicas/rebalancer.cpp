@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "cluster/storage/datasets/dataset_holder.h"
-#include "cluster/wire_format.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 
 namespace alate {
 namespace {
@@ -190,14 +190,11 @@ void Rebalancer::move_holder(const Move& move) {
 
   const auto finish =
       round_->guard.wrap(std::bind_front(&Rebalancer::finish_move, this, move.file.size));
-  Bytes request;
-  ByteWriter writer(request);
-  move.dataset->write(writer);
   context_.requests.send_request(
-      target.id, kLoadDatasetMethod, request,
+      target.id, LoadDatasetRequest{move.dataset},
       round_->guard.wrap([this, finish, update = move.dataset->make_update(metadata)](
-                             std::optional<ByteView> reply) {
-        if (reply != encode_fields(true)) return finish(kAbsentRevision);
+                             std::optional<bool> is_loaded) {
+        if (!is_loaded.value_or(false)) return finish(kAbsentRevision);
         context_.catalog.commit_transaction(
             update, [finish](const CatalogResult& result) { finish(get_commit_revision(result)); });
       }));

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/wire_format.h"
+#include "cluster/storage/files/file_requests.h"
 
 namespace alate {
 namespace {
@@ -116,9 +116,9 @@ void ReplicaCollector::collect_upload(const CatalogEntry& entry) {
   if (entry.value.size() < sizeof(UploadRecord)) return;
   const auto upload = ByteReader(entry.value).read_fixed<UploadRecord>();
   context_.requests.send_request(
-      upload.writer, "file.is_uploading", encode_fields(upload.id),
-      [&catalog = context_.catalog, entry](std::optional<ByteView> reply) {
-        if (reply == encode_fields(true)) return;
+      upload.writer, IsUploadingRequest{upload.id},
+      [&catalog = context_.catalog, entry](std::optional<bool> is_uploading) {
+        if (is_uploading.value_or(false)) return;
         catalog.commit_transaction({{{entry.key, entry.revision}}, {{entry.key, std::nullopt}}},
                                    [](const CatalogResult&) {});
       });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/storage/files/file_requests.h"
+
 namespace alate {
 namespace {
 
@@ -116,8 +118,8 @@ void ReplicaDrain::request_move(const std::string& key, const FileRecord& record
       best = std::max(best, {rank_for_file(record.id, id), id});
   }
   if (best.second == 0) return;
-  context_.requests.send_request(context_.placement.find_leader(best.second), kMoveReplicaMethod,
-                                 encode_fields(context_.get_store()) + key, [](auto) {});
+  context_.requests.send_request(context_.placement.find_leader(best.second),
+                                 MoveReplicaRequest{context_.get_store(), key});
 }
 
 }  // namespace alate

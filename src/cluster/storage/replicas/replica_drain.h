@@ -42,7 +42,4 @@ class ReplicaDrain {
   CallbackGuard guard_;
 };
 
-/// Asks a store leader to take over a replica: the StoreId of its source, then the file's key.
-inline constexpr char kMoveReplicaMethod[] = "file.move";
-
 }  // namespace alate

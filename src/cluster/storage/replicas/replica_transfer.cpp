@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/first_call.h"
-#include "cluster/wire_format.h"
+#include "cluster/storage/files/file_requests.h"
 
 namespace alate {
 namespace {
@@ -43,25 +43,22 @@ struct ReplicaTransfer::Download {
 
 ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(context) {
   RequestService& requests = context.requests;
-  requests.register_method("file.chunk",
-                           std::bind_front(&ReplicaTransfer::handle_chunk_request, this));
-  requests.register_method("file.copy", [this](ReplyAddress address, ByteView request) {
-    ByteReader reader(request);
-    auto source = reader.read_fixed<ReplicaSource>();
+  requests.register_method<ReadChunkRequest>([this](const auto& request, auto respond) {
+    send_chunk(request.upload_id, request.offset, respond.get_address());
+  });
+  requests.register_method<CopyReplicaRequest>([this](const auto& request, auto respond) {
+    ReplicaSource source = request.source;
     source.timeout = ReplicaSource().timeout;
     const auto send_reply = [=, this](const std::optional<TransferFailure>& failure) {
       // The writer asks each machine once, so this replica is never committed.
       if (failure)
         context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
-      context_.requests.send_reply(address,
-                                   failure ? encode_fields(failure->kind) + failure->message : "");
+      respond({failure});
     };
-    copy_to_disk(source, source.upload_id, send_reply, reader.get_remaining());
+    copy_to_disk(source, source.upload_id, send_reply, request.content);
   });
-  requests.register_method("file.is_uploading", [this](ReplyAddress address, ByteView request) {
-    const auto id = ByteReader(request).read_fixed<UploadId>();
-    context_.requests.send_reply(address, encode_fields(uploads_.contains(id)));
-  });
+  requests.register_method<IsUploadingRequest>(
+      [this](const auto& request, auto respond) { respond(uploads_.contains(request.upload_id)); });
 }
 
 std::function<void()> ReplicaTransfer::make_upload_remover(const UploadId& id) {
@@ -73,11 +70,7 @@ TransferFailure ReplicaTransfer::make_node_down_failure(NodeId node) const {
           "node " + context_.membership.get_name(node) + " is down"};
 }
 
-// An empty reply means that the chunk cannot be read.
-void ReplicaTransfer::handle_chunk_request(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const auto id = reader.read_fixed<UploadId>();
-  const auto offset = reader.read_fixed<uint64_t>();
+void ReplicaTransfer::send_chunk(const UploadId& id, uint64_t offset, ReplyAddress address) {
   if (const auto upload = uploads_.find(id); upload != uploads_.end() && upload->second) {
     const ByteView content = *upload->second;
     return context_.requests.send_reply(
@@ -108,7 +101,7 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
       *has_ended = true;
       finish_chunk(make_timeout_failure());
     });
-    const auto handle_reply = [=, this](std::optional<ByteView> chunk) {
+    const auto handle_reply = [=, this](std::optional<TrailingView> chunk) {
       if (*has_ended) return;
       context_.endpoint.cancel_timer(timer);
       if (!chunk) return finish_chunk(make_node_down_failure(download->source.node));
@@ -116,8 +109,8 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
       finish_chunk(TransferFailure{TransferFailure::Kind::kSourceDamaged,
                                    "the file is missing, truncated or unreadable"});
     };
-    context_.requests.send_request(source.node, "file.chunk",
-                                   encode_fields(source.upload_id, offset), handle_reply);
+    context_.requests.send_request(source.node, ReadChunkRequest{source.upload_id, offset},
+                                   handle_reply);
   }
   if (download->pending_count == 0) download->on_done(download->failure);
 }
@@ -142,16 +135,11 @@ void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& 
 
 void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
                                    const Callback& on_done) {
-  Bytes request = encode_fields(source);
-  if (source.size <= kMaxPushedSize) request += *uploads_.at(source.upload_id);
-  context_.requests.send_request(
-      target, "file.copy", request, [=, this](std::optional<ByteView> reply) {
-        if (!reply) return on_done(make_node_down_failure(target));
-        if (reply->empty()) return on_done(std::nullopt);
-        ByteReader reader(*reply);
-        on_done(TransferFailure{read_enum(reader, TransferFailure::Kind::kTargetDiskFailed),
-                                std::string(reader.get_remaining())});
-      });
+  CopyReplicaRequest request{source};
+  if (source.size <= kMaxPushedSize) request.content = *uploads_.at(source.upload_id);
+  context_.requests.send_request(target, request, [=, this](const auto& reply) {
+    on_done(reply ? reply->failure : make_node_down_failure(target));
+  });
 }
 
 ProgressCheck ReplicaTransfer::read_local_replica(const ReplicaSource& source,

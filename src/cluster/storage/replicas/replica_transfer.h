@@ -64,7 +64,7 @@ class ReplicaTransfer {
 
   ProgressCheck read_local_replica(const ReplicaSource& source, const ContentCallback& on_done);
   void request_chunks(const std::shared_ptr<Download>& download);
-  void handle_chunk_request(ReplyAddress address, ByteView request);
+  void send_chunk(const UploadId& id, uint64_t offset, ReplyAddress address);
   TransferFailure make_node_down_failure(NodeId node) const;
 
   StorageContext context_;

@@ -4,15 +4,13 @@
 #include <utility>
 
 #include "base/first_call.h"
-#include "cluster/wire_format.h"
+#include "cluster/storage/files/file_requests.h"
 
 namespace alate {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// The reply is the hash of the replica with the upload id, or is empty if that is unreadable.
-constexpr char kHashReplicaMethod[] = "file.hash";
 /// A replica whose disk takes longer counts as unverified.
 constexpr Duration kBaseTimeout = 5s;
 constexpr Duration kTimeoutPerByte = 200ns;
@@ -28,11 +26,10 @@ struct ReplicaVerifier::Verification {
 };
 
 ReplicaVerifier::ReplicaVerifier(const StorageContext& context) : context_(context) {
-  context.requests.register_method(kHashReplicaMethod, [this](ReplyAddress address, ByteView id) {
-    context_.disk.hash_file(get_replica_path(ByteReader(id).read_fixed<UploadId>()),
-                            [=, this](const DiskResult& result) {
-                              context_.requests.send_reply(
-                                  address, result.failure ? "" : encode_fields(result.hash));
+  context.requests.register_method<HashReplicaRequest>([this](const auto& request, auto respond) {
+    context_.disk.hash_file(get_replica_path(request.upload_id),
+                            [respond](const DiskResult& result) {
+                              result.failure ? respond() : respond({result.hash});
                             });
   });
 }
@@ -64,10 +61,10 @@ void ReplicaVerifier::continue_verification(const std::shared_ptr<Verification>&
     const TimerId timer = context_.endpoint.start_timer(
         kBaseTimeout + kTimeoutPerByte * record.size, std::bind_front(finish_replica, false));
     context_.requests.send_request(
-        node, kHashReplicaMethod, encode_fields(replica.upload_id),
-        [=, this, key = verification->key, hash = record.hash](std::optional<ByteView> reply) {
+        node, HashReplicaRequest{replica.upload_id},
+        [=, this, key = verification->key, hash = record.hash](const auto& reply) {
           context_.endpoint.cancel_timer(timer);
-          const bool is_intact = reply == encode_fields(hash);
+          const bool is_intact = reply && reply->hash && *reply->hash == hash;
           if (reply && !is_intact) report_damaged_replica(replica.store, key);
           finish_replica(is_intact);
         });
@@ -77,7 +74,7 @@ void ReplicaVerifier::continue_verification(const std::shared_ptr<Verification>&
 
 void ReplicaVerifier::report_damaged_replica(StoreId store, const std::string& key) {
   const NodeId leader = context_.placement.find_leader(store);
-  if (leader != kNoNode) context_.requests.send_request(leader, "file.damaged", key, [](auto) {});
+  if (leader != kNoNode) context_.requests.send_request(leader, ReportDamagedReplicaRequest{key});
 }
 
 }  // namespace alate

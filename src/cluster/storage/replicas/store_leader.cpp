@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/storage/datasets/dataset_holder.h"
+#include "cluster/storage/datasets/dataset_requests.h"
 
 namespace alate {
 namespace {
@@ -115,15 +116,14 @@ void StoreLeader::assign_dataset(const std::string& key) {
       continue;
     }
     Bytes& batch = unsent_assignments_[node];
-    ByteWriter writer(batch);
-    if (batch.empty()) writer.write_fixed(index_.get_revision());
-    record->write(writer);
+    if (batch.empty()) batch = encode_frame(AssignDatasetsRequest{index_.get_revision()});
+    batch += encode_frame(record);
     if (batch.size() >= kAssignmentBatchBytes) send_assignments(node);
   }
 }
 
 void StoreLeader::send_assignments(NodeId node) {
-  context_.requests.send_request(node, kAssignDatasetsMethod,
+  context_.requests.send_request(node, AssignDatasetsRequest::kMethod,
                                  unsent_assignments_.extract(node).mapped(),
                                  guard_.wrap([this, node](std::optional<ByteView> reply) {
                                    if (!reply) reassign_datasets(node);

@@ -2,10 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/catalog/catalog_messages.h"
+#include "cluster/catalog/catalog_frames.h"
 #include "cluster/catalog/catalog_session.h"
 #include "cluster/catalog/memory_catalog.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -144,9 +143,8 @@ TEST_F(RemoteCatalogTest, WriteThatTheFormerSessionDidNotApplyUsesTheNextOne) {
   remote_.commit_transaction({{{"key"}}, {{"key", "value"}}}, make_recorder());
   remote_.close_connection();
   connect_session();
-  Bytes failure = make_request_header(CatalogMessage::kResult, 1);
-  write_catalog_result(ByteWriter(failure), {.failure = CatalogFailure{Kind::kNotApplied}});
-  remote_.handle_late_message(failure);
+  remote_.handle_late_message(
+      CatalogFrames::encode(CatalogResultFrame{1, {.failure = CatalogFailure{Kind::kNotApplied}}}));
   run_timers();
   ASSERT_EQ(results_.size(), 1);
   EXPECT_TRUE(results_[0].is_committed);

@@ -113,16 +113,14 @@ TEST(Datasets, AreReleasedByANewServerThatALaggingLeaderAssignsThemTo) {
   TaskCluster cluster(1);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
   const DatasetRecordPtr record = read_dataset_record(cluster, "a");
-  Bytes assignment = encode_fields(record->file.revision);
-  ByteWriter writer(assignment);
-  record->write(writer);
+  const AssignDatasetsRequest assignment{record->file.revision, {record}};
   ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
   const NodeId server = cluster.add_server().get_id();  // Its watch starts after the drop.
   cluster.network.run_for(5s);
   bool is_assigned = false;
   cluster.client->node.requests.send_request(
-      server, kAssignDatasetsMethod, assignment,
-      [&](std::optional<ByteView> reply) { is_assigned = reply.has_value(); });
+      server, assignment,
+      [&](std::optional<EmptyReply> reply) { is_assigned = reply.has_value(); });
   cluster.network.run_for(5s);
   EXPECT_TRUE(is_assigned);
   EXPECT_TRUE(cluster.list_holders("a").empty());
@@ -131,13 +129,11 @@ TEST(Datasets, AreReleasedByANewServerThatALaggingLeaderAssignsThemTo) {
 TEST(Datasets, AreReleasedByANonHolderThatLoadsThemAfterTheirDrop) {
   TaskCluster cluster(2);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
-  Bytes request;
-  ByteWriter writer(request);
-  read_dataset_record(cluster, "a")->write(writer);
+  const LoadDatasetRequest request{read_dataset_record(cluster, "a")};
   ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
   const NodeId server = cluster.add_server().get_id();  // Its watch starts after the drop.
   cluster.network.run_for(5s);
-  cluster.client->node.requests.send_request(server, kLoadDatasetMethod, request, [](auto) {});
+  cluster.client->node.requests.send_request(server, request);
   ASSERT_TRUE(cluster.network.run_until([&] { return !cluster.list_holders("a").empty(); }, 1s));
   EXPECT_TRUE(cluster.network.run_until([&] { return cluster.list_holders("a").empty(); }, 5s));
 }
