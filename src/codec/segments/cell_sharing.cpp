@@ -1,3 +1,15 @@
+// The costs of a shared cell:
+// - First send of a cell: One scan of the heap, which later cells reuse until the next major
+//   collection. A content of over 4,096 objects takes a major collection.
+// - A content reuses a part of an earlier one, or of a task's capture: It can keep all of that
+//   alive; `thaw` the part to avoid that. Small parts near the root, the tail of a history and
+//   groups of large elements have segments of their own.
+// - A read from another node: The stores that the node lacks. Beyond about 2,000 stores or 8 MB, or
+//   if most of them is garbage, all that the content reaches, after each change.
+// - A remote `box-update!` captures a read-only object: That object, if it is a small part of a
+//   content or dataset. Otherwise its segment, once per node.
+// - A segment arrives at a node that holds a part of it: One more copy of the rest.
+
 #include "codec/segments/cell_sharing.h"
 
 #include <fmt/format.h>

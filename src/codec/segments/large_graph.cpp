@@ -1,3 +1,11 @@
+// A structure of 1 MB is moved at its first send, one of 64 KB at its second send or store, and one
+// of 1 KB once a loop of spawns or a map has repeated it. A move waits until sends have copied a
+// sixteenth of the heap, and longer if earlier moves were not used again. Each structure of 2 KB
+// that tasks capture also crosses to a node once.
+//
+// Writes of up to 512 words cost those words, plus one copy per worker thread for all writers
+// together. A structure that contains literal constants costs one more copy on the sender's node.
+
 #include "codec/segments/large_graph.h"
 
 #include <boost/container/static_vector.hpp>

@@ -1,3 +1,5 @@
+// A caller has at most 512 puts of up to 2 KiB in flight, 192 below 1 MiB, and 32 larger ones.
+
 #include "cluster/storage/files/put_limiter.h"
 
 #include <algorithm>

@@ -1,3 +1,8 @@
+// Each store leader compares held bytes per executor, and replica bytes per byte of disk. A store
+// below the mean and below 3/4 of the fullest takes copies from those above the mean, about 20 a
+// second, unless it has repairs to make. It samples the names evenly, so that the shards of one
+// book spread over all machines.
+
 #include "cluster/storage/replicas/store_balance.h"
 
 #include <algorithm>
