@@ -1,6 +1,22 @@
 #!/usr/bin/python3
 """Checks a recorded history against every guarantee. The exit status is 1 on a violation."""
 
+# The checks of each workload:
+# - Messages, with and without migration: order, duplicates, unreported gaps and losses,
+#   acknowledgements, structural equality, one runner, no lost process.
+# - Small messages at full speed: order, duplicates, unreported gaps and equality, by the receiver.
+# - Cells, ports, weak tables: linearizability, no doubled addition, no conflict without another
+#   write, `not-applied` outcomes, no early release.
+# - Links, monitors, groups: one report, within 5 s; no node-down without a fault between the two
+#   nodes; a lookup reflects every confirmed change.
+# - Tasks, jobs, datasets: answers, no doubled effect, output once, write-once names, no failure of
+#   work without effects.
+# - Cancellation, refused migrations, drains: no process runs 5 s after its cancellation; a refusal
+#   breaks no link; the stop of a drained node kills no older process.
+# - Every operation, also one that never returns: no node-down unless a node or the quorum that it
+#   needs was unreachable; an end within 5 s without a quorum, and within 10 s otherwise.
+# - A last round of each: no error from 5 s after the last fault.
+
 import argparse
 import gc
 import sys

@@ -1,3 +1,11 @@
+// A reference that is sent carries the successor and its number of moves, which orders successors,
+// and a node that learns of one notifies the nodes to which it has granted the cell. The drain
+// waits for those notices, and passes those for unreachable nodes to the destination. The former
+// home refuses requests, and the caller resends them to the successor. A node confirms a notice
+// only once the former home has answered its requests for those cells. It also waits, for up to 3.5
+// s, until each node to which it has forwarded one has registered at that home. If it has exited,
+// the drain waits that long instead.
+
 #include "cluster/migration/cell_migration.h"
 
 #include <algorithm>

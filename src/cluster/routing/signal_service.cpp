@@ -1,3 +1,16 @@
+// Rules beyond those of docs/internals/protocols.md, each followed by its reason:
+// - A signal in an outbox counts as sent. A loss mark that arises meanwhile fails it, also if its
+//   sender has exited. The outboxes are drained before a `no-process` answer, and before a process
+//   that has arrived gets direct sends. Nothing overtakes it, and it passes no gap.
+// - A draining node delays no acknowledgement past a step of its drain. Switching it off reports no
+//   loss of a message that it applied.
+// - A node that refuses a message's small blob drops the pair's later messages until the sender's
+//   node has marked the loss. The receiver sees no gap, and the epoch continues.
+// - Failure timeouts overlap. Held signals watch the new node while they wait for the old one, and
+//   then wait only 750 ms for registrars that answer no probe. Nodes that fail together are
+//   reported within 5 s.
+// - A client that a stored route names is probed every 2 s. Gossip does not report its crash.
+
 #include "cluster/routing/signal_service.h"
 
 #include "base/format_count.h"

@@ -1,3 +1,21 @@
+// Rules for backlogs, each followed by its reason:
+// - Held signals fail only after those in flight are acknowledged or lost, and a new message joins
+//   a backlog only after the held ones. A backlog is in send order, although gossip can precede the
+//   end of an epoch.
+// - A process's plain messages to its own client join the backlog, as do a client's messages and
+//   plain spawns for 30 s after it wakes, and their loss is reported only if that is given up. A
+//   client may sleep.
+// - A client that returns is told which of its processes missed a message that was given up. Their
+//   `recv` would never end.
+// - Another server keeps that notice for each target of a backlog for a sleeping client, and sends
+//   it if the node with the backlog is down. A crash loses no backlog silently.
+// - A drain gives up the backlogs for unreachable clients, and hands those notices to another
+//   server. The notices outlive the node.
+//
+// After a bounce or a malformed frame, it is unknown which frames the peer applied, and the backlog
+// is given up. Once a backlog has been sent again, the loss mark no longer turns answers into
+// `node-down`.
+
 #include "cluster/routing/undelivered_messages.h"
 
 #include <algorithm>

@@ -1,3 +1,10 @@
+// Rules beyond those of docs/internals/protocols.md, each followed by its reason:
+// - Each `link` has a tag, and an unlink repeats the last one that its sender has received. An
+//   unlink with another tag is ignored. An unlink in transit does not remove a later link.
+// - A watch that follows a migrated target fails at once if the old node reports that the
+//   confirmation was lost. While signals wait for a silent old node, the new one is asked for the
+//   route every 500 ms. A report must not wait for two timeouts in sequence.
+
 #include "cluster/routing/watch_table.h"
 
 #include <algorithm>

@@ -1,3 +1,8 @@
+// A node buffers the writes for an unreachable client, and replays them in batches while new
+// writers wait. A process that migrates takes its position in that backlog along, and its new node
+// sends nothing until the old one has passed it. Writes to a job's log are not buffered, because
+// the log closes when the job ends.
+
 #include "node/proxy/console_relay.h"
 
 #include <fmt/format.h>

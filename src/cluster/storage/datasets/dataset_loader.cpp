@@ -1,3 +1,6 @@
+// A read asks the holders and then the replicas, and starts the next as well when a node has been
+// silent for 0.2 s, or a disk for 2 s.
+
 #include "cluster/storage/datasets/dataset_loader.h"
 
 #include <algorithm>

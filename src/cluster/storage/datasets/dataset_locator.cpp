@@ -1,3 +1,7 @@
+// A watch feeds a server's cache of the records that it holds and about 30,000 others. On a miss it
+// reads the catalog, and after 20 ms also asks store leaders. A client asks a server, and discards
+// its records when it meets another cluster id or a restored catalog.
+
 #include "cluster/storage/datasets/dataset_locator.h"
 
 #include <utility>

@@ -1,3 +1,5 @@
+// After a failed put, a caller avoids the machines with the most failures for 10 s.
+
 #include "cluster/storage/datasets/dataset_writer.h"
 
 #include <utility>

@@ -1,3 +1,6 @@
+// If a store fails a write, or takes over 5 s, other stores are tried, in proportion to their free
+// space.
+
 // The part of FileStore that creates uploads and their replicas.
 #include <fmt/format.h>
 

@@ -1,3 +1,29 @@
+// What a scenario checks for each workload, under all faults:
+// - Messages, calls, spawns, links, monitors, migration: order, duplicates, untold gaps, one
+//   runner, no false exit, reports within 5 s of a crash. Under a single fault also: reports within
+//   5 s of an isolation; no migration is still paused 2 s after a pair partition.
+// - Code and segments, in every kind of payload: a checksum of all that the payload reaches; every
+//   frame decodes.
+// - Cells: each write once and in one order, `not-applied`, no stale read, no early collection,
+//   failure within 5 s of a crash. Under a single fault also: failure within 5 s of an isolation.
+// - Tasks, nested tasks and their remote processes: results, no repeated effect, `not-applied`, no
+//   failure of a server's tasks without effects. Under a single fault also: the same for a client
+//   that is not cut off.
+// - Datasets: one value per name; a confirmed dataset is never denied or lost; a put that is
+//   `not-applied` has no effect; holders and replicas are restored; no upload or replica leaks.
+//   Under a single fault also: every read of a confirmed dataset by an unaffected node succeeds.
+// - Jobs: one job per name, one outcome for every caller, no confirmed job or result lost, no
+//   repeated effect, no failure of a job that could be rerun, every job ends, a drop frees its
+//   files. Under a single fault also: no operation fails for a caller that is not cut off.
+// - Groups: a lookup lists every process that was a member throughout, and none that never was
+//   during it; a refusal needs an outage of the catalog or of a recorded host; no record leaks.
+//
+// Every 100 ms, under all faults, the simulator checks that no link, monitor, request or cell
+// operation has waited for an unreachable node for 5 s, and that no other operation has taken 15 s
+// while its node reached the catalog and the stores. An outage excuses a failed task, operation on
+// a job, dataset, group or cell, link, monitor or request only until 5 s after its end. For a
+// signal, it must be an outage of or between the nodes on which the two processes have been.
+
 #include "unit/cluster/simulation/random_scenario.h"
 
 #include "base/mix_bits.h"
