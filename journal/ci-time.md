@@ -62,4 +62,4 @@ migrate nor have processes that a fence kills, so a simulated version would fail
 ## One intermittent test
 
 `SupervisorTest.DiskFromBeforeGrowthDoesNotServeAlone` failed once under ThreadSanitizer at a load of 65: the restored member was still a learner directly
-after a read that the other voters can answer. It now waits for the promotion, as `DiskFaultTest` does. No sanitized integration test or case failed at that load.
+after a read that the other voters can answer. It was changed to wait for the promotion, which [a review undid](review-of-changed-tests.md). No sanitized integration test or case failed at that load.

@@ -349,7 +349,8 @@ def build_failure_in_fault(arguments):
     return History(make_actor("", make_operation(arguments[0], 2, 3, UNKNOWN)), [arguments[1]])
 
 
-@add_cases(failures.check_false_failures, ("disk", 1, 9), ("disk", 1, 4), ("pause", 12, 14))
+@add_cases(failures.check_false_failures, ("disk", 1, 9), ("disk", 1, 4), ("pause", 12, 14),
+           ("pause", 1, 9), ("pause", 1, 11), ("catalog", 1, 9))
 @add_cases(failures.check_false_failures, ("kill", 12, 14), ("kill", 1, 4), ("kill", 31, 32))
 def build_failure_long_after_second_fault(fault):
     return History(make_actor("", make_operation("stored-put", 25, 26, UNKNOWN)),

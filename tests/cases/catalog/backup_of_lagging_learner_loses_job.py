@@ -5,7 +5,16 @@
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, Cluster, check_equal, pause_processes, run_alate
+from harness import IS_CONTROL, Cluster, check_condition, check_equal, pause_processes, run_alate
+
+
+def try_operation(source: str) -> bool:
+    output = client.evaluate_source(
+        f"(guard (raised ((node-down-error? raised) 'node-down)) {source} 'ok)")
+    check_condition(output == "ok" or output == "node-down" and not IS_CONTROL,
+                    f"{source} returns, or raises node-down during the stall", output)
+    return output == "ok"
+
 
 cluster = Cluster("ab", has_namespaces=True)
 client = cluster.connect_client()
@@ -13,9 +22,8 @@ client.run_setup("(dataset-put! 'rate 0.031) (sleep 2)")
 etcd_pids = [int(child) for thread in Path(f"/proc/{cluster.get_pids('b')[-1]}/task").iterdir()
              for child in (thread / "children").read_text().split()]
 with pause_processes([] if IS_CONTROL else etcd_pids):
-    is_submitted = "ok" == client.evaluate_source(
-        "(capture-error (job-submit 'report (lambda () (sleep 1000))) 'ok)")
-    is_dropped = "ok" == client.evaluate_source("(capture-error (dataset-drop! 'rate) 'ok)")
+    is_submitted = try_operation("(job-submit 'report (lambda () (sleep 1000)))")
+    is_dropped = try_operation("(dataset-drop! 'rate)")
     time.sleep(2)
     if cluster.run_command("drain", "b0", "--timeout", 20).returncode != 0:
         raise SystemExit(1 if IS_CONTROL else 0)

@@ -14,6 +14,8 @@ with pause_processes([] if IS_CONTROL else etcd_pids):
     names = [*range(20), *(name for name in range(20, 22) if "stored" == client.evaluate_source(
         f"(capture-error (dataset-put! {name} {name}) 'stored)"))]
     cluster.kill_machines("ab")
+if IS_CONTROL:
+    check_equal("the number of puts that returned", 22, len(names))
 
 cluster.wait_for_exit("b")
 check_equal("exit status of cluster recover", 0,

@@ -1,5 +1,5 @@
 # A drain never discards the only copy of a result that waits for space on two of three disks.
-# It ends, or names the job. Once there is space, the result is stored and the drain ends.
+# It fails, and names the job. Once there is space, the result is stored and the drain ends.
 # The control's result is small, so it needs no space.
 # case: timeout=90 severity=3
 import shutil
@@ -28,8 +28,9 @@ client.run_setup(f"""
       (if (eq? 'b0 (cdr (assq 'node (job-status name)))) name (submit-job (+ name 1)))))
   (sleep 2)""")
 result = cluster.run_command("drain", "b0", "--timeout=15")
-check_condition(result.returncode == 0 or not IS_CONTROL and "which is running" in result.stdout,
-                "b0 is drained, or its job is named", result.stdout)
+check_equal(f"(status, whether the job is named) for {result.stdout!r}",
+            (0, False) if IS_CONTROL else (1, True),
+            (result.returncode, "which is running" in result.stdout))
 for path in filler_paths:
     path.unlink()
 check_equal("the length of the result", str(RESULT_LENGTH), client.evaluate_source(

@@ -1,5 +1,5 @@
-# A drain never discards the only copy of a result that waits for space on the learner's disk.
-# It ends, or names the job. Once there is space, the result is stored and the drain ends.
+# The drain of a learner ends although a job's result waits for space on its disk. The voter has the
+# result after the learner has stopped.
 # The control's result is small, so it needs no space.
 # case: timeout=90 severity=3
 import shutil
@@ -24,10 +24,7 @@ client.run_setup(f"""
       (if (eq? 'b0 (cdr (assq 'node (job-status name)))) name (submit-job (+ name 1)))))
   (sleep 2)""")
 result = cluster.run_command("drain", "b0", "--timeout=15")
-check_condition(result.returncode == 0 or not IS_CONTROL and "which is running" in result.stdout,
-                "b0 is drained, or its job is named", result.stdout)
-(mounted_directory / "filler").unlink()
+check_condition(result.returncode == 0, "b0 is drained", result.stdout)
+cluster.stop_machines("b")
 check_equal("the length of the result", str(RESULT_LENGTH), client.evaluate_source(
-    "(begin (sleep 6) (length (job-result job 20)))"))
-result = cluster.run_command("drain", "b0", "--timeout=15")
-check_condition(result.returncode == 0, "b0 is drained once there is space", result.stdout)
+    "(length (job-result job 20))"))

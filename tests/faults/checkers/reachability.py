@@ -67,10 +67,11 @@ def find_quorum_faults(history, faults, node):
 
     A voter that is being replaced or has restarted votes again only with a quorum of the others, or
     with all of them. So an outage lasts until the end of a fault that began during the recovery
-    from another, or during which a killed machine has restarted.
+    from a kill or a disk fault, or during which a killed machine has restarted.
     """
     server_faults = [fault for fault in history.faults
                      if fault.kind in OUTAGE_KINDS and history.servers.issuperset(fault.nodes)]
+    restart_faults = [fault for fault in server_faults if fault.kind in ("kill", "disk")]
 
     def lacks_quorum_at(time, candidates):
         return denies_quorum(history, [fault for fault in candidates
@@ -78,7 +79,7 @@ def find_quorum_faults(history, faults, node):
                              node)
 
     return [fault for fault in faults
-            if lacks_quorum_at(fault.start, faults + server_faults)
+            if lacks_quorum_at(fault.start, faults + restart_faults)
             or any(lacks_quorum_at(other.end, server_faults) for other in server_faults
                    if other.kind == "kill" and fault.start < other.end < fault.end)]
 

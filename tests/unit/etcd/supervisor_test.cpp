@@ -234,8 +234,7 @@ TEST_F(SupervisorTest, DiskFromBeforeGrowthDoesNotServeAlone) {
   start_machines("a");
   EXPECT_FALSE(bind_key('a', "name", "second"));
   EXPECT_EQ(read_value('a', "name"), "confirmed");
-  // The other voters can answer that read while the new member of a is still a learner.
-  wait_until([&] { return describe_members('a') == "abc/"; });
+  EXPECT_EQ(describe_members('a'), "abc/");
 }
 
 TEST_F(SupervisorTest, CorruptRecordIsReadFromAnotherVoterAndItsMemberIsReplaced) {

@@ -193,6 +193,7 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
 }
 
 void FaultInjector::block_link(NodeId source, NodeId destination, Duration duration) {
+  if (source == destination) return;  // No network lies between a node and itself.
   if (duration > kMaxResetDuration) outages_.record_link_outage(source, destination, duration);
   network_.block_link(source, destination);
   network_.schedule_event(duration, [=, this] { network_.unblock_link(source, destination); });

@@ -765,6 +765,20 @@ TEST_F(GroupScenario, DrainWaitsUntilAMemberHasStartedAtItsDestination) {
   EXPECT_EQ(list_members(first_client_), Members{pid});
 }
 
+// The former node has not yet deleted its record, which fails complete lookups until it expires.
+TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashesWhileItIsRecorded) {
+  const GlobalId pid = create_member(second_client_);
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  network_.crash_node(get_node(second_client_).get_node());
+  leave_group(pid);
+  EXPECT_EQ(list_members(get_server(0)).value_or(Members()), Members());
+  EXPECT_EQ(list_members(get_server(0), LookupScope::kReachable), Members());
+  network_.run_for(kClientExpiryTimeout);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+}
+
 TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashes) {
   const GlobalId pid = create_member(second_client_);
   fill_cache();

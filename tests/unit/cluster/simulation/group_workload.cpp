@@ -76,7 +76,7 @@ class GroupWorkload final : public Workload {
   }
 
   bool may_fail_lookup(NodeId caller, Instant start, NodeId host) {
-    if (is_final_) return false;
+    if (is_final_ || faults_.get_profile() == FaultProfile::kRollingRestart) return false;
     if (host == kNoNode) return world_.outages.has_catalog_outage(caller, start);
     return (groups_.was_host_since(host, start - kSampleInterval) ||
             record_times_[host] + kSampleInterval >= start) &&
