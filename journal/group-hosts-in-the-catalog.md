@@ -68,7 +68,7 @@ A program that sends to a group in a loop should keep the list.
 `GroupHistory` checks each simulated lookup against the true members, with no exemption. A refusal needs an outage of the catalog, or of
 the named host while the model allows it a record. Removing the final read, the departure log or the forwarded routes each fails a scenario.
 
-- The first 5,200 seeds had one violation, in the checker: it sampled the hosts every 100 ms and missed a reservation that had just begun.
+- The first 5,200 seeds had one violation, in the checker: it sampled the hosts every 100 ms and missed a reservation that had just begun. A further 4,000 had none.
 - The simulated catalog commits a request of an isolated client up to 8 s late, so one renewal can postpone an expiry. The test's first bound was wrong.
 - The endpoint probes a peer that has been silent for 10 minutes only about once a minute. That did not matter while hosts expired after five,
   so a lookup now probes each unreachable host itself.

@@ -6,7 +6,7 @@ from harness import IS_CONTROL, Cluster, check_equal
 
 
 def check_lookup_after_failure(machine: str, is_power_loss: bool) -> None:
-    """The group's only member is on the other machine. The control stops `machine` instead.
+    """The group's only member is on the other machine. The control drains and stops `machine`.
 
     Machine a has the only vote, so after its failure only the reachable members can be listed.
     """
@@ -22,6 +22,7 @@ def check_lookup_after_failure(machine: str, is_power_loss: bool) -> None:
       (spawn '{survivor}0 (lambda () (group-join! 'pricers) (send parent 'joined) (recv)))
       (recv)""")
     if IS_CONTROL:
+        cluster.drain_node(f"{machine}0")
         cluster.stop_machines(machine)
     partition = cluster.partition_hosts(machine, survivor + "x")
     with partition if is_power_loss else contextlib.nullcontext():
