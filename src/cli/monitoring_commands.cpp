@@ -13,7 +13,6 @@
 #include "cli/client_session.h"
 #include "cli/commands.h"
 #include "cli/shared_options.h"
-#include "cluster/wire_format.h"
 #include "node/components/admin_component.h"
 #include "node/components/job_component.h"
 #include "node/monitoring/server_query.h"
@@ -76,14 +75,12 @@ int run_top(const TopOptions& options) {
 
 /// Returns the number of processes that the servers found. Adds those that did not answer to
 /// `silent_names`.
-uint64_t run_kill_round(const KillOptions& options, AdminComponent::KillRound round,
+uint64_t run_kill_round(const KillOptions& options, KillRound round,
                         std::set<std::string>& silent_names) {
-  const Fence::Kind kind = options.job.empty() ? Fence::Kind::kUser : Fence::Kind::kJob;
-  const Bytes request = encode_fields(round, kind) + options.user + options.job;
+  const KillRequest request{round, !options.job.empty(), options.user + options.job};
   uint64_t process_count = 0;
-  for (const auto& [server, reply] :
-       query_servers(AdminComponent::kKillMethod, request, kKillRoundTimeout)) {
-    if (reply) process_count += std::stoull(*reply);
+  for (const auto& [server, reply] : query_servers(request, kKillRoundTimeout)) {
+    if (reply) process_count += *reply;
     if (!reply) silent_names.insert(server.name);
   }
   return process_count;
@@ -140,7 +137,7 @@ std::optional<Failure> cancel_jobs(const KillOptions& options) {
 int run_kill(KillOptions options) {
   if (options.user.empty() == options.job.empty())
     throw UsageError("exactly one of --user and --job is required");
-  using enum AdminComponent::KillRound;
+  using enum KillRound;
   const ClientSession session(options.client);
   if (!options.job.empty()) options.job = resolve_job_name(options.job);
   std::set<std::string> silent_names;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/pfr/core.hpp>
+#include <map>
 #include <optional>
 #include <type_traits>
 #include <vector>
@@ -10,15 +11,15 @@
 
 // Derives the encoding of a frame, request or reply from its struct: the fields in their order.
 //
-//   integer, Duration, std::array   its little-endian bytes
+//   number, Duration, std::array    its little-endian bytes
 //   bool, enum                      one byte; an enum needs a get_last_enumerator() beside it
 //   Varint                          LEB128
-//   Bytes, ByteView, std::vector    the size as a varint, then the content
+//   Bytes, ByteView, vector, map    the size as a varint, then the content
 //   std::optional                   a bool, then the value if there is one
 //   TrailingView, TrailingList,     the content up to the end of the frame, so only for the last
 //   TrailingOptional                field
 //   a type with write() and read()  whatever those do
-//   any other aggregate             its fields
+//   std::pair, any other aggregate  its fields
 //
 // Specialize FieldCodec for anything else. A decoded view points into the input.
 
@@ -118,7 +119,8 @@ struct FieldCodec {
     } else if constexpr (kIsStruct) {
       boost::pfr::for_each_field(value, [&](const auto& field) { write_field(writer, field); });
     } else {
-      static_assert(std::has_unique_object_representations_v<T> && !std::is_pointer_v<T>);
+      static_assert(std::is_floating_point_v<T> ||
+                    (std::has_unique_object_representations_v<T> && !std::is_pointer_v<T>));
       writer.write_fixed(value);
     }
   }
@@ -159,6 +161,29 @@ struct FieldCodec<std::vector<T>> {
     for (size_t count = reader.read_count(); count > 0; --count)
       elements.push_back(read_field<T>(reader));
     return elements;
+  }
+};
+
+template <typename First, typename Second>
+struct FieldCodec<std::pair<First, Second>> {
+  static void write(ByteWriter& writer, const std::pair<First, Second>& pair) {
+    write_field(writer, pair.first);
+    write_field(writer, pair.second);
+  }
+  static std::pair<First, Second> read(ByteReader& reader) {
+    return {read_field<First>(reader), read_field<Second>(reader)};
+  }
+};
+
+template <typename Key, typename T>
+struct FieldCodec<std::map<Key, T>> {
+  using Entries = std::vector<std::pair<Key, T>>;
+  static void write(ByteWriter& writer, const std::map<Key, T>& map) {
+    write_field(writer, Entries(map.begin(), map.end()));
+  }
+  static std::map<Key, T> read(ByteReader& reader) {
+    const auto entries = read_field<Entries>(reader);
+    return {entries.begin(), entries.end()};
   }
 };
 

@@ -9,6 +9,10 @@ namespace alate {
 struct Timing {
   using Milliseconds = std::chrono::milliseconds;
 
+  /// Between a joining node's attempts to reach its seeds.
+  BackoffRange join_retry{Milliseconds(100), Milliseconds(1000)};
+  /// After the join, between the attempts to reach the seeds at which no live member listens.
+  Duration merge_retry_delay = Milliseconds(3000);
   /// Between a server's comparisons of its member table with a neighbor's, while nothing changes.
   BackoffRange anti_entropy{Milliseconds(1000), Milliseconds(30'000)};
 
@@ -20,6 +24,11 @@ struct Timing {
   Duration job_cancellation_timeout = Milliseconds(3000);
   /// A node or a file system that hangs delays the end of a job by at most this time.
   Duration job_file_check_timeout = Milliseconds(5000);
+
+  /// A paused sender of blobs must not delay the writes of other nodes to a full share for longer.
+  Duration pin_release_timeout = Milliseconds(2000);
+  /// A node that takes longer to answer is left out of a profile.
+  Duration profile_reply_timeout = Milliseconds(1000);
 };
 
 }  // namespace alate

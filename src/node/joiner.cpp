@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/timing.h"
 #include "net/connector.h"
 
 namespace alate {
@@ -9,9 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kFirstRetryDelay = 100ms;
-constexpr Duration kMaxJoinRetryDelay = 1s;
-constexpr Duration kMergeRetryDelay = 3s;
 /// A node with no seeds, or that is one of them, founds the cluster unless admitted in this time.
 constexpr Duration kFoundingDelay = 1s;
 /// After this time a former member proceeds as if it had no seeds. When every machine restarts, its
@@ -29,7 +27,7 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
       join_addresses_(addresses),
       former_peer_addresses_(std::move(former_peer_addresses)),
       has_decommissioned_peer_(std::erase(former_peer_addresses_, "") > 0),
-      retry_delay_(kFirstRetryDelay) {
+      retry_backoff_(endpoint.get_timing().join_retry) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
   endpoint.register_service(ServiceId::kAddresses, *this);
 }
@@ -79,8 +77,8 @@ void Joiner::resolve_seeds() {
   // handle_member_change() omits a server that was already down when this node joined.
   for (const Member* server : membership_.list_servers_to_probe())
     transport_.set_node_address(server->id, server->address);
-  endpoint_.start_timer(retry_delay_, [this] { resolve_seeds(); });
-  retry_delay_ = is_joining ? std::min(2 * retry_delay_, kMaxJoinRetryDelay) : kMergeRetryDelay;
+  endpoint_.start_timer(retry_backoff_.take_delay(), [this] { resolve_seeds(); });
+  if (!is_joining) retry_backoff_.set_delay(endpoint_.get_timing().merge_retry_delay);
 }
 
 void Joiner::handle_address_resolved(const std::string& address, NodeId node) {

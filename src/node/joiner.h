@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/backoff.h"
 #include "cluster/membership/membership.h"
 #include "net/transport.h"
 
@@ -61,7 +62,7 @@ class Joiner final : public Service {
   std::vector<std::string> former_peer_addresses_;
   std::vector<std::string> merge_addresses_;
   bool has_decommissioned_peer_;
-  Duration retry_delay_;
+  Backoff retry_backoff_;
   bool may_found_ = false;
 };
 

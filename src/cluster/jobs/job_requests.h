@@ -8,15 +8,13 @@
 
 namespace alate {
 
-/// The stored encoding, which only the last field can have.
+/// The stored encoding, after its size.
 template <>
 struct FieldCodec<JobRecord> {
   static void write(ByteWriter& writer, const JobRecord& record) {
-    writer.write_raw(record.encode());
+    writer.write_bytes(record.encode());
   }
-  static JobRecord read(ByteReader& reader) {
-    return JobRecord::decode(TrailingView::read(reader));
-  }
+  static JobRecord read(ByteReader& reader) { return JobRecord::decode(reader.read_bytes()); }
 };
 
 /// Follows the thunk; see PayloadRequests.

@@ -1,7 +1,6 @@
 #include "node/components/admin_component.h"
 
 #include "base/completion_barrier.h"
-#include "cluster/wire_format.h"
 #include "node/components/fence_component.h"
 #include "node/components/job_component.h"
 #include "node/components/signal_conversion.h"
@@ -23,25 +22,25 @@ AdminComponent::AdminComponent(Node& node)
     : node_(node),
       tracker_(node.get_endpoint(), node.get_membership(), *this),
       error_reporter_(node) {
-  node.get_requests().register_method(std::string(kKillMethod),
-                                      std::bind_front(&AdminComponent::handle_kill_request, this));
+  node.get_requests().register_method<KillRequest>(
+      std::bind_front(&AdminComponent::handle_kill_request, this));
   node.get_scheduler().set_error_logger(
       std::bind_front(&ErrorReporter::report_error, &error_reporter_));
   node.get_component<JobComponent>().get_protocol().get_runner().set_run_listener(
       std::bind_front(&AdminComponent::prepare_new_run, this));
 }
 
-void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request) {
-  ByteReader reader(request);
-  const KillRound round = read_enum(reader, KillRound::kRelease);
-  const Fence::Kind kind = read_enum(reader, Fence::Kind::kUser);
-  const std::string name(reader.get_remaining());
-  if (kind < Fence::Kind::kJob || name.empty())
-    throw DecodeError("a kill request names neither a user nor a job");
+void AdminComponent::handle_kill_request(const KillRequest& request,
+                                         Responder<KillRequest> respond) {
+  const KillRound round = request.round;
+  const Fence::Kind kind = request.is_job ? Fence::Kind::kJob : Fence::Kind::kUser;
+  const std::string& name = request.name;
+  const NodeId issuer = respond.get_requester();
+  if (name.empty()) throw DecodeError("a kill request names neither a user nor a job");
 
   Endpoint& endpoint = node_.get_endpoint();
   const Fence fence{kind, {}, name};
-  register_kill_round(address.node, round, fence);
+  register_kill_round(issuer, round, fence);
   const auto matches = [&](const OwnerId& owner) {
     return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
   };
@@ -54,7 +53,7 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
   if (round == KillRound::kCancelJobs) {
     for (const OwnerPtr& owner : get_runtime().owners.list_owners())
       process_count += matches(owner->get_id()) ? owner->get_process_count() : 0;
-    return node_.get_requests().send_reply(address, std::to_string(process_count));
+    return respond(process_count);
   }
   process_count = get_scheduler().kill_owners(matches);
   get_task_component().get_dispatcher().cancel_groups([&](ByteView context) {
@@ -62,17 +61,15 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
     return matches(read_owner_id(context_reader));
   });
   // An interrupted command continues while it exits, so a round may follow its exit notice.
-  if (round == KillRound::kRelease || get_runtime().owners.is_killed_client(address.node))
-    end_kill_command(address.node);
+  if (round == KillRound::kRelease || get_runtime().owners.is_killed_client(issuer))
+    end_kill_command(issuer);
 
   std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
   std::erase_if(peers, [&](NodeId peer) {
     const Member* member = node_.get_membership().find_member(peer);
     return member == nullptr || member->is_client || node_.get_membership().is_down(peer);
   });
-  const auto arrive = make_completion_barrier(peers.size(), [=, this] {
-    node_.get_requests().send_reply(address, std::to_string(process_count));
-  });
+  const auto arrive = make_completion_barrier(peers.size(), [=] { respond(process_count); });
   for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/fence.h"
+#include "cluster/frame_codec.h"
 #include "cluster/membership/client_tracker.h"
 #include "cluster/request_service.h"
 #include "node/components/error_reporter.h"
@@ -10,21 +11,29 @@
 
 namespace alate {
 
+enum class KillRound : uint8_t {
+  kCancelJobs,  ///< Counts the processes, and fixes the outcome of current and later runs.
+  kFence,       ///< Kills later ones too, until kRelease, the issuer's exit or kMaxKillDuration.
+  kRelease,     ///< The last round.
+};
+constexpr KillRound get_last_enumerator(KillRound /*type*/) { return KillRound::kRelease; }
+
+/// Kills the processes of a user or job. The reply is their count, and is sent once the spawns and
+/// migrations that had left the receiver have arrived.
+struct KillRequest {
+  static constexpr std::string_view kMethod = "kill";
+  using Reply = uint64_t;
+  KillRound round = KillRound::kCancelJobs;
+  bool is_job = false;
+  std::string name;  ///< Of the job, or else of the user.
+};
+
 class JobRun;
 
 /// Stops processes by owner: at a client's exit, for Ctrl-C, and for `alate kill`. Also shows
 /// an uncaught error to its owner.
 class AdminComponent final : private ClientTracker::Host {
  public:
-  /// A RequestService method that kills the processes of a user or job. The request is a KillRound,
-  /// a Fence::Kind and a name. The reply is the process count in decimal, and is sent once the
-  /// spawns and migrations that had left this node have arrived.
-  static constexpr std::string_view kKillMethod = "kill";
-  enum class KillRound : uint8_t {
-    kCancelJobs,  ///< Counts the processes, and fixes the outcome of current and later runs.
-    kFence,       ///< Kills later ones too, until kRelease, the issuer's exit or kMaxKillDuration.
-    kRelease,     ///< The last round.
-  };
   static constexpr std::chrono::seconds kMaxKillDuration{30};
 
   explicit AdminComponent(Node& node);
@@ -48,7 +57,7 @@ class AdminComponent final : private ClientTracker::Host {
   void handle_abandonment(NodeId server) override;
   /// A server that counted as down gets no kRelease.
   void handle_peer_exit(NodeId peer) override { end_kill_command(peer); }
-  void handle_kill_request(ReplyAddress address, ByteView request);
+  void handle_kill_request(const KillRequest& request, Responder<KillRequest> respond);
   void register_kill_round(NodeId issuer, KillRound round, const Fence& fence);
   /// Ends the command if `issuer` becomes unreachable before its second round.
   void check_issuer(NodeId issuer);

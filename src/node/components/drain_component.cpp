@@ -4,7 +4,6 @@
 
 #include "base/format_count.h"
 #include "base/log.h"
-#include "cluster/wire_format.h"
 #include "node/components/catalog_component.h"
 #include "node/components/job_component.h"
 #include "node/components/migration_component.h"
@@ -24,8 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kDrainMethod = "drain";
-constexpr std::string_view kCollectMethod = "drain.collect";
 constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kFinalInterval = 250ms;
 /// A step visits every export, so with many of them it must leave time for other work.
@@ -41,26 +38,6 @@ constexpr Duration kExportReleaseTimeout = 3s;
 constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kLeavingDuration = 300ms;
 constexpr Duration kLateArrivalTimeout = 2s;
-
-Bytes encode_status(const DrainStatus& status) {
-  Bytes bytes = encode_fields(status.is_blocked);
-  ByteWriter writer(bytes);
-  for (const auto* lines : {&status.remaining, &status.notices}) {
-    writer.write_varint(lines->size());
-    for (const std::string& line : *lines) writer.write_bytes(line);
-  }
-  return bytes;
-}
-
-DrainStatus decode_status(ByteView bytes) {
-  ByteReader reader(bytes);
-  DrainStatus status{.is_blocked = reader.read_byte() != 0};
-  for (auto* lines : {&status.remaining, &status.notices}) {
-    for (size_t count = reader.read_count(); count > 0; --count)
-      lines->emplace_back(reader.read_bytes());
-  }
-  return status;
-}
 
 bool has_unrepeatable_work(Node& node) {
   bool has_work = false;
@@ -89,29 +66,22 @@ bool is_needed_by_job(Node& node) {
 }  // namespace
 
 DrainComponent::DrainComponent(Node& node) : node_(node) {
-  node.get_requests().register_method(
-      std::string(kDrainMethod), [this](ReplyAddress address, ByteView request) {
-        const bool is_draining = ByteReader(request).read_byte() != 0;
-        set_draining(is_draining);
-        DrainStatus status = status_;
-        if (!is_draining && node_.get_component<CatalogComponent>().is_undrain_pending())
-          status.remaining.emplace_back("the other machine has not confirmed the end of the drain");
-        node_.get_requests().send_reply(address, encode_status(status));
-      });
-  node.get_requests().register_method(
-      std::string(kCollectMethod), [this](ReplyAddress address, ByteView) {
-        node_.get_component<NodeCollector>().request_cycle(
-            [this, address] { node_.get_requests().send_reply(address, {}); });
+  node.get_requests().register_method<DrainRequest>([this](DrainRequest request, auto respond) {
+    set_draining(request.is_draining);
+    DrainStatus status = status_;
+    if (!request.is_draining && node_.get_component<CatalogComponent>().is_undrain_pending())
+      status.remaining.emplace_back("the other machine has not confirmed the end of the drain");
+    respond(status);
+  });
+  node.get_requests().register_method<CollectProxiesRequest>(
+      [this](auto /*request*/, auto respond) {
+        node_.get_component<NodeCollector>().request_cycle(respond);
       });
 }
 
 void DrainComponent::request_drain(NodeId server, bool is_draining,
                                    std::function<void(std::optional<DrainStatus>)> callback) {
-  node_.get_requests().send_request(
-      server, kDrainMethod, encode_fields(is_draining),
-      [callback = std::move(callback)](std::optional<ByteView> reply) {
-        callback(reply ? std::optional(decode_status(*reply)) : std::nullopt);
-      });
+  node_.get_requests().send_request(server, DrainRequest{is_draining}, std::move(callback));
 }
 
 void DrainComponent::set_draining(bool is_draining) {
@@ -177,7 +147,7 @@ void DrainComponent::collect_remote_proxies() {
        node_.get_component<ReferenceComponent>().get_service().list_holders()) {
     if (!collecting_holders_.insert(holder).second) continue;
     node_.get_requests().send_request(
-        holder, kCollectMethod, {}, [this, holder](std::optional<ByteView>) {
+        holder, CollectProxiesRequest(), [this, holder](std::optional<EmptyReply>) {
           node_.get_endpoint().start_timer(kCollectionInterval,
                                            [this, holder] { collecting_holders_.erase(holder); });
         });

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/frame_codec.h"
+#include "cluster/request_service.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -21,6 +23,18 @@ struct DrainStatus {
   std::vector<std::string> notices;
 
   bool is_final() const { return remaining.empty() || is_blocked; }
+};
+
+struct DrainRequest {
+  static constexpr std::string_view kMethod = "drain";
+  using Reply = DrainStatus;
+  bool is_draining = false;
+};
+
+/// The reply follows a cycle of the receiver's node collector.
+struct CollectProxiesRequest {
+  static constexpr std::string_view kMethod = "drain.collect";
+  using Reply = EmptyReply;
 };
 
 /// Empties a server: stops placement there, then keeps moving away its processes and whatever the

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/completion_barrier.h"
-#include "cluster/wire_format.h"
 #include "node/components/task_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
@@ -12,17 +11,8 @@
 namespace alate {
 namespace {
 
-/// The reply is empty unless the job is idle. It is then `true`, and pairs of a Role and an id.
-constexpr std::string_view kDescribeMethod = "jobs.describe_waits";
-
-enum class Role : uint8_t {
-  kAwaitedTask,
-  kIdleTask,
-  kAwaitedRequest,
-  kIdleRequest,  ///< The ref of a call or monitor whose target is idle.
-  kWatchedProcess,
-  kIdleProcess,
-};
+using Role = JobWait::Role;
+using WaitsReply = DescribeJobWaitsRequest::Reply;
 
 /// Needs the process lock.
 bool is_waiting_without_timeout(const Process& process) {
@@ -37,37 +27,36 @@ bool is_waiting_without_timeout(const Process& process) {
 }
 
 /// Needs the process lock. Returns false if `process` may continue without the help of another.
-bool describe_process(Process& process, Bytes& reply) {
+bool describe_process(Process& process, std::vector<JobWait>& waits) {
   if (!is_waiting_without_timeout(process)) return false;
   if (process.request && !process.request->awaits_tasks)
-    reply += encode_fields(Role::kAwaitedRequest, get_global_id(process.request->ref));
+    waits.push_back({Role::kAwaitedRequest, get_global_id(process.request->ref)});
   bool is_idle = process.flags.was_found_idle;
   process.flags.was_found_idle = true;
-  if (process.has_exit_callback())
-    reply += encode_fields(Role::kIdleTask, process.owner->get_id().task);
+  if (process.has_exit_callback()) waits.push_back({Role::kIdleTask, process.owner->get_id().task});
   if (!process.watches.is_empty())
-    reply += encode_fields(Role::kIdleProcess, get_global_id(process.get_pid()));
+    waits.push_back({Role::kIdleProcess, get_global_id(process.get_pid())});
   process.watches.visit_watches([&](Value key, const Watch& watch) {
     if (watch.kind == Watch::Kind::kNodeMonitor) {
       is_idle = false;
     } else if (watch.kind == Watch::Kind::kWatcher) {
-      reply += encode_fields(Role::kIdleRequest, get_global_id(key));
+      waits.push_back({Role::kIdleRequest, get_global_id(key)});
     } else {
-      reply += encode_fields(Role::kWatchedProcess, get_global_id(watch.peer));
+      waits.push_back({Role::kWatchedProcess, get_global_id(watch.peer)});
     }
   });
   return is_idle;
 }
 
-Bytes describe_local_waits(ByteView job) {
+WaitsReply describe_local_waits(ByteView job) {
   Runtime& runtime = get_runtime();
-  Bytes reply = encode_fields(true);
+  std::vector<JobWait> waits;
   bool is_idle = !get_task_component().get_job_presence().has_recent_arrival(job);
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
     if (owner->get_id().job != job) continue;
     owner->visit_pids([&](Value pid) {
       const LockedProcess process = runtime.processes.find_process(pid);
-      is_idle &= process && describe_process(*process, reply);
+      is_idle &= process && describe_process(*process, waits);
     });
   }
   if (!is_idle) return {};
@@ -76,19 +65,16 @@ Bytes describe_local_waits(ByteView job) {
     return read_owner_id(reader).job == job;
   };
   for (const GlobalId task : get_task_component().get_dispatcher().list_unfinished_tasks(is_of_job))
-    reply += encode_fields(Role::kAwaitedTask, task);
-  return reply;
+    waits.push_back({Role::kAwaitedTask, task});
+  return waits;
 }
 
-bool is_job_idle(const std::vector<Bytes>& replies) {
+bool is_job_idle(const std::vector<WaitsReply>& replies) {
   using enum Role;
   std::map<Role, std::set<GlobalId>> ids;
-  for (const Bytes& reply : replies) {
-    if (reply.empty()) return false;
-    for (ByteReader reader(ByteView(reply).substr(1)); !reader.is_at_end();) {
-      const Role role = read_enum(reader, kIdleProcess);
-      ids[role].insert(reader.read_fixed<GlobalId>());
-    }
+  for (const WaitsReply& reply : replies) {
+    if (!reply) return false;
+    for (const auto& [role, id] : *reply) ids[role].insert(id);
   }
   return std::ranges::includes(ids[kIdleTask], ids[kAwaitedTask]) &&
          std::ranges::includes(ids[kIdleRequest], ids[kAwaitedRequest]) &&
@@ -98,35 +84,35 @@ bool is_job_idle(const std::vector<Bytes>& replies) {
 }  // namespace
 
 JobStallDetector::JobStallDetector(Node& node) : node_(node) {
-  node.get_requests().register_method(std::string(kDescribeMethod),
-                                      std::bind_front(&JobStallDetector::handle_request, this));
+  node.get_requests().register_method<DescribeJobWaitsRequest>(
+      std::bind_front(&JobStallDetector::handle_request, this));
 }
 
 void JobStallDetector::check_idleness(const std::string& job, std::function<void(bool)> on_done) {
-  const auto replies = std::make_shared<std::vector<Bytes>>(1, describe_local_waits(job));
+  const auto replies = std::make_shared<std::vector<WaitsReply>>(1, describe_local_waits(job));
   std::set<NodeId> peers = get_task_component().get_dispatcher().list_occupied_nodes();
   const Membership& membership = node_.get_membership();
   for (const Member* server : membership.get_servers()) {
     if (server->id != node_.get_id() && !membership.is_down(server->id)) peers.insert(server->id);
   }
-  if (replies->front().empty() || peers.empty()) return on_done(is_job_idle(*replies));
+  if (!replies->front() || peers.empty()) return on_done(is_job_idle(*replies));
   const auto add_reply = [replies, peer_count = peers.size(),
-                          on_done = std::move(on_done)](std::optional<ByteView> reply) {
-    replies->emplace_back(reply.value_or(ByteView()));
+                          on_done = std::move(on_done)](const std::optional<WaitsReply>& reply) {
+    replies->emplace_back(reply.value_or(std::nullopt));
     if (replies->size() > peer_count) on_done(is_job_idle(*replies));
   };
   for (const NodeId peer : peers)
-    node_.get_requests().send_request(peer, kDescribeMethod, job, add_reply);
+    node_.get_requests().send_request(peer, DescribeJobWaitsRequest{job}, add_reply);
 }
 
-void JobStallDetector::handle_request(ReplyAddress address, ByteView job) {
+void JobStallDetector::handle_request(DescribeJobWaitsRequest request,
+                                      Responder<DescribeJobWaitsRequest> respond) {
   Endpoint& endpoint = node_.get_endpoint();
   std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
   std::erase_if(peers, [this](NodeId peer) { return node_.get_membership().is_down(peer); });
-  const auto arrive =
-      make_completion_barrier(peers.size(), [this, address, job = std::string(job)] {
-        node_.get_requests().send_reply(address, describe_local_waits(job));
-      });
+  const auto arrive = make_completion_barrier(
+      peers.size(),
+      [respond, job = std::string(request.job)] { respond(describe_local_waits(job)); });
   for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
 }
 

@@ -1,9 +1,32 @@
 #pragma once
 
+#include "cluster/frame_codec.h"
 #include "cluster/request_service.h"
 #include "node/node.h"
 
 namespace alate {
+
+/// Something that a job's processes on one node wait for, or that is idle there.
+struct JobWait {
+  enum class Role : uint8_t {
+    kAwaitedTask,
+    kIdleTask,
+    kAwaitedRequest,
+    kIdleRequest,  ///< The ref of a call or monitor whose target is idle.
+    kWatchedProcess,
+    kIdleProcess,
+  };
+  friend constexpr Role get_last_enumerator(Role /*type*/) { return Role::kIdleProcess; }
+
+  Role role = Role::kAwaitedTask;
+  GlobalId id;
+};
+
+struct DescribeJobWaitsRequest {
+  static constexpr std::string_view kMethod = "jobs.describe_waits";
+  using Reply = std::optional<std::vector<JobWait>>;  ///< Nothing unless the job is idle.
+  TrailingView job;
+};
 
 /// Finds out whether the processes of a job only wait for each other. Needs the NodeLock.
 ///
@@ -20,7 +43,7 @@ class JobStallDetector {
   void check_idleness(const std::string& job, std::function<void(bool)> on_done);
 
  private:
-  void handle_request(ReplyAddress address, ByteView job);
+  void handle_request(DescribeJobWaitsRequest request, Responder<DescribeJobWaitsRequest> respond);
 
   Node& node_;
 };

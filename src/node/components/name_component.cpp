@@ -2,7 +2,6 @@
 
 #include "base/format_count.h"
 #include "bytecode/named_procedure.h"
-#include "cluster/wire_format.h"
 #include "node/components/signal_component.h"
 #include "node/proxy/messages.h"
 #include "process/runtime.h"
@@ -12,10 +11,6 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kAdoptMethod = "names.adopt";
-constexpr std::string_view kAnnounceMethod = "names.announce";
-constexpr std::string_view kWithdrawMethod = "names.withdraw";
-constexpr std::string_view kLocateMethod = "names.locate";
 /// An announcement ends after this time, because its source may have failed.
 constexpr std::chrono::seconds kAnnouncementLifetime{4};
 constexpr std::chrono::seconds kAnnouncementInterval{1};
@@ -31,14 +26,19 @@ bool is_local_daemon(Value pid) {
 }  // namespace
 
 NameComponent::NameComponent(Node& node) : node_(node) {
-  node.get_requests().register_method(std::string(kAdoptMethod),
-                                      std::bind_front(&NameComponent::adopt_name, this));
-  node.get_requests().register_method(std::string(kAnnounceMethod),
-                                      std::bind_front(&NameComponent::handle_announcement, this));
-  node.get_requests().register_method(std::string(kLocateMethod),
-                                      std::bind_front(&NameComponent::reply_with_routes, this));
-  node.get_requests().register_method(std::string(kWithdrawMethod),
-                                      std::bind_front(&NameComponent::handle_withdrawal, this));
+  RequestService& requests = node.get_requests();
+  requests.register_method<AdoptNameRequest>(std::bind_front(&NameComponent::adopt_name, this));
+  requests.register_method<AnnounceNamesRequest>([this](const auto& request, auto respond) {
+    handle_announcement(respond.get_requester(), request);
+    respond();
+  });
+  requests.register_method<LocateProcessesRequest>(
+      [this](const auto& request, auto respond) { respond(list_departed_routes(request.pids)); });
+  requests.register_method<WithdrawNamesRequest>([](const auto& request, auto respond) {
+    for (const std::string& name : request.names)
+      get_runtime().names.withdraw_announced_name(respond.get_requester(), intern_symbol(name));
+    respond();
+  });
   get_runtime().names.set_removal_handler(std::bind_front(&NameComponent::withdraw_names, this));
 }
 
@@ -64,8 +64,8 @@ bool NameComponent::has_conflict(ByteView names, GlobalId pid) {
 void NameComponent::register_remote_name(const std::string& name, GlobalId pid,
                                          std::function<void()> on_done) {
   node_.get_requests().send_request(
-      node_.get_id(), kAdoptMethod, encode_fields(pid, false) + name,
-      [on_done = std::move(on_done)](std::optional<ByteView>) { on_done(); });
+      node_.get_id(), AdoptNameRequest{.pid = pid, .name = name},
+      [on_done = std::move(on_done)](std::optional<bool>) { on_done(); });
 }
 
 void NameComponent::restore_names(ByteView names, GlobalId pid) {
@@ -102,33 +102,30 @@ void NameComponent::schedule_departure_check() {
 
 void NameComponent::refresh_departed_routes() {
   SignalService& signals = node_.get_component<SignalComponent>().get_signal_service();
-  std::map<NodeId, Bytes> requests;
+  std::map<NodeId, LocateProcessesRequest> requests;
   for (const auto& [pid, down_time] : departed_pids_)
-    ByteWriter(requests[signals.get_route(pid).node]).write_fixed(pid);
+    requests[signals.get_route(pid).node].pids.push_back(pid);
   for (const auto& entry : requests) {
     const NodeId peer = entry.first;
     if (node_.get_membership().is_down(peer) || !locating_nodes_.insert(peer).second) continue;
-    node_.get_requests().send_request(
-        peer, kLocateMethod, entry.second, [this, &signals, peer](std::optional<ByteView> reply) {
-          locating_nodes_.erase(peer);
-          for (ByteReader reader(reply.value_or(ByteView())); !reader.is_at_end();) {
-            const auto location = reader.read_fixed<Location>();
-            signals.get_resolver().update_route(location.pid, location.route);
-          }
-        });
+    node_.get_requests().send_request(peer, entry.second,
+                                      [this, &signals, peer](const auto& locations) {
+                                        locating_nodes_.erase(peer);
+                                        if (!locations) return;
+                                        for (const auto& [pid, route] : *locations)
+                                          signals.get_resolver().update_route(pid, route);
+                                      });
   }
 }
 
-/// Replies with the route of each requested process that has left this node.
-void NameComponent::reply_with_routes(ReplyAddress address, ByteView request) {
+TrailingList<Location> NameComponent::list_departed_routes(const std::vector<GlobalId>& pids) {
   SignalService& signals = node_.get_component<SignalComponent>().get_signal_service();
-  Bytes reply;
-  for (ByteReader reader(request); !reader.is_at_end();) {
-    const auto pid = reader.read_fixed<GlobalId>();
+  TrailingList<Location> locations;
+  for (const GlobalId pid : pids) {
     if (const Route route = signals.get_route(pid); route.node != node_.get_id())
-      ByteWriter(reply).write_fixed(Location{pid, route});
+      locations.push_back({pid, route});
   }
-  node_.get_requests().send_reply(address, reply);
+  return locations;
 }
 
 bool NameComponent::check_departed_process(GlobalId pid, std::optional<Instant>& down_time) {
@@ -151,12 +148,9 @@ bool NameComponent::check_departed_process(GlobalId pid, std::optional<Instant>&
 void NameComponent::announce_daemon_names(NodeId destination) {
   Runtime& runtime = get_runtime();
   runtime.names.set_reports_removals(true);
-  Bytes names;
-  ByteWriter writer(names);
+  std::vector<RegisteredName> names;
   for (const auto& [name, pid] : runtime.names.list_entries()) {
-    if (!is_local_daemon(pid)) continue;
-    writer.write_bytes(name);
-    writer.write_fixed(get_global_id(pid));
+    if (is_local_daemon(pid)) names.push_back({name, get_global_id(pid)});
   }
   runtime.names.set_reports_removals(!names.empty() || !announced_names_.empty());
   if (destination != announcement_destination_ && !announced_names_.empty())
@@ -169,35 +163,22 @@ void NameComponent::announce_daemon_names(NodeId destination) {
 void NameComponent::withdraw_names(const std::vector<std::string>& names) {
   const NodeLock lock;
   if (announced_names_.empty()) return;
-  Bytes request;
-  for (const std::string& name : names) ByteWriter(request).write_bytes(name);
   // The same process may register a name again, which leaves `announced_names_` unchanged.
   announcement_renewal_time_ = {};
-  node_.get_requests().send_request(announcement_destination_, kWithdrawMethod, request,
-                                    [](std::optional<ByteView>) {});
+  node_.get_requests().send_request(announcement_destination_, WithdrawNamesRequest{names});
 }
 
-void NameComponent::handle_withdrawal(ReplyAddress address, ByteView request) {
-  for (ByteReader reader(request); !reader.is_at_end();)
-    get_runtime().names.withdraw_announced_name(address.node, intern_symbol(reader.read_bytes()));
-  node_.get_requests().send_reply(address, {});
-}
-
-void NameComponent::send_announcement(NodeId destination, Bytes names) {
+void NameComponent::send_announcement(NodeId destination, std::vector<RegisteredName> names) {
   announcement_destination_ = destination;
   announced_names_ = std::move(names);
   announcement_renewal_time_ = node_.get_endpoint().get_now() + kAnnouncementInterval;
-  node_.get_requests().send_request(destination, kAnnounceMethod, announced_names_,
-                                    [](std::optional<ByteView>) {});
+  node_.get_requests().send_request(destination, AnnounceNamesRequest{announced_names_});
 }
 
-void NameComponent::handle_announcement(ReplyAddress address, ByteView request) {
+void NameComponent::handle_announcement(NodeId source, const AnnounceNamesRequest& request) {
   std::vector<std::pair<std::string, Value>> names;
-  for (ByteReader reader(request); !reader.is_at_end();) {
-    const ByteView name = reader.read_bytes();
-    names.emplace_back(name, make_pid(reader.read_fixed<GlobalId>()));
-  }
-  const NodeId source = address.node;
+  names.reserve(request.names.size());
+  for (const auto& [name, pid] : request.names) names.emplace_back(name, make_pid(pid));
   get_runtime().names.set_announced_names(source, names);
   TimerId& timer = announcement_expiry_timers_[source];
   node_.get_endpoint().cancel_timer(timer);
@@ -205,7 +186,6 @@ void NameComponent::handle_announcement(ReplyAddress address, ByteView request) 
     announcement_expiry_timers_.erase(source);
     get_runtime().names.set_announced_names(source, {});
   });
-  node_.get_requests().send_reply(address, {});
 }
 
 void NameComponent::continue_drain(NodeId fallback, bool has_daemons,
@@ -247,11 +227,11 @@ void NameComponent::send_name(const Registration& registration, NodeId fallback)
       get_runtime().names.unregister_name(symbol);
   };
   node_.get_requests().send_request(
-      destination, kAdoptMethod, encode_fields(pid, is_carried && can_host) + name,
-      [this, registration, destination, remove_name](std::optional<ByteView> reply) {
-        if (!reply) {
+      destination, AdoptNameRequest{pid, is_carried && can_host, name},
+      [this, registration, destination, remove_name](std::optional<bool> is_taken) {
+        if (!is_taken) {
           moving_names_[registration] = false;
-        } else if (const bool is_taken = ByteReader(*reply).read_byte() != 0; is_taken) {
+        } else if (*is_taken) {
           moving_names_.erase(registration);
           conflicts_[registration] = destination;
         } else {
@@ -260,19 +240,18 @@ void NameComponent::send_name(const Registration& registration, NodeId fallback)
       });
 }
 
-/// Replies whether another process has the name.
-void NameComponent::adopt_name(ReplyAddress address, ByteView request) {
+void NameComponent::adopt_name(const AdoptNameRequest& request,
+                               Responder<AdoptNameRequest> respond) {
   static const Value kEntryPoint = find_named_procedure("register!").value();
-  ByteReader reader(request);
-  const Value pid = make_pid(reader.read_fixed<GlobalId>());
-  const bool is_carried = reader.read_byte() != 0;
-  const Pinned name(intern_symbol(reader.get_remaining()));
-  const auto send_reply = [this, address, pid, name, is_carried] {
+  const Value pid = make_pid(request.pid);
+  const bool is_carried = request.is_carried;
+  const Pinned name(intern_symbol(request.name));
+  const auto send_reply = [respond, pid, name, is_carried] {
     const NodeLock lock;
     const NameRegistry& names = get_runtime().names;
     Value owner = names.find_registered_name(name.get_value());
     if (!owner.is_pid() && !is_carried) owner = names.find_reservation(name.get_value());
-    node_.get_requests().send_reply(address, encode_fields(owner.is_pid() && owner != pid));
+    respond(owner.is_pid() && owner != pid);
   };
   // The process may have unregistered a carried name since it arrived.
   if (is_carried) return send_reply();

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/request_service.h"
+#include "node/components/name_requests.h"
 #include "node/node.h"
 
 namespace alate {
@@ -49,16 +49,15 @@ class NameComponent {
   using Registration = std::pair<std::string, GlobalId>;
 
   void send_name(const Registration& registration, NodeId fallback);
-  void adopt_name(ReplyAddress address, ByteView request);
+  void adopt_name(const AdoptNameRequest& request, Responder<AdoptNameRequest> respond);
   /// Takes the NodeLock. The request precedes any signal or snapshot that reveals the removal.
   void withdraw_names(const std::vector<std::string>& names);
-  void handle_withdrawal(ReplyAddress address, ByteView request);
-  void send_announcement(NodeId destination, Bytes names);
-  void handle_announcement(ReplyAddress address, ByteView request);
+  void send_announcement(NodeId destination, std::vector<RegisteredName> names);
+  void handle_announcement(NodeId source, const AnnounceNamesRequest& request);
   void schedule_departure_check();
   /// Asks the last known node of each departed process whether it has migrated again.
   void refresh_departed_routes();
-  void reply_with_routes(ReplyAddress address, ByteView request);
+  TrailingList<Location> list_departed_routes(const std::vector<GlobalId>& pids);
   /// Returns false once `pid` needs no further check.
   bool check_departed_process(GlobalId pid, std::optional<Instant>& down_time);
 
@@ -68,7 +67,7 @@ class NameComponent {
   bool is_departure_check_scheduled_ = false;
   std::set<NodeId> locating_nodes_;  // The peers of the requests of refresh_departed_routes().
   NodeId announcement_destination_ = kNoNode;
-  Bytes announced_names_;
+  std::vector<RegisteredName> announced_names_;
   Instant announcement_renewal_time_;
   std::map<NodeId, TimerId> announcement_expiry_timers_;
   bool has_daemons_ = false;

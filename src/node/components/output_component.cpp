@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/standard_streams.h"
 #include "cluster/membership/reconnection.h"
-#include "cluster/wire_format.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/file_output_port.h"
 #include "process/runtime.h"
@@ -11,8 +10,6 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kFlushMethod = "output.flush";
-constexpr std::string_view kFileNoticeMethod = "output.file_notice";
 /// Allows for a file notice that is still in transit.
 constexpr std::chrono::milliseconds kUnusedServerTimeout{250};
 
@@ -20,19 +17,19 @@ constexpr std::chrono::milliseconds kUnusedServerTimeout{250};
 struct FlushState {
   std::set<NodeId> pending_servers;
   std::vector<NodeId> unanswered_servers;
-  std::vector<std::pair<NodeId, Bytes>> replies;
+  std::vector<std::pair<NodeId, FlushOutputRequest::Reply>> replies;
 };
 
 }  // namespace
 
 OutputComponent::OutputComponent(Node& node) : node_(node) {
-  node.get_requests().register_method(
-      std::string(kFlushMethod), std::bind_front(&OutputComponent::handle_flush_request, this));
-  node.get_requests().register_method(std::string(kFileNoticeMethod),
-                                      [this](ReplyAddress address, ByteView) {
-                                        servers_with_files_.insert(address.node);
-                                        node_.get_requests().send_reply(address, {});
-                                      });
+  node.get_requests().register_method<FlushOutputRequest>(
+      std::bind_front(&OutputComponent::handle_flush_request, this));
+  node.get_requests().register_method<OutputFileNoticeRequest>(
+      [this](auto /*request*/, auto respond) {
+        servers_with_files_.insert(respond.get_requester());
+        respond();
+      });
 }
 
 void OutputComponent::announce_file(NodeId client) {
@@ -45,8 +42,8 @@ void OutputComponent::announce_file(NodeId client) {
 }
 
 void OutputComponent::send_file_notice(NodeId client) {
-  node_.get_requests().send_request(client, kFileNoticeMethod, {},
-                                    [this, client](std::optional<ByteView> reply) {
+  node_.get_requests().send_request(client, OutputFileNoticeRequest(),
+                                    [this, client](std::optional<EmptyReply> reply) {
                                       if (reply) return;
                                       if (!node_.get_endpoint().is_abandoned(client))
                                         return send_file_notice(client);
@@ -61,22 +58,19 @@ bool OutputComponent::may_hold_output(NodeId server) const {
          endpoint.has_recently_silent_peer() || endpoint.has_resumed_within(kRedeliveryTimeout);
 }
 
-/// Replies with a message for each file that has failed.
-void OutputComponent::handle_flush_request(ReplyAddress address, ByteView request) {
-  const bool includes_all_files = ByteReader(request).read_byte() != 0;
-  const MemorySharePtr share = get_runtime().owners.obtain_share(address.node);
-  const auto payer = includes_all_files ? std::nullopt : std::optional(share->get_payer());
-  const auto flush_files = [this, address, payer] {
-    Bytes reply;
-    ByteWriter writer(reply);
-    for (const std::string& message : FileOutputPort::flush_all_files(/*may_wait=*/false, payer))
-      writer.write_bytes(message);
+void OutputComponent::handle_flush_request(FlushOutputRequest request,
+                                           Responder<FlushOutputRequest> respond) {
+  const MemorySharePtr share = get_runtime().owners.obtain_share(respond.get_requester());
+  const auto payer = request.includes_all_files ? std::nullopt : std::optional(share->get_payer());
+  const auto flush_files = [respond, payer] {
+    const FlushOutputRequest::Reply messages =
+        FileOutputPort::flush_all_files(/*may_wait=*/false, payer);
     const NodeLock lock;
-    node_.get_requests().send_reply(address, reply);
+    respond(messages);
   };
   node_.get_component<ProxyComponent>().get_console_relay().call_when_flushed(
-      address.node, [this, address, payer, share, flush_files] {
-        if (!FileOutputPort::has_files(payer)) return node_.get_requests().send_reply(address, {});
+      respond.get_requester(), [respond, payer, share, flush_files] {
+        if (!FileOutputPort::has_files(payer)) return respond();
         get_runtime().background.submit_work(share.get(), flush_files);
       });
 }
@@ -86,8 +80,8 @@ void OutputComponent::flush_servers() {
   const auto state = std::make_shared<FlushState>();
   const auto send_request = [&](NodeId server) {
     state->pending_servers.insert(server);
-    node_.get_requests().send_request(server, kFlushMethod, encode_fields(are_servers_temporary),
-                                      [state, server](std::optional<ByteView> reply) {
+    node_.get_requests().send_request(server, FlushOutputRequest{are_servers_temporary},
+                                      [state, server](const auto& reply) {
                                         state->pending_servers.erase(server);
                                         if (!reply)
                                           return state->unanswered_servers.push_back(server);
@@ -99,7 +93,7 @@ void OutputComponent::flush_servers() {
                                                : send_request(server->id);
   }
   const Instant deadline = Clock::now() + kUnusedServerTimeout;
-  std::vector<std::pair<NodeId, Bytes>> replies;
+  std::vector<std::pair<NodeId, FlushOutputRequest::Reply>> replies;
   const auto retry_and_check = [&] {
     for (const NodeId server : std::exchange(state->unanswered_servers, {})) {
       if (may_reconnect(node_.get_endpoint(), node_.get_membership(), server)) send_request(server);
@@ -111,8 +105,8 @@ void OutputComponent::flush_servers() {
   };
   wait_until(retry_and_check, Duration::max());
   for (const auto& [node, reply] : replies) {
-    for (ByteReader reader(reply); !reader.is_at_end();)
-      report_lost_output(node_.get_node_name(node) + ": " + Bytes(reader.read_bytes()));
+    for (const std::string& message : reply)
+      report_lost_output(node_.get_node_name(node) + ": " + message);
   }
 }
 

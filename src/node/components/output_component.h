@@ -2,10 +2,24 @@
 
 #include <set>
 
+#include "cluster/frame_codec.h"
 #include "cluster/request_service.h"
 #include "node/node.h"
 
 namespace alate {
+
+/// From a client that exits. The reply has a message for each file that has failed.
+struct FlushOutputRequest {
+  static constexpr std::string_view kMethod = "output.flush";
+  using Reply = TrailingList<std::string>;
+  bool includes_all_files = false;  ///< Otherwise only those of the client are flushed.
+};
+
+/// To a client: one of its processes has opened a file on the sender.
+struct OutputFileNoticeRequest {
+  static constexpr std::string_view kMethod = "output.file_notice";
+  using Reply = EmptyReply;
+};
 
 /// Completes console and file output before a node exits. Its methods block, so they are not for a
 /// worker thread.
@@ -23,7 +37,7 @@ class OutputComponent {
   void flush_local_files();
 
  private:
-  void handle_flush_request(ReplyAddress address, ByteView request);
+  void handle_flush_request(FlushOutputRequest request, Responder<FlushOutputRequest> respond);
   void send_file_notice(NodeId client);
   bool may_hold_output(NodeId server) const;
 

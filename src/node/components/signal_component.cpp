@@ -13,6 +13,7 @@
 #include "node/components/drain_component.h"
 #include "node/components/fence_component.h"
 #include "node/components/message_bursts.h"
+#include "node/components/name_requests.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/spawn_history.h"
 #include "node/components/task_component.h"
@@ -28,8 +29,6 @@
 
 namespace alate {
 namespace {
-
-constexpr std::string_view kWhereisMethod = "whereis";
 
 /// An empty buffer that this thread reuses, so that encoding a message allocates nothing.
 Bytes& get_encoding_buffer() {
@@ -69,10 +68,9 @@ std::string_view get_signal_name(SignalKind kind) {
   return kind == SignalKind::kReply ? "reply" : "message";
 }
 
-Answer make_whereis_answer(std::optional<ByteView> reply) {
-  if (!reply) return {.failure = SignalFailure::kNodeDownNotApplied};
-  const auto pid = ByteReader(*reply).read_fixed<GlobalId>();
-  return {.message = make_message(pid.node == kNoNode ? kFalse : make_pid(pid))};
+Answer make_whereis_answer(std::optional<GlobalId> pid) {
+  if (!pid) return {.failure = SignalFailure::kNodeDownNotApplied};
+  return {.message = make_message(pid->node == kNoNode ? kFalse : make_pid(*pid))};
 }
 
 }  // namespace
@@ -87,12 +85,10 @@ SignalComponent::SignalComponent(Node& node)
   event_loop_.get_outboxes().set_service(signal_service_);
   transfer_.add_ready_listener(
       [this](NodeId peer) { signal_service_.get_hold_table().handle_dependencies_ready(peer); });
-  node.get_requests().register_method(
-      Bytes(kWhereisMethod), [this](ReplyAddress address, ByteView name) {
-        const Value pid = scheduler_.find_name(intern_symbol(name));
-        node_.get_requests().send_reply(
-            address, encode_fields(pid.is_pid() ? get_global_id(pid) : GlobalId()));
-      });
+  node.get_requests().register_method<WhereisRequest>([this](const auto& request, auto respond) {
+    const Value pid = scheduler_.find_name(intern_symbol(request.name));
+    respond(pid.is_pid() ? get_global_id(pid) : GlobalId());
+  });
 }
 
 void SignalComponent::finish_sends() {
@@ -278,12 +274,12 @@ void SignalComponent::demonitor_node(Value ref) {
 void SignalComponent::find_remote_name(Value requester, Value ref, Value node_name, Value name) {
   const NodeLock lock;
   const RequestToken token{requester, ref};
-  const auto complete = [token](std::optional<ByteView> reply) {
+  const auto complete = [token](std::optional<GlobalId> reply) {
     token.complete(make_whereis_answer(reply));
   };
   const NodeId peer = node_.find_node(get_symbol_name(node_name));
   if (node_.get_membership().is_down(peer)) return complete(std::nullopt);
-  node_.get_requests().send_request(peer, kWhereisMethod, Symbol::from_value(name).get_key(),
+  node_.get_requests().send_request(peer, WhereisRequest{Symbol::from_value(name).get_key()},
                                     complete);
 }
 

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/payload.h"
 #include "cluster/membership/membership.h"
-#include "cluster/wire_format.h"
 #include "node/components/group_component.h"
 #include "node/components/name_component.h"
 #include "process/runtime.h"
@@ -12,12 +11,6 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kDescribeMethod = "startup.describe";
-constexpr std::string_view kStopMethod = "startup.stop";
-/// Like kStopMethod, after the new run has started.
-constexpr std::string_view kLateStopMethod = "startup.late_stop";
-/// The request is the node field of a scope, and a DrainReport.
-constexpr std::string_view kDrainReportMethod = "startup.report_drain";
 constexpr std::chrono::milliseconds kExitPollInterval{10};
 constexpr std::chrono::milliseconds kReturnPollInterval{100};
 
@@ -26,9 +19,6 @@ constexpr uint64_t kNodeMask = 0xffff'ffff'0000'0000;
 constexpr uint64_t kTextMask = 0xffff'fffc;
 constexpr uint64_t kMovedFlag = 2;
 constexpr uint64_t kIncompleteFlag = 1;
-
-/// What a server has of an earlier run. The greatest value of any server decides.
-enum class RunState : uint8_t { kAbsent, kAdoptable, kObsolete };
 
 uint64_t compute_hash(ByteView text) { return ContentHashHasher()(compute_content_hash(text)); }
 
@@ -64,28 +54,19 @@ bool is_startup_owner(const OwnerId& owner) {
 
 StartupComponent::StartupComponent(Node& node)
     : node_(node), node_hash_(compute_hash(node.get_name()) & kNodeMask) {
-  node.get_requests().register_method(
-      Bytes(kDescribeMethod), std::bind_front(&StartupComponent::describe_moved_processes, this));
-  node.get_requests().register_method(
-      Bytes(kStopMethod), [this](ReplyAddress address, ByteView request) {
-        stop_earlier_runs(address, ByteReader(request).read_fixed<uint64_t>(),
-                          node_.get_endpoint().get_epoch(address.node));
-      });
-  node.get_requests().register_method(
-      Bytes(kLateStopMethod), [this](ReplyAddress address, ByteView request) {
-        stop_earlier_runs(address, ByteReader(request).read_fixed<uint64_t>(), std::nullopt);
-      });
-  node.get_requests().register_method(
-      Bytes(kDrainReportMethod), [this](ReplyAddress address, ByteView request) {
-        ByteReader reader(request);
-        const auto node_hash = reader.read_fixed<uint64_t>();
-        reports_by_node_hash_[node_hash] = read_drain_report(reader);
-        node_.get_requests().send_reply(address, {});
-      });
-}
-
-StartupComponent::DrainReport StartupComponent::read_drain_report(ByteReader& reader) {
-  return {reader.read_fixed<int64_t>(), reader.read_byte() != 0};
+  RequestService& requests = node.get_requests();
+  requests.register_method<DescribeEarlierRunRequest>(
+      [this](auto request, auto respond) { respond(describe_moved_processes(request.scope)); });
+  requests.register_method<StopEarlierRunsRequest>([this](auto request, auto respond) {
+    std::optional<uint64_t> epoch;
+    if (!request.has_new_run_started)
+      epoch = node_.get_endpoint().get_epoch(respond.get_requester());
+    stop_earlier_runs(respond, request.scope, epoch);
+  });
+  requests.register_method<ReportStartupDrainRequest>([this](auto request, auto respond) {
+    reports_by_node_hash_[request.node_hash] = request.report;
+    respond();
+  });
 }
 
 std::optional<std::set<NodeId>> StartupComponent::take_hosts() {
@@ -110,31 +91,29 @@ std::optional<StartupComponent::ProgramStart> StartupComponent::try_prepare_prog
   const std::optional<std::set<NodeId>> hosts = take_hosts();
   if (!hosts) return std::nullopt;
   const uint64_t scope = node_hash_ | (compute_hash(text) & kTextMask);
-  RunState state = RunState::kAbsent;
+  EarlierRunState state = EarlierRunState::kAbsent;
   std::map<std::string, GlobalId> pids_by_name;
   std::set<NodeId> silent_servers;
-  DrainReport latest_report;
-  for (const Bytes& reply : query_servers(kDescribeMethod, scope, *hosts, silent_servers)) {
-    ByteReader reader(reply);
-    state = std::max(state, read_enum(reader, RunState::kObsolete));
+  StartupDrainReport latest_report;
+  for (const auto& reply :
+       query_servers(DescribeEarlierRunRequest{scope}, *hosts, silent_servers)) {
+    state = std::max(state, reply.state);
     latest_report =
-        std::ranges::max(latest_report, read_drain_report(reader), {}, &DrainReport::wall_time);
-    while (!reader.is_at_end()) {
-      const std::string name(reader.read_bytes());
-      pids_by_name[name] = reader.read_fixed<GlobalId>();
-    }
+        std::ranges::max(latest_report, reply.report, {}, &StartupDrainReport::wall_time);
+    for (const auto& [name, pid] : reply.names) pids_by_name[name] = pid;
   }
   const auto has_silent_host = [&] {
     return std::ranges::any_of(*hosts, [&](NodeId host) { return silent_servers.contains(host); });
   };
   if (has_silent_host()) return std::nullopt;
-  if (state == RunState::kAdoptable && latest_report.has_processes) state = RunState::kObsolete;
-  if (state == RunState::kObsolete) {
-    query_servers(kStopMethod, scope, *hosts, silent_servers);
+  if (state == EarlierRunState::kAdoptable && latest_report.has_processes)
+    state = EarlierRunState::kObsolete;
+  if (state == EarlierRunState::kObsolete) {
+    query_servers(StopEarlierRunsRequest{scope}, *hosts, silent_servers);
     if (has_silent_host()) return std::nullopt;
     log_info("load_replaced");
   }
-  if (state != RunState::kAdoptable) {
+  if (state != EarlierRunState::kAdoptable) {
     for (const NodeLock lock; const NodeId server : silent_servers)
       request_late_stop(server, scope);
     return ProgramStart{scope};
@@ -167,12 +146,11 @@ void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
     if (id == node_.get_id() || membership.is_down(id) || !informed_servers_.insert(id).second)
       continue;
     ++pending_report_count_;
-    node_.get_requests().send_request(
-        id, kDrainReportMethod, encode_fields(node_hash_, own_report_.wall_time, has_processes),
-        [this, id](std::optional<ByteView> reply) {
-          --pending_report_count_;
-          if (!reply) informed_servers_.erase(id);
-        });
+    node_.get_requests().send_request(id, ReportStartupDrainRequest{node_hash_, own_report_},
+                                      [this, id](std::optional<EmptyReply> reply) {
+                                        --pending_report_count_;
+                                        if (!reply) informed_servers_.erase(id);
+                                      });
   }
   if (pending_report_count_ > 0)
     remaining.emplace_back("an unconfirmed report on the --load program");
@@ -193,12 +171,12 @@ void StartupComponent::add_moved_process_group(const OwnerId& owner,
   if (is_moved_from(owner.scope, owner)) group_names.push_back(make_moved_group_name(owner.scope));
 }
 
-std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint64_t scope,
-                                                   std::set<NodeId> hosts,
-                                                   std::set<NodeId>& silent_servers) {
-  std::vector<Bytes> replies;
+template <TypedRequest Request>
+std::vector<typename Request::Reply> StartupComponent::query_servers(
+    const Request& request, std::set<NodeId> hosts, std::set<NodeId>& silent_servers) {
+  std::vector<typename Request::Reply> replies;
   size_t pending_count = 0;
-  const auto handle_reply = [&](NodeId server, std::optional<ByteView> reply) {
+  const auto handle_reply = [&](NodeId server, const auto& reply) {
     if (reply) {
       replies.emplace_back(*reply);
     } else {
@@ -215,8 +193,7 @@ std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint
     }
     pending_count = hosts.size();
     for (const NodeId host : hosts) {
-      node_.get_requests().send_request(host, method, encode_fields(scope),
-                                        std::bind_front(handle_reply, host));
+      node_.get_requests().send_request(host, request, std::bind_front(handle_reply, host));
     }
   }
   wait_until([&] { return pending_count == 0; }, Duration::max());
@@ -227,55 +204,52 @@ void StartupComponent::request_late_stop(NodeId server, uint64_t scope) {
   const Membership& membership = node_.get_membership();
   const Member* const member = membership.find_member(server);
   if (member == nullptr || member->state >= MemberState::kLeaving) return;
-  const auto retry_unless_answered = [=, this](std::optional<ByteView> reply) {
+  const auto retry_unless_answered = [=, this](std::optional<EmptyReply> reply) {
     if (reply) return;
     node_.get_endpoint().start_timer(kReturnPollInterval,
                                      [=, this] { request_late_stop(server, scope); });
   };
   if (membership.is_down(server)) return retry_unless_answered(std::nullopt);
-  node_.get_requests().send_request(server, kLateStopMethod, encode_fields(scope),
-                                    retry_unless_answered);
+  node_.get_requests().send_request(
+      server, StopEarlierRunsRequest{.scope = scope, .has_new_run_started = true},
+      retry_unless_answered);
 }
 
-/// Replies with a RunState, a DrainReport, and then each name of a moved process with its pid.
-void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView request) {
-  const auto scope = ByteReader(request).read_fixed<uint64_t>();
+DescribeEarlierRunRequest::Reply StartupComponent::describe_moved_processes(uint64_t scope) {
   Runtime& runtime = get_runtime();
-  RunState state = RunState::kAbsent;
+  EarlierRunState state = EarlierRunState::kAbsent;
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
     const OwnerId& id = owner->get_id();
     if (owner->get_process_count() == 0 || !(is_moved_from(scope, id) || is_outdated(scope, id)))
       continue;
     const bool is_adoptable = id.scope == (scope | kMovedFlag);
-    state = std::max(state, is_adoptable ? RunState::kAdoptable : RunState::kObsolete);
+    state =
+        std::max(state, is_adoptable ? EarlierRunState::kAdoptable : EarlierRunState::kObsolete);
   }
-  const DrainReport report = reports_by_node_hash_[scope & kNodeMask];
-  Bytes reply = encode_fields(state, report.wall_time, report.has_processes);
-  ByteWriter writer(reply);
+  DescribeEarlierRunRequest::Reply reply{state, reports_by_node_hash_[scope & kNodeMask]};
   for (const auto& [name, pid] : runtime.names.list_entries()) {
     const LockedProcess process = runtime.processes.find_process(pid);
-    if (!process || !is_moved_from(scope, process->owner->get_id())) continue;
-    writer.write_bytes(name);
-    writer.write_fixed(get_global_id(pid));
+    if (process && is_moved_from(scope, process->owner->get_id()))
+      reply.names.push_back({name, get_global_id(pid)});
   }
-  node_.get_requests().send_reply(address, reply);
+  return reply;
 }
 
-void StartupComponent::stop_earlier_runs(ReplyAddress address, uint64_t scope,
+void StartupComponent::stop_earlier_runs(Responder<StopEarlierRunsRequest> respond, uint64_t scope,
                                          std::optional<uint64_t> request_epoch) {
   Endpoint& endpoint = node_.get_endpoint();
   // The processes that the new run spawns here have `scope` too.
-  const bool is_requester_waiting = request_epoch == endpoint.get_epoch(address.node);
+  const bool is_requester_waiting = request_epoch == endpoint.get_epoch(respond.get_requester());
   const auto is_earlier_run = [=](const OwnerId& owner) {
     return is_requester_waiting ? is_from_same_node(scope, owner)
                                 : is_moved_from(scope, owner) || is_outdated(scope, owner);
   };
   if (node_.get_scheduler().kill_owners(is_earlier_run) > 0) {
     endpoint.start_timer(kExitPollInterval,
-                         [=, this] { stop_earlier_runs(address, scope, request_epoch); });
+                         [=, this] { stop_earlier_runs(respond, scope, request_epoch); });
     return;
   }
-  node_.get_requests().send_reply(address, {});
+  respond();
 }
 
 }  // namespace alate

@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
-#include "cluster/request_service.h"
 #include "compiler/syntax/source_files.h"
+#include "node/components/startup_requests.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -60,24 +60,18 @@ class StartupComponent {
   static void add_moved_process_group(const OwnerId& owner, std::vector<std::string>& group_names);
 
  private:
-  /// A server may have missed the last report of a node, so the latest on any server decides.
-  struct DrainReport {
-    int64_t wall_time = 0;  ///< On the clock of the draining node. Zero if there is no report.
-    bool has_processes = false;
-  };
-
-  static DrainReport read_drain_report(ByteReader& reader);
   /// Returns the hosts of this node's moved processes, or nothing until a lookup has succeeded.
   std::optional<std::set<NodeId>> take_hosts();
   /// Returns the reply of each reachable server, and adds the others to `silent_servers`. Also asks
   /// those of `hosts` that gossip reports as down.
-  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope, std::set<NodeId> hosts,
-                                   std::set<NodeId>& silent_servers);
+  template <TypedRequest Request>
+  std::vector<typename Request::Reply> query_servers(const Request& request, std::set<NodeId> hosts,
+                                                     std::set<NodeId>& silent_servers);
   /// Repeats the stop request until `server` has answered or exited. Needs the NodeLock.
   void request_late_stop(NodeId server, uint64_t scope);
-  void describe_moved_processes(ReplyAddress address, ByteView request);
+  DescribeEarlierRunRequest::Reply describe_moved_processes(uint64_t scope);
   /// The new run does not start while the epoch with the requester is `request_epoch`.
-  void stop_earlier_runs(ReplyAddress address, uint64_t scope,
+  void stop_earlier_runs(Responder<StopEarlierRunsRequest> respond, uint64_t scope,
                          std::optional<uint64_t> request_epoch);
 
   Node& node_;
@@ -88,10 +82,10 @@ class StartupComponent {
   std::optional<std::set<NodeId>> hosts_;
   bool is_lookup_pending_ = false;  // Or the delay after its failure.
   std::string lookup_error_;        // The last one that was logged.
-  DrainReport own_report_;
+  StartupDrainReport own_report_;
   std::set<NodeId> informed_servers_;  // They have `own_report_`, or it is in flight.
   size_t pending_report_count_ = 0;
-  std::map<uint64_t, DrainReport> reports_by_node_hash_;
+  std::map<uint64_t, StartupDrainReport> reports_by_node_hash_;
 };
 
 }  // namespace alate

@@ -8,7 +8,6 @@
 
 #include "bytecode/code.h"
 #include "cluster/membership/membership.h"
-#include "cluster/request_service.h"
 #include "jit/tier.h"
 #include "process/scheduler.h"
 #include "value/symbol.h"
@@ -16,27 +15,7 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kStatisticsMethod = "node_stats";
-
 double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-Bytes encode_statistics(const std::vector<Statistic>& statistics) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  for (const Statistic& statistic : statistics) {
-    writer.write_bytes(statistic.name);
-    writer.write_fixed(statistic.value);
-  }
-  return bytes;
-}
-
-std::vector<Statistic> decode_statistics(ByteView bytes) {
-  std::vector<Statistic> statistics;
-  for (ByteReader reader(bytes); !reader.is_at_end();) {
-    statistics.push_back({std::string(reader.read_bytes()), reader.read_fixed<double>()});
-  }
-  return statistics;
-}
 
 }  // namespace
 
@@ -59,10 +38,8 @@ StatisticsComponent::StatisticsComponent(Node& node) : node_(node) {
   add_statistic("resident-bytes", read_resident_bytes);
   add_statistic("os-pid", ::getpid);
 
-  node.get_requests().register_method(
-      std::string(kStatisticsMethod), [this](ReplyAddress address, ByteView /*request*/) {
-        node_.get_requests().send_reply(address, encode_statistics(read_statistics()));
-      });
+  node.get_requests().register_method<StatisticsRequest>(
+      [this](auto /*request*/, auto respond) { respond(read_statistics()); });
 }
 
 void StatisticsComponent::add_statistic(std::string name, std::function<double()> read_value) {
@@ -79,10 +56,7 @@ std::vector<Statistic> StatisticsComponent::read_statistics() const {
 void StatisticsComponent::fetch_statistics(
     NodeId peer, std::function<void(std::optional<std::vector<Statistic>>)> callback) {
   if (node_.get_membership().is_down(peer)) return callback(std::nullopt);
-  node_.get_requests().send_request(
-      peer, kStatisticsMethod, {}, [callback = std::move(callback)](std::optional<ByteView> reply) {
-        callback(reply ? std::optional(decode_statistics(*reply)) : std::nullopt);
-      });
+  node_.get_requests().send_request(peer, StatisticsRequest(), std::move(callback));
 }
 
 }  // namespace alate

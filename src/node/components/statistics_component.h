@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/frame_codec.h"
+#include "cluster/request_service.h"
 #include "node/node.h"
 
 namespace alate {
@@ -15,6 +17,11 @@ struct Statistic {
 
   /// A name that ends in `-seconds` has a fractional value, and any other an integer.
   bool is_integer() const { return !name.ends_with("-seconds"); }
+};
+
+struct StatisticsRequest {
+  static constexpr std::string_view kMethod = "node_stats";
+  using Reply = std::vector<Statistic>;
 };
 
 /// The figures that `node-stats` reports. Needs the NodeLock.

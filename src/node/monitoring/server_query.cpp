@@ -3,15 +3,14 @@
 #include <future>
 
 #include "cluster/membership/membership.h"
-#include "cluster/request_service.h"
 #include "node/node.h"
 
 namespace alate {
 
-std::vector<ServerReply> query_servers(std::string_view method, ByteView request,
-                                       Duration timeout) {
+std::vector<ServerReply<Bytes>> query_servers(std::string_view method, ByteView request,
+                                              Duration timeout) {
   const Instant deadline = Clock::now() + timeout;
-  std::vector<ServerReply> replies;
+  std::vector<ServerReply<Bytes>> replies;
   std::vector<std::future<std::optional<Bytes>>> futures;
   {
     const NodeLock lock;

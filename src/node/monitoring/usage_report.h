@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster/jobs/job_record.h"
+#include "cluster/jobs/job_requests.h"
 #include "cluster/membership/member.h"
 #include "objects/cell_activity.h"
 #include "process/scheduler.h"
@@ -19,6 +19,11 @@ struct UsageReport {
   std::vector<AccountStats> accounts;
   std::vector<CellActivity> cells;
   std::vector<JobRecord> jobs;  ///< See JobRunner::list_recent_jobs.
+};
+
+struct UsageRequest {
+  static constexpr std::string_view kMethod = "usage";
+  using Reply = UsageReport;
 };
 
 struct ServerUsage {

@@ -21,26 +21,9 @@ void Profile::add_row(Section section, const std::string& label, Row row) {
   total.count += row.count;
 }
 
-Bytes Profile::encode() const {
-  Bytes encoding;
-  ByteWriter writer(encoding);
-  writer.write_fixed(cpu_time);
-  for (const auto& [key, row] : rows) {
-    writer.write_fixed(key.first);
-    writer.write_bytes(key.second);
-    writer.write_fixed(row);
-  }
-  return encoding;
-}
-
-void Profile::add_encoded_profile(ByteView encoding) {
-  ByteReader reader(encoding);
-  cpu_time += reader.read_fixed<Duration>();
-  while (!reader.is_at_end()) {
-    const auto section = reader.read_fixed<Section>();
-    const std::string label(reader.read_bytes());
-    add_row(section, label, reader.read_fixed<Row>());
-  }
+void Profile::add_profile(const Profile& other) {
+  cpu_time += other.cpu_time;
+  for (const auto& [key, row] : other.rows) add_row(key.first, key.second, row);
 }
 
 std::string Profile::format_sections() const {

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "cluster/frame_codec.h"
+#include "cluster/request_service.h"
 #include "cluster/transfer/transfer_sender.h"
 #include "node/node.h"
 #include "node/profiling/sampler.h"
@@ -9,9 +11,38 @@
 
 namespace alate {
 
+template <>
+struct FieldCodec<OwnerId> {
+  static void write(ByteWriter& writer, const OwnerId& id) { write_owner_id(writer, id); }
+  static OwnerId read(ByteReader& reader) { return read_owner_id(reader); }
+};
+
+/// The reply has no profile.
+struct StartProfileRequest {
+  static constexpr std::string_view kMethod = "start_profile";
+  using Reply = std::optional<Profile>;
+  GlobalId measurement;
+  GlobalId pid;
+  bool is_detailed = false;
+  OwnerId owner;
+};
+
+struct StopProfileRequest {
+  static constexpr std::string_view kMethod = "stop_profile";
+  using Reply = std::optional<Profile>;  ///< Nothing if the receiver has no such measurement.
+  GlobalId measurement;
+};
+
+/// The reply is whether the process that has started a measurement still exists on the receiver.
+struct RenewProfileRequest {
+  static constexpr std::string_view kMethod = "renew_profile";
+  using Reply = bool;
+  GlobalId pid;
+};
+
 /// Runs a Sampler on this node and on every server, for `time` and `profile`. Needs the NodeLock.
 ///
-/// 1. A node that does not answer within a second is left out, and is counted in the report.
+/// 1. A node that does not answer in time is left out, and is counted in the report.
 /// 2. A sampler is leased: it ends when the process that started it no longer exists on its node.
 class ProfileComponent {
  public:
@@ -47,9 +78,9 @@ class ProfileComponent {
 
   TransferSender::Waits get_transfer_waits() const;
   Profile compute_profile(const Measurement& measurement) const;
-  void broadcast_request(std::string_view method, ByteView request, const OwnerId& owner,
-                         ReportCallback on_done);
-  void handle_start(NodeId caller, ByteView request);
+  template <TypedRequest Request>
+  void broadcast_request(const Request& request, const OwnerId& owner, ReportCallback on_done);
+  void handle_start(NodeId caller, const StartProfileRequest& request);
   void renew_lease(GlobalId id, NodeId caller, GlobalId pid);
 
   Node& node_;

@@ -19,7 +19,6 @@ namespace {
 
 using Status = ProxyReply::Status;
 
-constexpr std::string_view kAwaitMethod = "console.await";
 constexpr size_t kMaxTextSize = size_t{4} << 20;
 /// Only writes of a few bytes that alternate between processes or ports reach this first.
 constexpr size_t kMaxMemorySize = size_t{64} << 20;
@@ -34,10 +33,8 @@ NodeId get_home(const ConsoleWrite& write) { return get_handle(write.port).get_i
 ConsoleRelay::ConsoleRelay(Endpoint& endpoint, const Membership& membership,
                            RequestService& requests, ProxyService& service)
     : endpoint_(endpoint), membership_(membership), requests_(requests), service_(service) {
-  requests.register_method(std::string(kAwaitMethod), [this](ReplyAddress address, ByteView bytes) {
-    await_position(ByteReader(bytes).read_fixed<BacklogPosition>(),
-                   [this, address] { requests_.send_reply(address, {}); });
-  });
+  requests.register_method<AwaitConsoleRequest>(
+      [this](auto request, auto respond) { await_position(request.position, respond); });
 }
 
 void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done,
@@ -215,8 +212,8 @@ void ConsoleRelay::send_backlog(NodeId node) {
     return send_batch(entry.port, entry.batch,
                       [finish](const ProxyReply& reply) { finish(reply.status); });
   }
-  requests_.send_request(entry.predecessor.holder, kAwaitMethod, encode_fields(entry.predecessor),
-                         [finish](std::optional<ByteView>) { finish(Status::kApplied); });
+  requests_.send_request(entry.predecessor.holder, AwaitConsoleRequest{entry.predecessor},
+                         [finish](std::optional<EmptyReply>) { finish(Status::kApplied); });
 }
 
 void ConsoleRelay::finish_entry(NodeId node, uint64_t sequence, Status status) {

@@ -5,12 +5,27 @@
 #include <set>
 #include <vector>
 
+#include "cluster/frame_codec.h"
 #include "cluster/membership/membership.h"
 #include "cluster/proxy/proxy_service.h"
 #include "cluster/request_service.h"
 #include "objects/console_port.h"
 
 namespace alate {
+
+/// An entry of the backlog that `holder` keeps for `home`.
+struct BacklogPosition {
+  NodeId holder = kNoNode;
+  NodeId home = kNoNode;
+  uint64_t sequence = 0;
+};
+
+/// The reply follows the flush of the receiver's backlog up to `position`.
+struct AwaitConsoleRequest {
+  static constexpr std::string_view kMethod = "console.await";
+  using Reply = EmptyReply;
+  BacklogPosition position;
+};
 
 /// One numbered write to a ConsolePort on another node.
 struct ConsoleWrite {
@@ -59,12 +74,6 @@ class ConsoleRelay {
   void continue_drain(std::vector<std::string>& remaining) const;
 
  private:
-  /// An entry of the backlog that `holder` keeps for `home`.
-  struct BacklogPosition {
-    NodeId holder = kNoNode;
-    NodeId home = kNoNode;
-    uint64_t sequence = 0;
-  };
   /// Consecutive writes to `port`, or without a port a wait for the flush of `predecessor`.
   struct Entry {
     uint64_t sequence = 0;

@@ -1,7 +1,7 @@
 #include "node/proxy/growth_guard.h"
 
 #include "base/completion_barrier.h"
-#include "base/first_call.h"
+#include "cluster/timing.h"
 #include "codec/wire/node_blob.h"
 #include "process/accounting/memory_quota.h"
 #include "process/runtime.h"
@@ -12,9 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr char kReleasePinsMethod[] = "transfer.release_pins";
-/// A paused sender must not delay the writes of other nodes for longer.
-constexpr Duration kReleaseTimeout = 2s;
 /// For this long after a census has found a share nearly full, writes are refused without another.
 constexpr Duration kRefusalDuration = 1s;
 
@@ -52,9 +49,8 @@ void check_growth(const BoundObject& object, const MemorySharePtr& full_share) {
 
 ShareReclaimer::ShareReclaimer(Endpoint& endpoint, RequestService& requests, Transfer& transfer)
     : endpoint_(endpoint), requests_(requests), transfer_(transfer) {
-  requests.register_method(kReleasePinsMethod, [this](ReplyAddress address, ByteView) {
-    transfer_.release_unneeded_blobs(address.node,
-                                     [this, address] { requests_.send_reply(address, {}); });
+  requests.register_method<ReleasePinsRequest>([this](auto /*request*/, auto respond) {
+    transfer_.release_unneeded_blobs(respond.get_requester(), respond);
   });
 }
 
@@ -63,19 +59,15 @@ void ShareReclaimer::reclaim_share(const MemorySharePtr& share, std::function<vo
   callbacks.push_back(std::move(on_done));
   if (callbacks.size() > 1) return;
 
-  const auto start_census = accept_first_call<bool>([this, share](bool /*has_timed_out*/) {
-    get_runtime().request_census([this, share] { finish_reclaim(share); });
-  });
-  const TimerId timer = endpoint_.start_timer(kReleaseTimeout, [=] { start_census(true); });
   const std::set<NodeId> senders = transfer_.list_pinning_senders(
       [&](const BlobPtr& blob) { return get_blob_payer(blob) == share->get_payer(); });
-  const auto count_reply = make_completion_barrier(senders.size(), [this, timer, start_census] {
-    endpoint_.cancel_timer(timer);
-    start_census(false);
+  const auto count_reply = make_completion_barrier(senders.size(), [this, share] {
+    get_runtime().request_census([this, share] { finish_reclaim(share); });
   });
   for (const NodeId sender : senders) {
-    requests_.send_request(sender, kReleasePinsMethod, {},
-                           [count_reply](std::optional<ByteView>) { count_reply(); });
+    requests_.send_request(
+        sender, ReleasePinsRequest(), [count_reply](std::optional<EmptyReply>) { count_reply(); },
+        endpoint_.get_timing().pin_release_timeout);
   }
 }
 

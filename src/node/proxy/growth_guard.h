@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/frame_codec.h"
 #include "cluster/proxy/proxy_service.h"
 #include "cluster/request_service.h"
 #include "cluster/transfer/transfer.h"
@@ -11,6 +12,12 @@
 #include "process/accounting/memory_share.h"
 
 namespace alate {
+
+/// The reply follows the release of the blobs that the receiver has pinned at the sender.
+struct ReleasePinsRequest {
+  static constexpr std::string_view kMethod = "transfer.release_pins";
+  using Reply = EmptyReply;
+};
 
 /// Returns a share that pays for the write `request` and is nearly full, or null. The writer is on
 /// another node and may be another client, so it is refused before any process of the object's
