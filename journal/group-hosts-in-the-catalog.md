@@ -73,4 +73,6 @@ the named host while the model allows it a record. Removing the final read, the 
 - The endpoint probes a peer that has been silent for 10 minutes only about once a minute. That did not matter while hosts expired after five,
   so a lookup now probes each unreachable host itself.
 - The first version kept the records of machines that were lost in a forced recovery. Reading the recovery procedure found that; no test had.
+- A model tester found that 100,000 concurrent lookups of different groups raised on a healthy cluster, because their reads queued in the gateway
+  for over 4 s. A node now has 16 reads in flight, and a failure also fails the waiting ones. The burst then takes 10-16 s; one unlimited run that passed took 5 s. Limiting whole lookups instead would let 16 that wait for a dead host delay all others.
 - The periodic sweep changes every simulated trace. Seeds 826318 and 828233, which show faults outside groups, replay their violations only at 320bb45a.

@@ -32,7 +32,8 @@ void GroupLookup::start(const std::vector<NodeId>& expected_hosts) {
 
 void GroupLookup::schedule_poll() {
   poll_timer_ = context_.endpoint.start_timer(kPollInterval, [this, self = shared_from_this()] {
-    if (++poll_count_ == kMaxPollCount) {
+    // The wait for a read does not count, because it ends with the queue of listings.
+    if (!is_reading_ && ++poll_count_ == kMaxPollCount) {
       return finish(Failure{FailureKind::kNodeDownNotApplied, "its nodes did not answer in time",
                             awaited_hosts_.empty() ? kNoNode : awaited_hosts_.begin()->first});
     }
@@ -47,15 +48,15 @@ void GroupLookup::read_hosts() {
   if (scope_ == LookupScope::kReachable && (has_catalog_failed_ || context_.is_quorum_lost()))
     return handle_read_failure({});
   is_reading_ = true;
-  context_.catalog.list_entries({make_group_prefix(group_)},
-                                [this, self = shared_from_this()](const CatalogResult& page) {
-                                  if (page.failure) return handle_read_failure(*page.failure);
-                                  if (page.has_more) return read_all_hosts();
-                                  HostNames hosts;
-                                  for (const CatalogEntry& entry : page.entries)
-                                    hosts[parse_node_id(entry.key)] = entry.value;
-                                  handle_hosts(std::move(hosts));
-                                });
+  listings_.list_entries({make_group_prefix(group_)},
+                         [this, self = shared_from_this()](const CatalogResult& page) {
+                           if (page.failure) return handle_read_failure(*page.failure);
+                           if (page.has_more) return read_all_hosts();
+                           HostNames hosts;
+                           for (const CatalogEntry& entry : page.entries)
+                             hosts[parse_node_id(entry.key)] = entry.value;
+                           handle_hosts(std::move(hosts));
+                         });
 }
 
 /// Each page has its own revision, so a member could move from a later page to an earlier one. A

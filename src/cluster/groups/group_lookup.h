@@ -11,6 +11,7 @@
 #include "cluster/failure.h"
 #include "cluster/groups/group_context.h"
 #include "cluster/groups/group_frames.h"
+#include "cluster/groups/listing_queue.h"
 
 namespace alate {
 
@@ -35,8 +36,13 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
   /// Also gets the hosts of the last read.
   using Callback = std::function<void(const LookupResult&, const std::vector<NodeId>& hosts)>;
 
-  GroupLookup(const GroupContext& context, GroupId group, LookupScope scope, Callback on_done)
-      : context_(context), group_(group), scope_(scope), on_done_(std::move(on_done)) {}
+  GroupLookup(const GroupContext& context, ListingQueue& listings, GroupId group, LookupScope scope,
+              Callback on_done)
+      : context_(context),
+        listings_(listings),
+        group_(group),
+        scope_(scope),
+        on_done_(std::move(on_done)) {}
 
   /// If `expected_hosts` includes every host, one read of the catalog is enough.
   void start(const std::vector<NodeId>& expected_hosts);
@@ -65,6 +71,7 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
   void finish(const LookupResult& result);
 
   const GroupContext& context_;
+  ListingQueue& listings_;
   const GroupId group_;
   const LookupScope scope_;
   Callback on_done_;  // Null once the lookup has ended.

@@ -28,7 +28,7 @@ void ProcessGroups::list_members(GroupId group, LookupScope scope, GroupLookup::
     on_done(result, hosts);
   };
   const auto hint = expected_hosts_.find(group);
-  std::make_shared<GroupLookup>(context_, group, scope, std::move(finish_lookup))
+  std::make_shared<GroupLookup>(context_, listings_, group, scope, std::move(finish_lookup))
       ->start(hint == expected_hosts_.end() ? std::vector<NodeId>() : hint->second);
 }
 

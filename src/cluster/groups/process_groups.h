@@ -40,6 +40,7 @@ class ProcessGroups final : public Service {
   const GroupContext context_;
   HostRegistration registration_{context_};
   LocalMembers local_members_;
+  ListingQueue listings_{context_.catalog};
   HostSweeper sweeper_{context_};
   std::map<GroupId, std::vector<NodeId>> expected_hosts_;  // From the last lookups. Only a hint.
 };

@@ -1,6 +1,5 @@
 # A map in which each task looks up another group succeeds on a cluster without a fault.
-# Each lookup is a request to the catalog, and those that queue for 4 s raise node-down. The control
-# looks up one group as many times.
+# The control looks up one group as many times.
 # case: timeout=120 severity=2
 from harness import IS_CONTROL, Cluster, check_equal
 

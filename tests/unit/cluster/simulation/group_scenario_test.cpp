@@ -526,6 +526,28 @@ TEST_F(GroupScenario, OutageOfTheCatalogExpiresNoClient) {
   network_.heal_partitions();
 }
 
+TEST_F(GroupScenario, BurstOfLookupsWaitsForASlowCatalogAndFailsInTimeWithoutIt) {
+  constexpr size_t kLookupCount = 100 * ListingQueue::kMaxListingCount;
+  quorum_.max_delay = 300ms;
+  ModelNode& caller = get_node(first_client_);
+  for (const bool has_quorum : {true, false}) {
+    if (!has_quorum) quorum_.start_outage(10s);
+    const uint64_t request_count = caller.get_tasks().catalog.get_request_count();
+    size_t result_count = 0;
+    for (size_t index = 0; index < kLookupCount; ++index) {
+      caller.get_groups().list_members(
+          {index, index}, LookupScope::kAll, [&](const LookupResult& result, const auto&) {
+            EXPECT_NE(std::holds_alternative<Failure>(result), has_quorum);
+            ++result_count;
+          });
+    }
+    EXPECT_EQ(caller.get_tasks().catalog.get_request_count() - request_count,
+              ListingQueue::kMaxListingCount);
+    ASSERT_TRUE(network_.run_until([&] { return result_count == kLookupCount; },
+                                   has_quorum ? 2min : kFailureReportTimeout));
+  }
+}
+
 TEST_F(GroupScenario, ConnectedClientNeverExpires) {
   const GlobalId pid = create_member(second_client_);
   for (int minute = 0; minute < 12; ++minute) {
