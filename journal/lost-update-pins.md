@@ -59,31 +59,75 @@ Two failures of the seeded test both had `let-values`, which was innocent: the t
 - After a failed `import`, an export that gets its previous value covers the previous summary too. That summary names the previous version's variables, so each of those now points to its alias.
 - Changes are applied only before an input that runs code. A chain of 300 updating procedures, entered callers first, takes 0.10 s in place of 3.0 s, and
   one of 1,000 takes 0.45 s in place of 82 s. With an expression after every definition it is still cubic, and slower: 5.9 s in place of 3.1 s for 300.
-  Stopping at a caller whose merged summary is unchanged would fix that; it was not built.
+  See "Compile times" below for the fix.
 - Three caps dropped a check, and now fail closed. Past its budget of variables a procedure carries all reads since its entry; an operand with over 1,024 values counts as dependent;
   and an escaping test reaches any number of setter calls. One procedure with 1,500 such tests compiles in 1.9 s in place of 0.09 s.
 
+## Bounds
+
+Four bounds dropped a read silently. Counting a dropped read as one of every cell fails closed, but rejects a second pass over 100,000 boxes, since the process's
+own writes are forgotten too. The log's eviction already did that to `(for-each store! boxes (map unbox boxes))`. So each bound now selects only a representation.
+
+| Bound | Now |
+| --- | --- |
+| 4,096 cells in the log | It keeps each cell that the node has, by a registry of hashes, and 4,096 others. A reply finds its reads in the ring of recent ones, and no longer scans the table. |
+| 64 cells per capture or reply | None. An index precedes the encoding, where the old parser ignores it, so a task finds one cell by binary search. A series of spawns reuses one encoding. |
+| 64 unshared boxes in a list | None. |
+| 16 sources or forwarding calls, and 128 chain elements | Sources merge with others of a comparable size, as in a binary counter, so a loop over n boxes takes O(n log n). Older read sets are joined. |
+
+The log takes 46 MB for 100,000 boxes, in place of 3 MB, and three passes over them take 0.27, 0.27 and 0.31 s in place of 0.28, 0.33 and 0.30 s. A loop through
+3 million short-lived boxes peaks at 22 MB, because the node collects them late. A compact second tier would take a twelfth of that, for about 60 lines; it was not built.
+
+Two residues are expected failures:
+
+- `lost_update_of_collected_proxy`. A node cannot tell a remote cell that has died from one that will be sent again. Remembering all is a leak in every server.
+  A Bloom filter saturates, and then rejects each computed store into a new box that its creator has written, hours into a correct program.
+- `lost_update_after_repeated_reply`. A server sends the reads behind a large snapshot to each caller once. An import of 4,000 reads per reply is far outside the ratio of 20
+  that `reply_repeats_reads_of_snapshot` allows. A lazy import must still give each read a time inside each call, which the log cannot represent.
+
+The seeded test got box counts past every bound, loops and escaping tests. It found two holes that had nothing to do with size: a closure ignored the reads of a loop
+variable, and an escaping test did not reach a local setter. Both are closed, and a pin now follows an escaping test. `assert` is no test, as in 0.3.0.
+
+## Compile times
+
+In seconds of CPU time, in three alternating runs:
+
+| Input | 0.3.0 | With pins | Now |
+| --- | --- | --- | --- |
+| 1,500 escaping tests with setter calls, and a setter value | 0.10, 0.11, 0.12 | 2.28, 2.25, 2.27 | 0.25, 0.31, 0.29 |
+| A chain of 300 procedures at the REPL, with an expression after each | 3.3, 3.1, 3.4 | 8.3, 8.9, 8.9 | 0.39, 0.40, 0.40 |
+
+The first was not the nesting, as guessed: each test searched its whole branch twice, for an opaque call (to 0.76 s) and for a task (to 0.28 s). The rest is the checks
+that 0.3.0 omitted. For the second, a first definition stops at its direct callers if their merged summaries are the same with and without it. Stored signatures would also cover
+redefinitions, but go stale after a failed compilation, or if a change is undone before it is applied. If each of the 1,500 tests uses a new variable that a
+procedure value computes, the procedure is now too large, which is a limit error; 0.3.0 compiled it without the checks.
+
 ## Paths that stay open
 
-In each pair, the compiler and the log see the same reads, writes and data flow, and only the values or the intent differ. A check that rejects the first rejects the second.
+In each pair, the compiler and the log see the same reads, writes and data flow, so a check that rejects the first rejects the second. The second of each works in 0.3.0,
+and `cell_idioms_test.scm` runs it. A model that had not written the first version of this table reviewed it, and replaced three of its four correct programs.
 
-| Path | Loses an update | Is correct |
-| --- | --- | --- |
-| An operand of `+` that is a parameter | `(add-to-total! (* rate old))` with a `rate` of 1, which is meant to double the total | The same text with a `rate` of -1, which removes what was consumed and keeps the concurrent additions |
-| An operand of `max` or `min` that is a parameter or a loop variable | `(raise-total! (+ old 1))`, to allocate the next identifier | The same call, where `(+ old 1)` is a bound that was verified meanwhile; any order gives the best bound (`monotonic_bound_in_loop_raises`) |
-| A `box-cas!` test | `(when (box-cas! state 0 0) ... (set-box! state 1))`, while another process adds | `(when (box-cas! lock #f #t) ... (set-box! lock #f))`, while a waiter spins with `(box-swap! lock #t)` |
-| A message, and then a read by its receiver | It receives `(list 'total old)`, reads the cell and stores `(+ old 1)` | It receives `(list 'result value old)`, logs the cell and stores `value`. A message has one set of reads; separating its parts needs a mark on every value. |
+| Path | Loses an update | Is correct | Why the earlier pair did not hold |
+| --- | --- | --- | --- |
+| An operand of `+` that is a parameter | `(add-to-total! old)`, to double the total | The same text, to credit a bonus that equals the balance at the time of the read. The concurrent write is part of the sum. | A `rate` of -1 could be told apart by its sign. |
+| An operand of `max` or `min` that is a parameter or a loop variable | `(raise-total! (+ old 1))`, to allocate the next identifier | The same text, where `(+ old 1)` is a bound that was verified meanwhile (also `monotonic_bound_in_loop_raises`) | |
+| A `box-cas!` test | `(when (box-cas! state 0 1) ... (set-box! state 0))`, while a stranger adds | The same text, while the owner's server reports progress in the box | A waiter that spins with `box-swap!` leaves the content equal, so comparing contents accepts it. |
+| A message, and then a read by its receiver | It receives a value, logs the cell and stores the value | The same text, by a program that follows the error's advice, "To overwrite the new content, read it first" | A message with one value needs no mark on each part. |
+| A read before the first send, and one after it in the same callee | The callee reads, lets workers write, reads again and returns the first content | Its caller made the first read, and it returns the second | |
 
-The first is `lost_update_through_added_parameter`, and the others are `lost_update_through_untracked_paths`. Only the exact case `(add-to-total! old)` could be
-rejected, by a special case that leaves its kind open.
+The first is `lost_update_through_added_parameter`, and the next three are `lost_update_through_untracked_paths`. Its `box-cas!` stores the value that it expects. That form
+alone could count as an `unbox`, but it has no use, and the path would stay open for every other.
+
+The last is `lost_update_of_read_before_first_send`. An unshared read sets one flag and has no time. Letting the flag always count passed the tests of that time, but rejects
+the correct program, which has been added. A pin of an unshared cell would cost every such test a `dynamic-wind`. An operand that names the cell has its own interval, so that case is closed.
+
+`lost_update_in_code_that_is_not_recompiled` has a running call and a closure from `eval`. A frame cannot change its code, and keeping the source of each `eval` is a leak.
+Compiling each operand that calls a top-level procedure as dependent, wherever `eval` or `load` could run, would make `(set! total (+ total (price row)))` raise in a `parallel-map`.
+`lost_update_through_tested_loop_variable` has no such argument: it needs a pin that takes the sources of a loop variable.
 
 Three false errors remain. In `parameterize_rejects_second_task_of_callee`, the second task stores a value from a read that the first task has outdated, and
 `captured_reads_test.scm` requires that shape to raise. `unrelated_test_rejects_callee_literal_store` needs the time of an unshared read, and
 `unrelated_string_port_rejects_atomic_update` an analysis of ports.
-
-These bounds still drop a read silently: 64 cells behind one captured variable, unless it names the cell; 16 sources or forwarding calls of one argument; the first 64 boxes of a
-list that were read before their first send; and the last read of a cell that the log of 4,096 has evicted. Counting each as a read of every cell would make plain
-stores raise in any large program. A running call, and code from `eval`, is not compiled again, and a pin ignores an earlier test that escapes.
 
 ## Results
 
@@ -91,7 +135,8 @@ Of the seven silent cases, five pass, as do 8 of the 12 paths of a sixth. Three 
 `test_lost_updates.py` fails 20 of its 24 seeds on 0.3.0, and passes 400 now.
 
 The aim of no more lines was missed: the sources grew by 184 lines from 7,949, net of the tracker. `guarded_thunks`, the tracker's decisions and the escape analysis
-of called parameters went, but `parameter_uses` could not, and stored code keeps every old built-in alive.
+of called parameters went, but `parameter_uses` could not, and stored code keeps every old built-in alive. Removing the bounds and the two slowdowns added about 270 more,
+of which 77 are the registry. Pins make nothing else redundant: they reach neither a map nor a spawn, and a task's write releases them, which guard reads must survive.
 
 In ns per iteration, as the minimum of 30 runs, in three alternating pairs on a loaded machine:
 

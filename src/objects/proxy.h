@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "objects/bound_object.h"
+#include "objects/cell_registry.h"
 
 namespace alate {
 
@@ -32,6 +33,7 @@ class Proxy final : public BoundObject {
  private:
   std::once_flag state_flag_;
   std::shared_ptr<void> state_;
+  CellRegistration registration_{get_id()};
 };
 
 }  // namespace alate

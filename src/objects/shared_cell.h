@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "objects/bound_object.h"
+#include "objects/cell_registry.h"
 
 namespace alate {
 
@@ -110,6 +111,7 @@ class SharedCell final : public BoundObject {
   std::mutex mutex_;                  ///< Guards stores and the members below.
   bool is_updating_ = false;
   std::vector<std::function<void()>> ready_callbacks_;
+  CellRegistration registration_{get_id()};
 };
 
 }  // namespace alate

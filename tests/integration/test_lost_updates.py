@@ -7,11 +7,14 @@ between the read and the store, the store raises and the cell holds 101.
 import os
 import random
 import re
+import signal
 
 import pytest
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
 PROGRAMS_PER_SESSION = 6
+# Of other boxes, past each size at which the runtime changes how it records reads.
+BOX_COUNTS = [3, 20, 200, 7000]
 
 # In each template, @ is the index of the program. Each entry is (expression, definitions).
 CELLS = [  # (binding, read, store of VALUE)
@@ -27,6 +30,12 @@ DERIVATIONS = ["(let ((old (* old 1))) BODY)",
                "(let-values (((old zero) (values old 0))) BODY)",
                "(guard (raised ((symbol? raised) #f)) BODY)",
                "(for-each (lambda (index) BODY) '(0))"]
+# Each is VALUE, combined with reads of the `zeros`, which are other boxes that hold 0.
+ACCUMULATIONS = [
+    "(+ VALUE (fold (lambda (cell sum) (+ sum (unbox cell))) 0 zeros@))",
+    "(+ (fold (lambda (cell sum) (+ sum (unbox cell))) 0 zeros@) VALUE)"]
+LOOP = """(let loop ((cells zeros@) (old old))
+            (if (pair? cells) (loop (cdr cells) (+ old (unbox (car cells)))) BODY))"""
 CALL_THUNK = "(define (call-thunk@ thunk) (thunk))"
 CALL_WITH = "(define (call-with@ procedure value) (procedure value))"
 SETTER = "(define (put@! value) STORE[value])"
@@ -36,6 +45,11 @@ VALUE_STORES = [
     ("(put@! (+ old 1))", [SETTER]),
     ("(apply put@! (list (+ old 1)))", [SETTER]),
     ("(forward@! old)", [SETTER, "(define (forward@! value) (put@! (+ value 1)))"]),
+    ("(accumulate@! zeros@ old)",
+     [SETTER, """(define (accumulate@! cells sum)
+                   (if (pair? cells)
+                       (accumulate@! (cdr cells) (+ sum (unbox (car cells))))
+                       (put@! (+ sum 1))))"""]),
     ("(call-with@ put@! (+ old 1))", [SETTER, CALL_WITH]),
     ("(await (async (lambda () STORE[(+ old 1)])))", []),
     ("(parallel-map (lambda (value) STORE[(+ value 1)]) (list old))", []),
@@ -44,6 +58,9 @@ VALUE_STORES = [
     ("(let ((store! (lambda (step) STORE[(+ old step)]))) (map@ store! '(1)))",
      ["(define map@ (if (pair? (nodes)) parallel-map map))"])]
 TESTS = ["(when (= old 1) BODY)", "(case old ((1) BODY))",
+         "(begin (unless (= old 1) (error \"unexpected content\" old)) BODY)",
+         "(begin (for-each (lambda (value) (when (even? value) (raise value))) (list old)) BODY)",
+         "(call/cc (lambda (return) (when (even? old) (return #f)) BODY))",
          "(cond ((= old 5) STORE[5]) ((odd? old) BODY))"]
 MARK = "(define (mark@!) STORE[2])"
 # Each stores the literal 2. Those that pin the test succeed after the branch's own tasks.
@@ -68,6 +85,8 @@ def generate_body(rng, is_contended):
     statements = [ADDITION] if is_contended else []
     if rng.random() < 0.5:
         statements.append("(number->string READ)")
+    if rng.random() < 0.3:
+        statements.append("(for-each unbox zeros@)")
     is_guarded = rng.random() < 0.5
     store = rng.choice(NAMED_LITERAL_STORES + PINNED_LITERAL_STORES if is_guarded else VALUE_STORES)
     if store in PINNED_LITERAL_STORES and not is_contended and rng.random() < 0.7:
@@ -76,6 +95,8 @@ def generate_body(rng, is_contended):
     wrappers = rng.choices(DERIVATIONS, k=rng.randrange(3))
     if is_guarded:
         wrappers.insert(rng.randrange(len(wrappers) + 1), rng.choice(TESTS))
+    elif rng.random() < 0.3:
+        wrappers.append(LOOP)
     for wrapper in wrappers:
         body = wrapper.replace("BODY", body)
     return body, store[1]
@@ -87,11 +108,17 @@ def generate_program(rng, index, is_repl):
     binding, read, store = rng.choice(CELLS)
     read_source, read_definitions = rng.choice(READS)
     body, store_definitions = generate_body(rng, is_contended)
-    definitions = [*read_definitions, *store_definitions]
+    read_source = rng.choice(["VALUE", *ACCUMULATIONS]).replace("VALUE", read_source)
+    zeros = f"(map box (make-list {rng.choice(BOX_COUNTS)} 0))"
+    if rng.random() < 0.7:
+        zeros = f"(await (async (lambda () {zeros})))"
+    definitions = [f"(define zeros@ {zeros})", *read_definitions, *store_definitions]
     update = f"(let ((old {read_source})) {body})"
     report = """(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
                                         (update@) 'stored) READ)"""
-    sharing = ["(await (async (lambda () (procedure? update@))))"] * rng.randrange(2)
+    # A loop variable does not keep a read from before the first send; see docs/shared-cells.md.
+    share_count = 1 if "(let loop" in body else rng.randrange(2)
+    sharing = ["(await (async (lambda () (procedure? update@))))"] * share_count
     if rng.random() < 0.3:
         # A local procedure with one call would be part of its caller.
         helpers = [CALL_THUNK] * definitions.count(CALL_THUNK)
@@ -106,6 +133,10 @@ def generate_program(rng, index, is_repl):
         stubs = [re.match(r"\(define \(.*?\)", form)[0] + " 1)"
                  for form in procedures if is_repl and rng.random() < 0.3]
         variables = [form for form in definitions if form not in procedures]
+        # An expression makes the REPL compile the callers of the preceding definitions again.
+        procedures = [form + "\n#f" * rng.randrange(2) for form in procedures]
+        # An expression makes the REPL compile the callers of the preceding definitions again.
+        procedures = [form + "\n#f" * rng.randrange(2) for form in procedures]
         forms = [f"(define {binding})", *stubs, *procedures, *variables, *sharing, report]
     source = re.sub(r"STORE\[(.*?)\]", lambda match: store.replace("VALUE", match[1]),
                     "\n".join(forms))
@@ -129,3 +160,25 @@ def test_store_raises_exactly_after_a_concurrent_write(alate, seed):
     assert len(outcomes) == len(programs), result.stderr
     for (program, expected), outcome in zip(programs, outcomes):
         assert outcome == expected, program
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_pin_ends_with_its_repl_input(alate, is_interrupted):
+    repl = alate.start_repl()
+    repl.evaluate("""(define state (box 0))
+                     (await (async (lambda () state)))
+                     (define (finish!) (set-box! state 1))
+                     (define (when-idle thunk) (when (= (unbox state) 0) (thunk)))
+                     (define (add-concurrently!)
+                       (spawn-monitor (lambda () (box-add! state 100)))
+                       (recv (('down _ _ _) #t)))""")
+    ending = "(sleep 1000)" if is_interrupted else '(error "expected failure")'
+    repl.send_input(f"""(when-idle (lambda ()
+                          (add-concurrently!)
+                          (guard (raised (#t (display "pinned\\n"))) (finish!))
+                          {ending}))""")
+    assert repl.read_line() == "pinned"
+    if is_interrupted:
+        repl.process.send_signal(signal.SIGINT)
+    repl.wait_for_error("interrupted" if is_interrupted else "expected failure")
+    assert repl.evaluate("(begin (finish!) (unbox state))") == "1"

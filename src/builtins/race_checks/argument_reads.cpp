@@ -11,13 +11,15 @@
 #include "codec/segments/stub_insertion.h"
 #include "compiler/race_checks/parameter_uses.h"
 #include "heap/unlimited_allocation.h"
+#include "node/race_checks/carried_reads.h"
+#include "node/race_checks/cell_access_log.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
 namespace {
 
-/// Bounds the reads that a chain of calls accumulates. Those of the latest calls are kept.
+/// Past these lengths, the reads of a chain, the chains or the sources of an argument are joined.
 constexpr size_t kMaxForwardedCount = 16;
 constexpr size_t kMaxChainVectorLength = 128;
 constexpr std::string_view kTakeSignature = "(%take-argument-reads procedure-name index)";
@@ -63,42 +65,72 @@ std::vector<std::span<const Value>> split_chains(std::span<const Value> elements
 }
 
 /// Appends each chain of the vector `chains` to `result`, after `prefix` unless that is #f.
-void append_chains(Value prefix, Value chains, ValueBuffer& result) {
+void append_chains(Heap& heap, Value prefix, Value chains, ValueBuffer& result) {
   for (const auto suffix : split_chains(VectorRef(chains).get_slots())) {
-    ValueBuffer chain;
-    if (!prefix.is_false()) chain.push_back(prefix);
-    std::ranges::copy(suffix.first(std::min(suffix.size(), kMaxForwardedCount - chain.size())),
-                      std::back_inserter(chain));
+    ValueBuffer chain(suffix.begin(), suffix.end());
+    if (!prefix.is_false()) chain.insert(chain.begin(), prefix);
     const auto is_duplicate = [&](const auto other) { return std::ranges::equal(other, chain); };
-    if (result.size() >= kMaxChainVectorLength ||
-        std::ranges::any_of(split_chains({result.data(), result.size()}), is_duplicate))
-      continue;
+    if (std::ranges::any_of(split_chains({result.data(), result.size()}), is_duplicate)) continue;
+    const bool is_full = result.size() >= kMaxChainVectorLength;
+    if (is_full && result[result.size() - 2].is_false()) {
+      chain.push_back(result.back());
+      result.erase(result.end() - 2, result.end());
+    }
+    for (; chain.size() > (is_full ? 1 : kMaxForwardedCount); chain.pop_back())
+      chain[chain.size() - 2] = join_read_sets(heap, chain[chain.size() - 2], chain.back());
     if (!result.empty()) result.push_back(kFalse);
     std::ranges::copy(chain, std::back_inserter(result));
   }
 }
 
 /// `parts` are an optional read set of the argument itself, and then forwarded vectors or #f.
-ValueBuffer list_chains(RestArguments parts) {
+ValueBuffer list_chains(Heap& heap, RestArguments parts) {
   const Value own_reads = parts.empty() || VectorRef::matches(parts[0]) ? kFalse : parts[0];
   ValueBuffer chains;
   for (const Value part : parts) {
-    if (VectorRef::matches(part)) append_chains(own_reads, part, chains);
+    if (VectorRef::matches(part)) append_chains(heap, own_reads, part, chains);
   }
   if (chains.empty() && !own_reads.is_false()) chains.push_back(own_reads);
   return chains;
 }
 
-ValueBuffer list_sources(RestArguments parts) {
+/// Appends `source`, or its elements if it is a vector.
+void append_source(Value source, ValueBuffer& sources) {
+  const auto elements =
+      VectorRef::matches(source) ? VectorRef(source).get_slots() : std::span(&source, 1);
+  std::ranges::remove_copy(elements, std::back_inserter(sources), kFalse);
+}
+
+void remove_duplicates(ValueBuffer& sources) {
+  std::ranges::sort(sources, {}, &Value::get_bits);
+  sources.erase(std::ranges::unique(sources).begin(), sources.end());
+}
+
+size_t measure_source(Value source) {
+  if (BytevectorRef::matches(source)) return get_raw_bytes(source).size() / sizeof(uint64_t);
+  return VectorRef::matches(source) ? VectorRef(source).get_slots().size() : 1;
+}
+
+/// If the sources are many, the smallest become one of encoded reads and one vector of cells. Each
+/// joins only others of a comparable total size, so accumulating n reads takes O(n log n) joins.
+ValueBuffer list_sources(Heap& heap, RestArguments parts) {
   ValueBuffer sources;
-  for (const Value& part : parts) {
-    for (const Value source :
-         VectorRef::matches(part) ? VectorRef(part).get_slots() : std::span(&part, 1)) {
-      if (!source.is_false() && sources.size() < kMaxForwardedCount &&
-          std::ranges::count(sources, source) == 0)
-        sources.push_back(source);
-    }
+  for (const Value part : parts) append_source(part, sources);
+  remove_duplicates(sources);
+  if (sources.size() <= kMaxForwardedCount) return sources;
+  std::ranges::sort(sources, std::greater(), measure_source);
+  TaskReads reads;
+  ValueBuffer cells;
+  for (; !sources.empty() && (sources.size() > kMaxForwardedCount / 2 ||
+                              measure_source(sources.back()) <= 2 * (reads.size() + cells.size()));
+       sources.pop_back()) {
+    reads = decode_reads(sources.back(), {}, std::move(reads));
+    if (!BytevectorRef::matches(sources.back())) append_source(sources.back(), cells);
   }
+  remove_duplicates(cells);
+  append_source(encode_reads(heap, reads), sources);
+  if (!cells.empty())
+    sources.push_back(heap.make_object(ObjectType::kVector, std::span(cells.data(), cells.size())));
   return sources;
 }
 
@@ -118,8 +150,9 @@ void put_entry(CallContext& call, Value procedure_name, Value index, const Value
 void put_argument_reads(CallContext& call, Value procedure_name, size_t index,
                         RestArguments parts) {
   const bool is_for_store = static_cast<ArgumentReadKind>(index % 2) == ArgumentReadKind::kForStore;
-  put_entry(call, procedure_name, Value::from_fixnum(static_cast<int64_t>(index)),
-            is_for_store ? list_chains(parts) : list_sources(parts));
+  put_entry(
+      call, procedure_name, Value::from_fixnum(static_cast<int64_t>(index)),
+      is_for_store ? list_chains(call.get_heap(), parts) : list_sources(call.get_heap(), parts));
 }
 
 /// Calls `visit` with the `index` operand of each `%take-argument-reads` in `code`.
@@ -186,15 +219,15 @@ void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Va
   for (const int64_t index : list_store_indexes(*code, argument_index, is_spread)) {
     const UnlimitedAllocation allocation(call.get_heap());  // A retry would lose `other_chains`.
     const Value key = Value::from_fixnum(index);
-    ValueBuffer chains = list_chains(parts);
+    ValueBuffer chains = list_chains(call.get_heap(), parts);
     const Value other_chains = index == rest_index ? take_argument_reads(call, name, key) : kFalse;
-    if (!other_chains.is_false()) append_chains(kFalse, other_chains, chains);
+    if (!other_chains.is_false()) append_chains(call.get_heap(), kFalse, other_chains, chains);
     put_entry(call, name, key, chains);
   }
 }
 
 Value merge_sources(Heap& heap, RestArguments sources) {
-  const ValueBuffer merged = list_sources(sources);
+  const ValueBuffer merged = list_sources(heap, sources);
   return heap.make_object(ObjectType::kVector, std::span(merged.data(), merged.size()));
 }
 
@@ -205,7 +238,7 @@ constexpr Builtin kArgumentReadBuiltins[] = {
     {"(%put-callee-reads callee argument-index spread? reads ...)",
      "As `%put-argument-reads`, for the stored parameters of `callee` that receive the argument.",
      invoke_builtin<put_callee_reads>},
-    {"(%merge-sources source ...)", "Returns one source of a message for the first distinct ones.",
+    {"(%merge-sources source ...)", "Returns one source of a message for all of them.",
      invoke_builtin<merge_sources>},
     {kTakeSignature, "Returns a vector of the reads that the caller has passed, or #f.",
      invoke_builtin<take_argument_reads>},

@@ -5,6 +5,7 @@
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
 #include "data/lists.h"
+#include "heap/unlimited_allocation.h"
 #include "node/race_checks/carried_reads.h"
 #include "node/race_checks/cell_access_log.h"
 #include "objects/shared_cell.h"
@@ -14,10 +15,10 @@
 namespace alate {
 namespace {
 
-/// Each child process keeps the reads of its procedure, so their number must be small.
-constexpr size_t kMaxCapturedReadCount = 64;
-/// The encoding of a read has a hash and at most 10 bytes of version.
-constexpr size_t kMaxCapturedReadBytes = kMaxCapturedReadCount * (sizeof(uint64_t) + 10);
+/// The reads of sources with a larger encoding are exported once for a series of processes.
+constexpr size_t kMaxSmallSourceBytes = 1024;
+/// A server remembers so many callers that have received those reads.
+constexpr size_t kMaxCallerCount = 256;
 
 Value encode_interval_reads(CallContext& call, Value start, Value end) {
   return encode_reads(call.get_heap(), CellAccessLog::list_last_reads(call, start, end));
@@ -47,7 +48,7 @@ Value find_earlier_read(CallContext& call, Value cell, Value end) {
   return source.is_false() ? cell : source;
 }
 
-/// Returns a vector of the results of find_unshared_read for the first boxes of `sequence`, or #f.
+/// Returns a vector of the results of find_unshared_read for the boxes of `sequence`, or #f.
 Value find_element_reads(CallContext& call, Value sequence, Value end) {
   std::vector<Value> sources;
   const auto add_element = [&](Value element) {
@@ -55,14 +56,11 @@ Value find_element_reads(CallContext& call, Value sequence, Value end) {
     const Value source = find_unshared_read(call, element, end);
     if (!source.is_false()) sources.push_back(source);
   };
-  if (VectorRef::matches(sequence)) {
-    const auto slots = VectorRef(sequence).get_slots();
-    std::ranges::for_each(slots.first(std::min(slots.size(), kMaxCapturedReadCount)), add_element);
-  }
-  for (size_t count = 0; sequence.is_pair() && count < kMaxCapturedReadCount; ++count) {
+  if (VectorRef::matches(sequence))
+    std::ranges::for_each(VectorRef(sequence).get_slots(), add_element);
+  for (CycleDetector detector; sequence.is_pair() && !detector.detect_cycle(sequence);
+       sequence = get_cdr(sequence))
     add_element(get_car(sequence));
-    sequence = get_cdr(sequence);
-  }
   return sources.empty() ? kFalse : call.get_heap().make_object(ObjectType::kVector, sources);
 }
 
@@ -82,23 +80,21 @@ void share_reached_cells(Heap& heap, Value value) {
   flatten_value(heap, copy, value, /*moves_large_graphs=*/false);
 }
 
-/// Ignores each source whose encoding exceeds `max_source_bytes`.
-TaskReads export_source_reads(CallContext& call, Value value, RestArguments arguments,
-                              size_t max_source_bytes) {
-  std::vector<Value> sources;
-  for (const Value argument : arguments) {
-    if (VectorRef::matches(argument)) {
-      std::ranges::copy(VectorRef(argument).get_slots(), std::back_inserter(sources));
-    } else {
-      sources.push_back(argument);
+/// Appends the sources other than #f in `parts` and in their vectors.
+void flatten_sources(std::span<const Value> parts, std::vector<Value>& sources) {
+  for (const Value part : parts) {
+    if (VectorRef::matches(part)) {
+      flatten_sources(VectorRef(part).get_slots(), sources);
+    } else if (!part.is_false()) {
+      sources.push_back(part);
     }
   }
+}
+
+Value encode_source_reads(CallContext& call, Value value, std::span<const Value> sources) {
   if (std::ranges::any_of(sources, has_read_flag)) share_reached_cells(call.get_heap(), value);
   TaskReads reads;
-  for (const Value source : sources) {
-    if (BytevectorRef::matches(source) && get_raw_bytes(source).size() <= max_source_bytes)
-      parse_read_trailer(get_raw_bytes(source), reads);
-  }
+  for (const Value source : sources) reads = decode_reads(source, {}, std::move(reads));
   CellAccessLog::add_own_writes(call, reads);
   for (const Value source : sources) {
     if (is_shared_cell(source))
@@ -109,23 +105,49 @@ TaskReads export_source_reads(CallContext& call, Value value, RestArguments argu
     CellAccessLog::add_own_writes(call, inherited_reads);
     for (const auto& [cell_hash, version] : inherited_reads) reads.try_emplace(cell_hash, version);
   }
-  return reads;
+  return encode_reads(call.get_heap(), reads);
 }
 
+/// Returns the encoded reads of `parts`, which `value` depends on. Returns #f for a large snapshot
+/// whose reads the pid `caller` has just received.
+Value export_source_reads(CallContext& call, Value value, RestArguments parts,
+                          Value caller = kFalse) {
+  std::vector<Value> sources;
+  flatten_sources(parts, sources);
+  if (!std::ranges::all_of(sources, BytevectorRef::matches) ||
+      std::ranges::none_of(sources, [](Value source) {
+        return get_raw_bytes(source).size() > kMaxSmallSourceBytes;
+      }))
+    return encode_source_reads(call, value, sources);
+  // The latest export: a vector of the reads, the callers, the count of writes and the sources.
+  static const Value key = intern_permanent_symbol("%exported-reads");
+  const Value previous = call.get_process_local(key);
+  std::vector fields{kFalse, kNull, Value::from_fixnum(CellAccessLog::count_own_writes(call))};
+  fields.insert(fields.end(), sources.begin(), sources.end());
+  const bool is_repeated =
+      !previous.is_false() &&
+      std::ranges::equal(VectorRef(previous).get_slots().subspan(2), std::span(fields).subspan(2));
+  fields[0] = is_repeated ? load_slot(previous, 0) : encode_source_reads(call, value, sources);
+  const std::vector<Value> callers =
+      get_list_elements(is_repeated ? load_slot(previous, 1) : kNull);
+  if (std::ranges::count(callers, caller) > 0) return caller.is_false() ? fields[0] : kFalse;
+  fields[1] = call.get_heap().make_pair(
+      caller, is_repeated && callers.size() < kMaxCallerCount ? load_slot(previous, 1) : kNull);
+  call.set_process_local(key, call.get_heap().make_object(ObjectType::kVector, fields));
+  return fields[0];
+}
+
+/// For a reply, the first of `sources` may be its `from`.
 Value attach_last_reads(CallContext& call, Value message, RestArguments sources) {
-  return attach_reads(call.get_heap(), message,
-                      export_source_reads(call, message, sources, SIZE_MAX));
-}
-
-/// The first reply after a source's reads carries them, however many they are.
-Value attach_reply_reads(CallContext& call, Value reply, RestArguments sources) {
-  return attach_reads(call.get_heap(), reply,
-                      export_source_reads(call, reply, sources, kMaxCapturedReadBytes));
+  const Value caller = !sources.empty() && sources[0].is_pair() ? get_car(sources[0]) : kFalse;
+  const Value reads =
+      export_source_reads(call, message, sources.subspan(caller.is_false() ? 0 : 1), caller);
+  const UnlimitedAllocation allocation(call.get_heap());  // A retry would find `caller`.
+  return reads.is_false() ? message : make_carrier(call.get_heap(), reads, message);
 }
 
 Value encode_captured_reads(CallContext& call, Value procedure, RestArguments sources) {
-  return encode_reads(call.get_heap(),
-                      export_source_reads(call, procedure, sources, kMaxCapturedReadBytes));
+  return export_source_reads(call, procedure, sources);
 }
 
 void inherit_reads(CallContext& call, BytevectorRef reads) {
@@ -147,15 +169,16 @@ void inherit_pins(CallContext& call, Value reads) {
   CellAccessLog::set_pins(call, make_pin(call.get_heap(), {&reads, 1}, kNull));
 }
 
-/// `sources` are those of a pin, or unshared cells. Returns a pair of the encoded reads and a list
+/// `parts` are the sources of a pin or a message. Returns a pair of the encoded reads and a list
 /// of the unshared cells.
-Value capture_reads(CallContext& call, RestArguments sources) {
+Value capture_reads(CallContext& call, RestArguments parts) {
+  std::vector<Value> sources;
+  flatten_sources(parts, sources);
   TaskReads reads;
   Value cells = kNull;
   for (const Value source : sources) {
     if (is_private_cell(source)) cells = call.get_heap().make_pair(source, cells);
-    for (const auto& [hash, count] : decode_reads(source.is_pair() ? get_cdr(source) : source))
-      reads[hash] = std::min(reads.try_emplace(hash, count).first->second, count);
+    reads = decode_reads(source.is_pair() ? get_cdr(source) : source, {}, std::move(reads));
   }
   CellAccessLog::add_own_writes(call, reads);
   return call.get_heap().make_pair(encode_reads(call.get_heap(), reads), cells);
@@ -194,7 +217,7 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      "As `%find-earlier-read`, but returns #f for a shared `cell` without such a read.",
      invoke_builtin<find_unshared_read>},
     {"(%find-element-reads sequence end)",
-     "As `%find-unshared-read`, for the first elements of a list or vector.",
+     "As `%find-unshared-read`, for the elements of a list or vector.",
      invoke_builtin<find_element_reads>},
     {"(%filter-cell value)", "Returns `value` if it is a cell that may have been read, or else #f.",
      invoke_builtin<filter_cell>},
@@ -202,8 +225,8 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<peek_global>},
     {"(%attach-last-reads message source ...)", "Adds the reads of each `source` to `message`.",
      invoke_builtin<attach_last_reads>},
-    {"(%attach-reply-reads reply source ...)", "The same for each `source` that has few reads.",
-     invoke_builtin<attach_reply_reads>},
+    {"(%attach-reply-reads reply source ...)", "The same, for stored code.",
+     invoke_builtin<attach_last_reads>},
     {"(%encode-captured-reads procedure source ...)",
      "Returns the argument of `%inherit-reads!` for a process that runs `procedure`, or #f.",
      invoke_builtin<encode_captured_reads>},

@@ -20,8 +20,10 @@ void find_atomic_updates(Arena& arena, Expression& expression);
 
 /// Moves the statements after a conditional escape or raise under its test, if they store to a
 /// cell, so that add_store_checks finds the test around them. It runs before inlining, so that the
-/// argument checks of lib/ do not count, and needs the reference counts.
-void nest_stores_after_exits(Arena& arena, Expression& expression);
+/// argument checks of lib/ do not count, and needs the reference counts. `setter_values` is null
+/// for lib/.
+void nest_stores_after_exits(Arena& arena, Expression& expression,
+                             const SetterValues* setter_values);
 /// Removes the tests that nest_stores_after_exits added for exits in loops and callees.
 void remove_guard_markers(Expression& expression);
 
@@ -51,7 +53,8 @@ inline Expression* optimize_expression(Arena& arena, Expression* expression,
                                        const SetterValues& setter_values = {}) {
   if (origin == CodeOrigin::kProgram) exclude_dependent_updates(arena, *expression);
   prepare_expression(arena, *expression);
-  nest_stores_after_exits(arena, *expression);
+  nest_stores_after_exits(arena, *expression,
+                          origin == CodeOrigin::kProgram ? &setter_values : nullptr);
   expression = simplify_expression(arena, expression);
   convert_tail_calls_to_jumps(arena, *expression);
   return introduce_cells(arena, expression, origin, setter_values);

@@ -564,9 +564,10 @@ class StoreChecker {
       operand = builder.make_reference(builder.append_binding(add_binding(), "operand", value));
     };
     const bool has_guard_reads = uses_guard_reads(store);
+    ReadSet checked_reads = tests;
     const auto make_test_reads = [&](const ReadSet& value_reads,
                                      const std::vector<Variable*>& argument_reads) {
-      Expression* own_reads = tests.make_store_argument(builder, name);
+      Expression* own_reads = checked_reads.make_store_argument(builder, name);
       if (!has_guard_reads) return own_reads;
       Expression* call = builder.make_builtin_call(
           "%select-test-reads",
@@ -607,7 +608,13 @@ class StoreChecker {
       if (is_operand) {
         // An operand uses no earlier step, so it can share the preceding clock load.
         Expression& binding = bindings.empty() ? add_binding() : *bindings.back();
-        operand_reads.add_reads(append_tracked_binding(binding, variable, step_value, tests));
+        const bool names_cell =
+            named_reads_.summarize_evaluation(*step_value, ReadFilter::kResultOnly)
+                .cells.contains(name);
+        const ReadSet reads = append_tracked_binding(binding, variable, step_value, tests);
+        operand_reads.add_reads(reads);
+        // In `value_reads`, a later read hides one that preceded the first send of the cell.
+        if (names_cell && is_program_) checked_reads.add_reads(reads);
         snapshot_plan.add_operand(variable);
       } else {
         add_snapshot(*step_value);

@@ -2,32 +2,26 @@
 
 #include "compiler/passes/optimizer.h"
 #include "compiler/race_checks/exit_guards.h"
+#include "compiler/race_checks/message_reads.h"
 
 namespace alate {
 namespace {
 
 using enum ExpressionKind;
 
-/// Returns the cells that `expression` overwrites, if it calls a top-level procedure.
-const std::set<CellName>& list_callee_stores(const Expression& expression) {
-  static const std::set<CellName> kNoCells;
-  const GlobalVariable* callee =
-      expression.kind == kCall ? expression.operands[0]->global : nullptr;
-  return callee ? callee->parameter_uses.overwritten_cells : kNoCells;
-}
-
-bool is_store_or_setter_call(const Expression& expression) {
-  return is_non_atomic_store(expression) || !list_callee_stores(expression).empty();
-}
-
-/// Code cannot move into a loop or a callee, so it goes under a marker of their guards instead.
-class GuardMarking {
+class ExitNesting {
  public:
-  GuardMarking(Arena& arena, const ExitGuardAnalysis& analysis)
-      : arena_(arena), analysis_(analysis) {}
+  ExitNesting(Arena& arena, Expression& root, const SetterValues* setter_values)
+      : arena_(arena),
+        analysis_(root),
+        parameter_uses_(setter_values ? ParameterUseAnalysis(root) : ParameterUseAnalysis()) {
+    if (setter_values)
+      add_pinned_cells(root, parameter_uses_.list_pinned_cells(root, *setter_values));
+  }
 
+  /// Code cannot move into a loop or a callee, so it goes under a marker of their guards instead.
   /// Returns the cells that `expression` stores to, with kUnnamedBox for every box.
-  std::set<CellName> rewrite_expression(Expression& expression) {
+  std::set<CellName> add_markers(Expression& expression) {
     check_stack_depth(expression.position);
     std::set<CellName> stored_cells;
     enter_scope(expression);
@@ -37,19 +31,67 @@ class GuardMarking {
       if (is_ordered && !stored_cells.empty()) add_marker(expression, index, stored_cells);
       // The variables of a kLet are in scope only in its body, where its markers are.
       if (expression.kind == kLet && index < expression.variables.size()) leave_scope(expression);
-      stored_cells.merge(rewrite_expression(operand));
+      stored_cells.merge(add_markers(operand));
       if (expression.kind == kLet) enter_scope(expression);
     }
     leave_scope(expression);
-    if (is_non_atomic_store(expression)) {
-      stored_cells.insert({expression.variable, expression.global, expression.kind == kCall});
-    }
-    const std::set<CellName>& callee_stores = list_callee_stores(expression);
-    stored_cells.insert(callee_stores.begin(), callee_stores.end());
+    stored_cells.merge(list_stored_cells(expression));
     return stored_cells;
   }
 
+  void nest_statements(Expression& expression) {
+    const bool is_statement_binding = expression.kind == kLet && expression.variables.size() == 1 &&
+                                      expression.variables[0]->reference_count == 0 &&
+                                      !expression.variables[0]->is_assigned;
+    if (expression.kind != kSequence && !is_statement_binding) return;
+    std::vector<Expression*>& statements = expression.operands;
+    const auto exiting = std::find_if(statements.begin(), statements.end() - 1,
+                                      [&](const Expression* part) { return may_exit(*part); });
+    if (std::none_of(exiting + 1, statements.end(),
+                     [&](const Expression* part) { return may_store(*part); })) {
+      return;
+    }
+    const ExpressionBuilder builder(arena_, expression.position);
+    Variable* join = builder.make_variable("join");
+    joins_.insert(join);
+    append_call(*exiting, join);
+    Expression* rest = builder.make_sequence({exiting + 1, statements.end()});
+    expression = *builder.make_let({join}, {builder.make_lambda({}, rest)},
+                                   builder.make_sequence({statements.begin(), exiting + 1}));
+  }
+
  private:
+  /// Adds those of `cells` that are local, or that code of `root` reads by name.
+  void add_pinned_cells(Expression& root, const std::set<CellName>& cells) {
+    if (cells.empty()) return;
+    std::ranges::copy_if(cells, std::inserter(pinned_cells_, pinned_cells_.end()),
+                         &CellName::variable);
+    const NamedReadAnalysis named_reads(root);
+    visit_expressions(root, [&](const Expression& part) {
+      if (&part != &root && !part.is_lambda()) return;
+      const Expression& body = part.is_lambda() ? part.get_body() : part;
+      for (const CellName& cell : named_reads.summarize_evaluation(body).cells) {
+        if (const CellName name = cell.is_box ? kUnnamedBox : cell; cells.contains(name))
+          pinned_cells_.insert(name);
+      }
+    });
+  }
+
+  /// Returns the cells that `expression` itself may store to, with kUnnamedBox for every box. A
+  /// call that may reach a procedure value counts for `pinned_cells_`.
+  std::set<CellName> list_stored_cells(const Expression& expression) const {
+    if (is_non_atomic_store(expression))
+      return {{expression.variable, expression.global, expression.kind == kCall}};
+    if (expression.kind != kCall) return {};
+    std::set<CellName> cells;
+    if (!expression.operands[0]->builtin || calls_arguments_synchronously(expression) ||
+        find_awaited_call(expression))
+      cells = pinned_cells_;
+    for (const CellName& cell : parameter_uses_.summarize_call(expression).overwritten_cells)
+      cells.insert(cell.is_box ? kUnnamedBox : cell);
+    return cells;
+  }
+
   void enter_scope(const Expression& binding) {
     scope_.insert(binding.variables.begin(), binding.variables.end());
   }
@@ -87,38 +129,6 @@ class GuardMarking {
     operands.back() = builder.make_if(marker, operands.back(), builder.make_constant(kUnspecified));
   }
 
-  Arena& arena_;
-  const ExitGuardAnalysis& analysis_;
-  VariableSet scope_;
-};
-
-class ExitNesting {
- public:
-  ExitNesting(Arena& arena, const ExitGuardAnalysis& analysis)
-      : arena_(arena), analysis_(analysis) {}
-
-  void rewrite_expression(Expression& expression) {
-    const bool is_statement_binding = expression.kind == kLet && expression.variables.size() == 1 &&
-                                      expression.variables[0]->reference_count == 0 &&
-                                      !expression.variables[0]->is_assigned;
-    if (expression.kind != kSequence && !is_statement_binding) return;
-    std::vector<Expression*>& statements = expression.operands;
-    const auto exiting = std::find_if(statements.begin(), statements.end() - 1,
-                                      [&](const Expression* part) { return may_exit(*part); });
-    if (std::none_of(exiting + 1, statements.end(),
-                     [&](const Expression* part) { return may_store(*part); })) {
-      return;
-    }
-    const ExpressionBuilder builder(arena_, expression.position);
-    Variable* join = builder.make_variable("join");
-    joins_.insert(join);
-    append_call(*exiting, join);
-    Expression* rest = builder.make_sequence({exiting + 1, statements.end()});
-    expression = *builder.make_let({join}, {builder.make_lambda({}, rest)},
-                                   builder.make_sequence({statements.begin(), exiting + 1}));
-  }
-
- private:
   bool may_exit(const Expression& statement) const {
     check_stack_depth(statement.position);
     if (statement.kind != kIf && statement.kind != kLet && statement.kind != kSequence)
@@ -130,7 +140,7 @@ class ExitNesting {
   bool may_store(const Expression& statement) const {
     return contains_expression(statement,
                                [&](const Expression& part) {
-                                 return is_store_or_setter_call(part) ||
+                                 return !list_stored_cells(part).empty() ||
                                         joins_.contains(part.variable);
                                }) &&
            !(statement.kind == kCall && joins_.contains(statement.operands[0]->variable));
@@ -150,18 +160,27 @@ class ExitNesting {
   }
 
   Arena& arena_;
-  const ExitGuardAnalysis& analysis_;
+  const ExitGuardAnalysis analysis_;
+  VariableSet scope_;
+  const ParameterUseAnalysis parameter_uses_;
+  std::set<CellName> pinned_cells_;
   VariableSet joins_;  ///< Each is bound to a thunk of the statements after an exit.
 };
 
 }  // namespace
 
-void nest_stores_after_exits(Arena& arena, Expression& expression) {
-  if (!contains_expression(expression, is_store_or_setter_call)) return;
-  const ExitGuardAnalysis analysis(expression);
-  GuardMarking(arena, analysis).rewrite_expression(expression);
-  ExitNesting nesting(arena, analysis);
-  visit_expressions(expression, [&](Expression& part) { nesting.rewrite_expression(part); });
+void nest_stores_after_exits(Arena& arena, Expression& expression,
+                             const SetterValues* setter_values) {
+  const auto may_store = [&](const Expression& part) {
+    return is_non_atomic_store(part) ||
+           (part.global && !part.global->parameter_uses.overwritten_cells.empty());
+  };
+  if ((!setter_values || setter_values->overwritten_cells.empty()) &&
+      !contains_expression(expression, may_store))
+    return;
+  ExitNesting nesting(arena, expression, setter_values);
+  nesting.add_markers(expression);
+  visit_expressions(expression, [&](Expression& part) { nesting.nest_statements(part); });
 }
 
 void remove_guard_markers(Expression& expression) {

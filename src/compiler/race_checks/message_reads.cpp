@@ -1,7 +1,6 @@
 #include "compiler/race_checks/message_reads.h"
 
 #include "bytecode/instruction.h"
-#include "compiler/race_checks/exit_guards.h"
 #include "compiler/race_checks/read_set.h"
 #include "compiler/top_level/builtin_library.h"
 
@@ -162,15 +161,14 @@ class MessageRewriter {
         named_reads_(root),
         parameter_uses_(root),
         cells_(cells),
-        pinned_cells_(setter_values.overwritten_cells),
+        pinned_cells_(parameter_uses_.list_pinned_cells(root, setter_values)),
         has_starter_values_(setter_values.starts_processes) {
-    SetterValues own_values;
-    if (!cells.empty()) parameter_uses_.add_setter_values(root, false, own_values);
-    std::ranges::copy_if(own_values.overwritten_cells,
-                         std::inserter(pinned_cells_, pinned_cells_.end()), &CellName::variable);
     visit_expressions(root, [&](const Expression& part) {
       for (size_t index = part.kind == kCall ? 1 : 0; index < part.operands.size(); ++index)
         value_variables_.insert(part.operands[index]->variable);
+      if (const size_t index = find_procedure_index(part))
+        task_cells_.merge(
+            parameter_uses_.summarize_procedure(*part.operands[index]).overwritten_cells);
     });
   }
 
@@ -192,6 +190,7 @@ class MessageRewriter {
     Scope scope;
     for (const Variable* variable : list_free_variables(procedure)) scope[variable] = {};
     const Expression* outer_procedure = std::exchange(procedure_, &procedure);
+    auto outer_calls = std::exchange(opaque_calls_, {});
     const size_t outer_budget = std::exchange(variable_budget_, kVariableBudget);
     const ExpressionBuilder builder(arena_, procedure.position);
     Variable* outer_clock = std::exchange(entry_clock_, nullptr);
@@ -209,6 +208,7 @@ class MessageRewriter {
           builder.make_let({entry_clock_}, {make_read_clock_load(builder)}, procedure.get_body());
     entry_clock_ = outer_clock;
     variable_budget_ = outer_budget;
+    opaque_calls_ = std::move(outer_calls);
     procedure_ = outer_procedure;
   }
 
@@ -251,8 +251,16 @@ class MessageRewriter {
   void declare_labels(const Expression& binding, const Scope& scope) {
     for (size_t index = 0; index < binding.variables.size(); ++index) {
       labels_[binding.variables[index]] = {binding.operands[index], scope.size()};
+      const bool has_closure =
+          has_starter_values_ &&
+          contains_expression(*binding.operands[index]->get_body(), [&](const Expression& part) {
+            return std::ranges::any_of(part.operands, [&](Expression* operand) {
+              return part.kind != kLabels && operand->is_lambda() &&
+                     !parameter_uses_.summarize_lambda(*operand).overwritten_cells.empty();
+            });
+          });
       for (const Variable* parameter : binding.operands[index]->variables) {
-        if (parameter_uses_.get_use(parameter).is_sent && !parameter->is_assigned)
+        if ((has_closure || parameter_uses_.get_use(parameter).is_sent) && !parameter->is_assigned)
           shadows_[parameter] = arena_.create(Variable{.name = "reads"});
       }
     }
@@ -289,7 +297,6 @@ class MessageRewriter {
     for (size_t index = 0; index < arguments.size(); ++index) {
       if (!shadows_.contains(label.lambda->variables[index])) continue;
       std::vector<Expression*> sources = list_jump_sources(jump, index, arguments[index], scope);
-      std::ranges::reverse(sources);  // A merge keeps the first ones, which are then the oldest.
       Expression* merge = builder.make_builtin_call("%merge-sources", {});
       shadow_values.push_back(sources.size() == 1 ? sources[0]
                                                   : make_attachment(builder, merge, sources));
@@ -342,7 +349,9 @@ class MessageRewriter {
   /// Whether a process or task that `branch` starts overwrites a cell that its test reads.
   bool guards_store_in_task(const Expression& branch) const {
     std::set<CellName> cells = named_reads_.summarize_evaluation(*branch.operands[0]).cells;
-    std::erase_if(cells, [&](const CellName& cell) { return !may_be_cell(cell); });
+    std::erase_if(cells, [&](const CellName& cell) {
+      return !may_be_cell(cell) || !task_cells_.contains(cell);
+    });
     return !cells.empty() && contains_expression(branch, [&](const Expression& part) {
       const size_t index = find_procedure_index(part);
       return index != 0 &&
@@ -372,24 +381,27 @@ class MessageRewriter {
     return false;
   }
 
+  bool has_opaque_call(const Expression& expression) const {
+    check_stack_depth(expression.position);
+    if (opaque_calls_.contains(&expression)) return opaque_calls_.at(&expression);
+    const bool result = is_opaque_call(expression) || find_awaited_call(expression) ||
+                        std::ranges::any_of(expression.operands, [&](const Expression* part) {
+                          return has_opaque_call(*part);
+                        });
+    return opaque_calls_[&expression] = result;
+  }
+
   /// Whether the test of `branch` depends on one of `pinned_cells_`, and an arm has an opaque call.
   bool guards_opaque_call(const Expression& branch, const Scope& scope) const {
     Expression& test = *branch.operands[0];
-    if (pinned_cells_.empty() || !branch.inlined_procedure_name.empty() ||
-        get_called_builtin_name(test) == kGuardMarkerName)
-      return false;
+    if (pinned_cells_.empty() || !branch.inlined_procedure_name.empty()) return false;
     const auto reads_cell = [&](const Expression* value) {
       return value && !list_read_cells(*value, pinned_cells_).empty();
-    };
-    const auto has_opaque_call = [&](const Expression* arm) {
-      return contains_expression(*arm, [&](const Expression& part) {
-        return is_opaque_call(part) || find_awaited_call(part);
-      });
     };
     return (reads_cell(&test) ||
             std::ranges::any_of(list_inputs(list_free_variables(test), scope), reads_cell,
                                 [&](const Variable* input) { return scope.at(input).value; })) &&
-           std::ranges::any_of(std::span(branch.operands).subspan(1), has_opaque_call);
+           (has_opaque_call(*branch.operands[1]) || has_opaque_call(*branch.operands[2]));
   }
 
   /// Returns the sources of CellAccessLog::get_pins for the reads of `cells` that `variables`
@@ -405,6 +417,7 @@ class MessageRewriter {
     std::vector<Expression*> sources;
     for (const Variable* variable : list_inputs(variables, scope)) {
       Initializer& input = scope.at(variable);
+      if (input.shadow && is_for_closure) sources.push_back(builder.make_reference(input.shadow));
       const auto read_cells =
           input.value ? list_read_cells(*input.value, cells) : std::vector<CellName>();
       if (read_cells.empty()) continue;
@@ -585,10 +598,7 @@ class MessageRewriter {
     for (size_t index = 0; expression.kind == kLabels && index < expression.variables.size();
          ++index)
       append_shadow_parameters(*expression.operands[index]);
-    if (const size_t index = find_message_index(expression)) {
-      rewrite_message(expression.operands[index], scope,
-                      get_called_builtin_name(expression) == "reply");
-    }
+    if (find_message_index(expression) != 0) rewrite_message(expression, scope);
     const bool is_pinned = !pinned_tests_.empty() && is_opaque_call(expression);
     Expression* call = &expression;
     if (find_procedure_index(expression) != 0) rewrite_task_call(expression, scope);
@@ -935,8 +945,10 @@ class MessageRewriter {
     return std::move(sources.arguments);
   }
 
-  /// Attaches the sources of the message `operand` to it.
-  void rewrite_message(Expression*& operand, Scope& scope, bool is_reply) {
+  /// Attaches the sources of the message of `send` to it.
+  void rewrite_message(Expression& send, Scope& scope) {
+    Expression*& operand = send.operands[find_message_index(send)];
+    const bool is_reply = get_called_builtin_name(send) == "reply";
     // `reply` itself finds the reads from before the first send of a cell.
     const ExpressionBuilder builder(arena_, operand->position);
     Initializer message{operand};
@@ -944,8 +956,12 @@ class MessageRewriter {
         list_sources(message, scope, {.names_cells = !is_reply});
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
-    Expression* call =
-        builder.make_call_on(is_reply ? "%attach-reply-reads" : "%attach-last-reads", {variable});
+    Expression* call = builder.make_call_on("%attach-last-reads", {variable});
+    if (Variable* from = send.operands[1]->variable;
+        is_reply && from && !from->is_assigned && send.operands[1]->kind == kLocalReference) {
+      ++from->reference_count;
+      call->operands.push_back(builder.make_reference(from));
+    }
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));
@@ -986,6 +1002,7 @@ class MessageRewriter {
   std::vector<const Variable*>
       pinned_tests_;  ///< Innermost first. Each counts for the opaque calls in its scope.
   VariableSet bound_tests_;
+  mutable std::unordered_map<const Expression*, bool> opaque_calls_;  ///< By has_opaque_call.
   std::unordered_set<const Expression*> awaited_calls_;
   /// Holds the sources of the caller's parameter bindings, if the tasks of the procedure need them.
   Variable* parameterization_reads_ = nullptr;
@@ -996,6 +1013,7 @@ class MessageRewriter {
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;
   std::set<CellName> pinned_cells_;  ///< Those that a procedure value may overwrite.
+  std::set<CellName> task_cells_;    ///< Those that the processes which `root_` starts overwrite.
   const bool has_starter_values_;
   VariableSet value_variables_;  ///< Those that are used other than by calling them.
 };

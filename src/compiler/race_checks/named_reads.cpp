@@ -121,10 +121,7 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     const ReadSummary& summary = *pending.back();
     pending.pop_back();
     if (!visited.insert(&summary).second) continue;
-    result.has_unknown_callee |= summary.has_unknown_callee;
-    result.starts_task |= summary.starts_task;
-    result.observes_reports |= summary.observes_reports;
-    result.captures_output |= summary.captures_output;
+    merge_flags(result, summary);
     omitted_calls.omits_reports |= summary.omits_reports;
     result.stored_cells.insert(summary.stored_cells.begin(), summary.stored_cells.end());
     const auto add_cell = [&](const CellName& cell) {
@@ -156,6 +153,26 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
 }
 
 }  // namespace
+
+void merge_flags(ReadSummary& summary, const ReadSummary& other) {
+  using S = ReadSummary;
+  for (const auto flag :
+       {&S::has_unknown_callee, &S::has_effect, &S::has_non_report_effect, &S::observes_reports,
+        &S::starts_task, &S::redirects_output, &S::writes_port, &S::captures_output})
+    summary.*flag |= other.*flag;
+}
+
+std::vector<ReadSummary> summarize_for_callers(const GlobalVariable& variable) {
+  std::vector<ReadSummary> summaries;
+  for (const ReadSummary* root :
+       {&variable.call_reads, &variable.result_reads, &variable.operand_reads}) {
+    ReadSummary& summary = summaries.emplace_back(merge_summaries({root}, false));
+    for (const GlobalVariable* callee : std::exchange(summary.callees, {})) {
+      if (!callee->is_assigned) summary.cells.erase({nullptr, callee, false});
+    }
+  }
+  return summaries;
+}
 
 bool is_pure_builtin(const BuiltinDefinition& builtin) {
   constexpr std::string_view kObserverNames[] = {"current-second", "current-jiffy",

@@ -21,6 +21,12 @@ enum class ReadFilter : uint8_t {
                     ///< that.
 };
 
+/// Sets each flag of `summary` that describes the code of `other`.
+void merge_flags(ReadSummary& summary, const ReadSummary& other);
+
+/// Returns all that the checks of a caller use of the reads of `variable` and its callees.
+std::vector<ReadSummary> summarize_for_callers(const GlobalVariable& variable);
+
 /// Whether the library procedure that `call` calls takes a procedure as operand `index`.
 bool is_procedure_operand(const Expression& call, size_t index);
 

@@ -392,6 +392,17 @@ void ParameterUseAnalysis::add_setter_values(Expression& expression, bool is_esc
   }
 }
 
+std::set<CellName> ParameterUseAnalysis::list_pinned_cells(Expression& root,
+                                                           const SetterValues& values) const {
+  SetterValues result;
+  if (contains_expression(root,
+                          [](const Expression& part) { return part.kind == kLocalAssignment; }))
+    add_setter_values(root, false, result);
+  std::erase_if(result.overwritten_cells, [](const CellName& cell) { return !cell.variable; });
+  result.overwritten_cells.insert(values.overwritten_cells.begin(), values.overwritten_cells.end());
+  return std::move(result.overwritten_cells);
+}
+
 std::unordered_set<const Variable*> ParameterUseAnalysis::find_parameters(
     Expression& expression) const {
   VariableSet visited;

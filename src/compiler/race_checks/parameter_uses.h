@@ -70,6 +70,8 @@ class ParameterUseAnalysis {
   /// Adds the procedures that `expression` uses other than by calling or binding them.
   /// `is_escaping` says that its own value is used in such a way.
   void add_setter_values(Expression& expression, bool is_escaping, SetterValues& values) const;
+  /// Returns the cells that a procedure value may overwrite, including the variables of `root`.
+  std::set<CellName> list_pinned_cells(Expression& root, const SetterValues& values) const;
   /// Returns the variables that `expression` depends on, and that accept reads.
   std::unordered_set<const Variable*> find_parameters(Expression& expression) const;
 

@@ -15,10 +15,7 @@ void merge_reads(ReadSummary& summary, ReadSummary other) {
   for (const auto cells : {&S::cells, &S::omitted_cells}) (summary.*cells).merge(other.*cells);
   for (const auto callees : {&S::callees, &S::omitted_callees})
     (summary.*callees).merge(other.*callees);
-  for (const auto flag :
-       {&S::has_unknown_callee, &S::has_effect, &S::has_non_report_effect, &S::observes_reports,
-        &S::starts_task, &S::redirects_output, &S::writes_port, &S::captures_output})
-    summary.*flag |= other.*flag;
+  merge_flags(summary, other);
 }
 
 /// Returns summaries that hold for both definitions.
@@ -123,10 +120,25 @@ void PendingSummaries::record_change(GlobalVariable& variable,
   const bool is_setter =
       get_protocol(variable.parameter_uses) != get_protocol(previous.parameter_uses);
   if (is_setter) changes.setters.insert(&variable);
-  if (is_setter || variable.call_reads != previous.call_reads ||
-      variable.operand_reads != previous.operand_reads ||
-      variable.call_exits != previous.call_exits)
-    changes.variables.insert(&variable);
+  if (!is_setter && variable.call_reads == previous.call_reads &&
+      variable.operand_reads == previous.operand_reads &&
+      variable.call_exits == previous.call_exits)
+    return;
+  changes.has_redefinition |= !changes.variables.insert(&variable).second ||
+                              previous.call_reads != DefinitionSummaries().call_reads;
+  if (!changes.has_redefinition) changes.first_definitions.emplace_back(&variable, previous);
+}
+
+bool PendingSummaries::hides_changes(const GlobalVariable& caller) {
+  if (changes.has_redefinition) return false;
+  const auto swap_summaries = [&] {
+    for (auto& [variable, previous] : changes.first_definitions)
+      std::swap<DefinitionSummaries>(*variable, previous);
+  };
+  swap_summaries();
+  const std::vector<ReadSummary> previous = summarize_for_callers(caller);
+  swap_summaries();
+  return previous == summarize_for_callers(caller);
 }
 
 void PendingSummaries::set_summaries(GlobalVariable& variable,

@@ -20,12 +20,17 @@ class PendingSummaries {
   void record_alias(const GlobalVariable& variable, const GlobalVariable& source);
   /// Undoes the summaries of the definitions that have not run. No file may be running.
   void restore_summaries();
+  /// Whether the reads that the callers of `caller` see are known to be the same after `changes`.
+  bool hides_changes(const GlobalVariable& caller);
 
   /// What the users of the summaries have not been compiled for.
   struct Changes {
     std::set<Denotation> variables;
     std::set<Denotation> setters;    ///< Those of them whose callers must pass other reads.
     bool has_setter_values = false;  ///< Whether `setter_values` has grown.
+    bool has_redefinition = false;
+    /// Without a redefinition, each of `variables` with its summaries from before its definition.
+    std::vector<std::pair<GlobalVariable*, DefinitionSummaries>> first_definitions;
   } changes;
   SetterValues setter_values;
   /// Whether no code can run before the next compilation, which can then apply `changes`.

@@ -123,16 +123,29 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_affected
   const bool affects_all = changes.has_setter_values;
   if (summaries.may_defer_changes || (!affects_all && changes.variables.empty())) return {};
   std::vector<FormSource*> sources = list_sources();
-  const auto users = add_users(
-      affects_all ? sources : list_users({changes.variables.begin(), changes.variables.end()}));
-  if (users.empty()) return {};
-  std::vector<Expression*> forms;
-  Arena arena;
-  for (auto& [variable, source] : definitions_) {
-    if (source.expansion && users.contains(&source))
-      forms.push_back(clone_expression(arena, *source.expansion));
-  }
-  summaries.update_callers(std::move(forms));
+  const auto update_summaries = [&](const std::set<FormSource*>& users) {
+    std::vector<Expression*> forms;
+    Arena arena;
+    for (auto& [variable, source] : definitions_) {
+      if (source.expansion && users.contains(&source))
+        forms.push_back(clone_expression(arena, *source.expansion));
+    }
+    summaries.update_callers(std::move(forms));
+  };
+  const auto callers =
+      affects_all ? sources : list_users({changes.variables.begin(), changes.variables.end()});
+  if (callers.empty()) return {};
+  std::set users(callers.begin(), callers.end());
+  const auto hides_changes = [&](const FormSource* caller) {
+    GlobalVariable* variable = caller->defined_variable;
+    return !variable || changes.variables.contains(variable) || summaries.hides_changes(*variable);
+  };
+  // The direct callers suffice if their own callers see no change. A changed exit or parameter of
+  // one counts as a redefinition.
+  if (!changes.has_redefinition) update_summaries(users);
+  if (changes.has_redefinition || changes.has_setter_values ||
+      !std::ranges::all_of(callers, hides_changes))
+    update_summaries(users = add_users(callers));
   if (changes.has_setter_values && !affects_all) return list_affected_stores(summaries, programs);
   const std::vector setters(changes.setters.begin(), changes.setters.end());
   std::vector<FormSource*> checked_sources = sources;

@@ -15,14 +15,13 @@ void merge_carried_reads(Value carrier, TaskReads& reads) {
 Value encode_reads(Heap& heap, const TaskReads& reads) {
   if (reads.empty()) return kFalse;
   Bytes trailer;
-  append_read_trailer(trailer, reads);
+  append_read_trailer(trailer, reads, /*is_indexed=*/true);
   return heap.make_bytevector(trailer);
 }
 
-TaskReads decode_reads(Value encoded_reads) {
-  TaskReads reads;
+TaskReads decode_reads(Value encoded_reads, CellFilter filter, TaskReads reads) {
   if (BytevectorRef::matches(encoded_reads))
-    parse_read_trailer(get_raw_bytes(encoded_reads), reads);
+    parse_read_trailer(get_raw_bytes(encoded_reads), reads, filter);
   return reads;
 }
 

@@ -12,7 +12,8 @@ namespace alate {
 
 /// Returns a bytevector for parse_read_trailer, or #f if `reads` is empty.
 Value encode_reads(Heap& heap, const TaskReads& reads);
-TaskReads decode_reads(Value encoded_reads);
+/// Merges `encoded_reads`, unless it is no bytevector, into `reads`.
+TaskReads decode_reads(Value encoded_reads, CellFilter filter = {}, TaskReads reads = {});
 
 /// Returns `value` itself if `reads` is empty.
 Value attach_reads(Heap& heap, Value value, const TaskReads& reads);

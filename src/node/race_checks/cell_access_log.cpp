@@ -3,7 +3,6 @@
 #include <boost/container/small_vector.hpp>
 
 #include "codec/variable_names.h"
-#include "data/hashing.h"
 #include "data/lists.h"
 #include "node/race_checks/carried_reads.h"
 #include "objects/shared_cell.h"
@@ -52,10 +51,6 @@ Interval convert_interval(Value interval) {
 
 }  // namespace
 
-uint64_t hash_cell(const BoundObject& cell) {
-  return fold_multiply(hash_value(cell.get_id())) | kReadKeyBit;
-}
-
 bool was_read_before_sharing(const BoundObject& cell) {
   return !cell.is_proxy() && static_cast<const SharedCell&>(cell).was_read_before_sharing();
 }
@@ -63,11 +58,21 @@ bool was_read_before_sharing(const BoundObject& cell) {
 /// A view of a process-local vector of the fields below.
 class CellAccessLog::Table {
  public:
+  enum Field : uint8_t {
+    kEntries,
+    kSize,
+    kEvictionTime,
+    kSharingTime,
+    kReplyTime,
+    kRecentHashes,
+    kWriteCount
+  };
+
   explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
     state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
                                {allocate_array<Entry>(2), Value{}, Value{}, Value{}, Value{},
-                                allocate_array<uint64_t>(2)});
+                                allocate_array<uint64_t>(2), Value{}});
     });
   }
 
@@ -90,23 +95,18 @@ class CellAccessLog::Table {
     return reads;
   }
 
-  /// Takes time linear in the number of reads since `start`, or in the capacity if that is less.
-  TaskReads list_last_reads(int64_t start, int64_t end, int64_t time) const {
-    TaskReads reads;
-    const auto add_entry = [&](const Entry& entry) {
-      if (entry.first_read_time == 0 || entry.is_last_read_imported ||
-          entry.last_read_time <= start || entry.find_read_after(start) > end)
-        return;
-      const bool is_stale = entry.last_read_time > end && entry.stale_read_time > start;
-      reads[entry.cell_hash] = is_stale ? -1 : entry.last_read_foreign_write_count;
+  /// Visits each entry with a last read after `start`, in time linear in the number of reads up to
+  /// `time`, or in the capacity if that is less.
+  void visit_last_reads(int64_t start, int64_t time, const auto& visit) const {
+    const auto visit_entry = [&](const Entry& entry) {
+      if (entry.first_read_time != 0 && entry.last_read_time > start) visit(entry);
     };
     const std::span<uint64_t> hashes = get_recent_hashes();
     if (time - start >= 2 * std::ssize(hashes)) {
-      std::ranges::for_each(get_entries(), add_entry);
+      std::ranges::for_each(get_entries(), visit_entry);
     } else {
-      for (; time > start; time -= 2) add_entry(find_slot(get_recent_hash(hashes, time)));
+      for (; time > start; time -= 2) visit_entry(find_slot(get_recent_hash(hashes, time)));
     }
-    return reads;
   }
 
   /// Returns an empty entry if the running process has none for `cell_hash`.
@@ -147,19 +147,11 @@ class CellAccessLog::Table {
     get_recent_hashes();
   }
 
-  TaskReads export_reply_reads(int64_t time) const {
-    TaskReads reads;
-    const int64_t reply_time = get_integer(kReplyTime);
-    if (reply_time == time) return reads;
-    for (const Entry& entry : get_entries()) {
-      const std::optional<int64_t> version = entry.find_last_read_version();
-      if (version && entry.last_read_time > reply_time) reads[entry.cell_hash] = *version;
-    }
-    return reads;
+  int64_t get_integer(Field field) const { return load_slot(state_, field).get_fixnum(); }
+  void set_integer(Field field, int64_t integer) {
+    heap_.store_slot(state_, field, Value::from_fixnum(integer));
   }
-
-  int64_t get_reply_time() const { return get_integer(kReplyTime); }
-  void set_reply_time(int64_t time) { set_integer(kReplyTime, time); }
+  Value get_state() const { return state_; }
 
   /// Returns a read of each cell in the table, from before any write.
   TaskReads list_initial_reads() const {
@@ -181,11 +173,6 @@ class CellAccessLog::Table {
     return get_integer(kSharingTime);
   }
 
-  static bool has_evicted_entries(const CallContext& call) {
-    const Value state = call.get_process_local(get_table_key());
-    return !state.is_false() && load_slot(state, kEvictionTime).get_fixnum() > 0;
-  }
-
   static int64_t find_sharing_time(const CallContext& call) {
     if (const int64_t time = get_read_clock(call); time % 2 != 0) return time;
     const Value state = call.get_process_local(get_table_key());
@@ -195,11 +182,8 @@ class CellAccessLog::Table {
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
   using HashesRef = ArrayRef<ObjectType::kBytevector, uint64_t>;
-  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime, kReplyTime, kRecentHashes };
-  static constexpr size_t kMaxCapacity = 8192;
+  /// So many of the cells that the node does not have stay in the table, since they may arrive.
   static constexpr size_t kRetainedCount = 4096;
-  /// In clock ticks. Only stores consult the log, so the cells that the process writes stay longer.
-  static constexpr int64_t kWrittenCellRetention = 1 << 22;
 
   template <typename Element>
   Value allocate_array(size_t capacity) {
@@ -210,10 +194,6 @@ class CellAccessLog::Table {
 
   std::span<Entry> get_entries() const {
     return Heap::get_writable_elements(EntriesRef(load_slot(state_, kEntries)));
-  }
-  int64_t get_integer(Field field) const { return load_slot(state_, field).get_fixnum(); }
-  void set_integer(Field field, int64_t integer) {
-    heap_.store_slot(state_, field, Value::from_fixnum(integer));
   }
 
   template <typename Element>
@@ -230,25 +210,25 @@ class CellAccessLog::Table {
     return find_slot(entry.cell_hash) = entry;
   }
 
-  /// Doubles the capacity, or at the limit evicts the least recently used entries.
+  /// Evicts the least recently used cells that the node does not have, and makes room for half as
+  /// many entries as remain.
   void rebuild_table(int64_t time) {
     Heap::ensure_writable(state_);
-    const size_t capacity = std::min(2 * get_entries().size(), kMaxCapacity);
-    const Value new_entries = allocate_array<Entry>(capacity);
-    const Value new_hashes = allocate_array<uint64_t>(capacity);
     std::vector<Entry> entries;
     std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
-    if (entries.size() > kRetainedCount) std::erase_if(entries, std::mem_fn(&Entry::is_unused));
-    if (entries.size() > kRetainedCount) {
-      std::ranges::nth_element(entries, entries.begin() + kRetainedCount, std::greater(),
-                               [](const Entry& entry) {
-                                 return entry.get_last_use_time() +
-                                        (entry.own_write_count > 0 ? kWrittenCellRetention : 0);
-                               });
-      for (const Entry& entry : std::span(entries).subspan(kRetainedCount))
-        set_eviction_time(std::min(time, entry.get_last_use_time()));
-      entries.resize(kRetainedCount);
+    const auto absent = std::ranges::partition(entries, [&](const Entry& entry) {
+      return entries.size() <= kRetainedCount || is_cell_registered(entry.cell_hash);
+    });
+    const auto evicted = std::ranges::next(absent.begin(), kRetainedCount, absent.end());
+    std::ranges::nth_element(absent, evicted, std::greater(), &Entry::get_last_use_time);
+    const size_t capacity =
+        std::bit_ceil<size_t>(std::max<ptrdiff_t>(2 * (evicted - entries.begin()), 4));
+    const Value new_entries = allocate_array<Entry>(capacity);
+    const Value new_hashes = allocate_array<uint64_t>(capacity);
+    for (const Entry& entry : std::span(evicted, entries.end())) {
+      if (!entry.is_unused()) set_eviction_time(entry.get_last_use_time());
     }
+    entries.erase(evicted, entries.end());
     heap_.store_slot(state_, kEntries, new_entries);
     heap_.store_slot(state_, kRecentHashes, new_hashes);
     set_integer(kSize, 0);
@@ -284,8 +264,7 @@ void CellAccessLog::Entry::observe_version(int64_t version) {
 
 CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell)
     : CellAccessLog(call, hash_cell(cell)) {
-  // After an eviction, a new entry may replace one with a later read.
-  if (!std::exchange(entry_->has_own_access, true) && eviction_time_ == 0) find_initial_read(cell);
+  if (!std::exchange(entry_->has_own_access, true)) find_initial_read(cell);
 }
 
 void CellAccessLog::find_initial_read(const BoundObject& cell) {
@@ -296,8 +275,8 @@ void CellAccessLog::find_initial_read(const BoundObject& cell) {
     return;
   }
   if (entry_->first_read_time != 0) return;
-  const TaskReads reads = list_inherited_reads(call_);
-  if (reads.contains(entry_->cell_hash)) set_inherited_read(reads.at(entry_->cell_hash));
+  for (const auto& [cell_hash, version] : list_inherited_reads(call_, entry_->cell_hash))
+    set_inherited_read(version);
 }
 
 void CellAccessLog::set_inherited_read(int64_t version) {
@@ -309,6 +288,7 @@ void CellAccessLog::set_inherited_read(int64_t version) {
 CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call) {
   Table table(call);
   entry_ = &table.ensure_entry(cell_hash, get_read_clock(call));
+  table_ = table.get_state();
   recent_hashes_ = table.get_recent_hashes();
   eviction_time_ = table.get_eviction_time();
   sharing_time_ = table.update_sharing_time(get_read_clock(call));
@@ -328,6 +308,9 @@ void CellAccessLog::record_result(int64_t version) {
 void CellAccessLog::record_write(int64_t version) {
   entry_->observe_version(version - 1);
   ++entry_->own_write_count;
+  call_.get_heap().store_slot(
+      table_, Table::kWriteCount,
+      Value::from_fixnum(load_slot(table_, Table::kWriteCount).get_fixnum() + 1));
 }
 
 void CellAccessLog::record_literal_store() {
@@ -390,7 +373,14 @@ void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
 
 TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value end) {
   if (!Table::exists(call)) return {};
-  return Table(call).list_last_reads(convert_time(start), convert_time(end), get_read_clock(call));
+  const auto [start_time, end_time] = Interval(convert_time(start), convert_time(end));
+  TaskReads reads;
+  Table(call).visit_last_reads(start_time, get_read_clock(call), [&](const Entry& entry) {
+    if (entry.is_last_read_imported || entry.find_read_after(start_time) > end_time) return;
+    const bool is_stale = entry.last_read_time > end_time && entry.stale_read_time > start_time;
+    reads[entry.cell_hash] = is_stale ? -1 : entry.last_read_foreign_write_count;
+  });
+  return reads;
 }
 
 TaskReads CellAccessLog::list_first_reads(CallContext& call, Value start) {
@@ -406,9 +396,8 @@ TaskReads CellAccessLog::list_first_reads(CallContext& call, Value start) {
 bool CellAccessLog::has_only_unshared_reads(const CallContext& call, const BoundObject& cell,
                                             Value end) {
   const Entry entry = Table::get_entry(call, hash_cell(cell));
-  const bool was_unused =
-      entry.has_own_access ? entry.first_read_time < 0 && entry.creation_time >= convert_time(end)
-                           : !Table::has_evicted_entries(call);
+  const bool was_unused = !entry.has_own_access ||
+                          (entry.first_read_time < 0 && entry.creation_time >= convert_time(end));
   return was_unused && Table::find_sharing_time(call) > convert_time(end) &&
          was_read_before_sharing(cell);
 }
@@ -419,19 +408,22 @@ void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {
   }
 }
 
+int64_t CellAccessLog::count_own_writes(CallContext& call) {
+  return Table(call).get_integer(Table::kWriteCount);
+}
+
 void CellAccessLog::inherit_reads(CallContext& call, Value trailer) {
   call.set_process_local(get_inherited_reads_key(), trailer);
 }
 
-TaskReads CellAccessLog::list_inherited_reads(const CallContext& call) {
-  return decode_reads(call.get_process_local(get_inherited_reads_key()));
+TaskReads CellAccessLog::list_inherited_reads(const CallContext& call, CellFilter filter) {
+  return decode_reads(call.get_process_local(get_inherited_reads_key()), filter);
 }
 
 void CellAccessLog::adopt_reads(CallContext& call, const TaskReads& reads) {
   if (call.get_process_local(get_inherited_reads_key()) == kTrue) return;
-  const TaskReads inherited_reads = list_inherited_reads(call);
   for (const auto& [cell_hash, version] : reads) {
-    if (inherited_reads.contains(cell_hash) || Table::has_evicted_entries(call)) continue;
+    if (!list_inherited_reads(call, cell_hash).empty()) continue;
     if (CellAccessLog log(call, cell_hash); log.entry_->is_unused())
       log.set_inherited_read(version);
   }
@@ -446,13 +438,14 @@ void CellAccessLog::set_pins(CallContext& call, Value pins) {
   if (pins != get_pins(call)) call.set_process_local(get_pins_key(), pins);
 }
 
-TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins) {
+TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins, CellFilter filter) {
   TaskReads reads;
   for (const Value pin : ListElements(pins)) {
     TaskReads pin_reads;
     for (const Value source : ListElements(convert_argument<PairRef>(pin).get_cdr())) {
       const int64_t start = source.is_pair() ? convert_time(get_car(source)) : -1;
-      for (const auto& [hash, count] : decode_reads(source.is_pair() ? get_cdr(source) : source)) {
+      for (const auto& [hash, count] :
+           decode_reads(source.is_pair() ? get_cdr(source) : source, filter)) {
         if (Table::get_entry(call, hash).release_time > start) continue;
         int64_t& oldest_count = pin_reads.try_emplace(hash, count).first->second;
         oldest_count = std::min(oldest_count, count);
@@ -465,11 +458,8 @@ TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins) 
 }
 
 std::optional<int64_t> CellAccessLog::find_pinned_version() const {
-  const Value pins = get_pins(call_);
-  if (pins.is_null()) return std::nullopt;
-  const TaskReads reads = list_pinned_reads(call_, pins);
-  const auto read = reads.find(entry_->cell_hash);
-  return read == reads.end() ? std::nullopt : std::optional(read->second);
+  const TaskReads reads = list_pinned_reads(call_, get_pins(call_), entry_->cell_hash);
+  return reads.empty() ? std::nullopt : std::optional(reads.begin()->second);
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {
@@ -484,13 +474,17 @@ TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
   if (time == 0) return {};
   Table table(call);
   table.ensure_writable();  // For record_reply.
-  TaskReads reads = table.export_reply_reads(time);
-  Table::add_unshared_reads(call, reply, table.get_reply_time(), reads);
+  TaskReads reads;
+  const int64_t reply_time = table.get_integer(Table::kReplyTime);
+  table.visit_last_reads(reply_time, time, [&](const Entry& entry) {
+    reads[entry.cell_hash] = entry.find_last_read_version().value_or(-1);
+  });
+  Table::add_unshared_reads(call, reply, reply_time, reads);
   return reads;
 }
 
 void CellAccessLog::record_reply(CallContext& call) {
-  if (Table::exists(call)) Table(call).set_reply_time(get_read_clock(call));
+  if (Table::exists(call)) Table(call).set_integer(Table::kReplyTime, get_read_clock(call));
 }
 
 void CellAccessLog::prepare_import(CallContext& call) {
@@ -560,12 +554,16 @@ Value join_read_sets(Heap& heap, Value first, Value second) {
   constexpr size_t kMaxIntervalCount = 8;
   if (first.is_null() || second.is_null()) return first.is_null() ? second : first;
   boost::container::small_vector<Interval, 2 * kMaxIntervalCount> intervals;
+  int64_t naming_time = INT64_MAX;
   for (const Value reads : {first, second}) {
-    for (const Value interval : ListElements(reads))
-      intervals.push_back(convert_interval(interval));
+    for (const Value element : ListElements(reads)) {
+      if (element.is_pair()) intervals.push_back(convert_interval(element));
+      if (!element.is_pair()) naming_time = std::min(naming_time, convert_time(element));
+    }
   }
   std::ranges::sort(intervals);
-  Value result = kNull;
+  Value result =
+      naming_time == INT64_MAX ? kNull : heap.make_list({Value::from_fixnum(naming_time)});
   for (size_t index = 0; index < intervals.size();) {
     auto [start, end] = intervals[index++];
     // The oldest intervals merge across their gaps.

@@ -5,6 +5,7 @@
 
 #include "node/race_checks/task_reads.h"
 #include "objects/bound_object.h"
+#include "objects/cell_registry.h"
 #include "vm/call_context.h"
 
 // Detects a store that would overwrite another process's update of a shared cell.
@@ -16,8 +17,8 @@
 //    reads between the clock values before and after it.
 // 4. A store that depends on a read of its cell is applied only if the number of writes by other
 //    processes is still the one that the read saw. The home checks that atomically.
-// 5. The log is bounded. A read that it cannot exclude counts as made, so forgetting can cause an
-//    error but never a lost update.
+// 5. The log forgets only cells that the node no longer has. A read in a read set that it cannot
+//    exclude counts as made.
 // 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
 //    updates. So does receiving the result of a job, or a reply, for the last reads since the
 //    sender's previous reply, or a message, for those that its expression depends on.
@@ -39,7 +40,7 @@
 namespace alate {
 
 /// Returns the key of `cell` in TaskReads.
-uint64_t hash_cell(const BoundObject& cell);
+inline uint64_t hash_cell(const BoundObject& cell) { return hash_cell_id(cell.get_id()); }
 
 /// Whether the running process read `cell` before it shared it.
 bool was_read_before_sharing(const BoundObject& cell);
@@ -82,7 +83,10 @@ class CellAccessLog {
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
   /// It is #t for a task that may be rerun, which must be able to repeat its stores.
   static void inherit_reads(CallContext& call, Value trailer);
-  static TaskReads list_inherited_reads(const CallContext& call);
+  /// The `filter` of this and of list_pinned_reads is that of decode_reads.
+  static TaskReads list_inherited_reads(const CallContext& call, CellFilter filter = {});
+  /// Returns the number of the process's writes of shared cells.
+  static int64_t count_own_writes(CallContext& call);
   /// As inherit_reads, for a closure that may be called at any time. It replaces no read.
   static void adopt_reads(CallContext& call, const TaskReads& reads);
   /// A list of (site source ...), innermost first. A source is #f, a result of list_last_reads in a
@@ -90,7 +94,7 @@ class CellAccessLog {
   static Value get_pins(const CallContext& call);
   static void set_pins(CallContext& call, Value pins);
   /// Returns the reads of `pins` that have not been released.
-  static TaskReads list_pinned_reads(const CallContext& call, Value pins);
+  static TaskReads list_pinned_reads(const CallContext& call, Value pins, CellFilter filter = {});
   /// As find_expected_version, for the pinned reads.
   std::optional<int64_t> find_pinned_version() const;
   /// Returns the reads of the running process, which is a task. Those of the cells that `result`
@@ -159,14 +163,14 @@ class CellAccessLog {
   void import_read(int64_t version);
 
   CallContext& call_;
+  Value table_;
   Entry* entry_;
   std::span<uint64_t> recent_hashes_;
   int64_t eviction_time_;  ///< No read after this time has been forgotten.
   int64_t sharing_time_;   ///< When the process last shared a cell.
 };
 
-/// Returns the union of two read sets that have only intervals. To bound its length, it may include
-/// other reads.
+/// Returns the union of two read sets. To bound its length, it may include other reads.
 Value join_read_sets(Heap& heap, Value first, Value second);
 
 }  // namespace alate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/bytes.h"
 
@@ -13,14 +14,19 @@ namespace alate {
 /// read. A negative version says that one did.
 using TaskReads = std::map<uint64_t, int64_t>;
 
+/// Selects the cell with one hash, or all cells.
+using CellFilter = std::optional<uint64_t>;
+
 /// The key that stands for every cell, if a log has evicted entries.
 inline constexpr uint64_t kAnyCellHash = 0;
 
 /// The hash of a cell is odd. Without this bit, the key says that the task wrote the cell.
 inline constexpr uint64_t kReadKeyBit = 1;
 
-void append_read_trailer(Bytes& result, const TaskReads& reads);
-/// Merges the trailer of `result` into `reads`, and returns the bytes before it.
-ByteView parse_read_trailer(ByteView result, TaskReads& reads);
+/// If `is_indexed`, the empty `result` first gets an index for the `filter` of parse_read_trailer.
+void append_read_trailer(Bytes& result, const TaskReads& reads, bool is_indexed = false);
+/// Merges the trailer of `result` into `reads`, and returns the bytes before it. With a `filter`,
+/// those must be empty or an index.
+ByteView parse_read_trailer(ByteView result, TaskReads& reads, CellFilter filter = {});
 
 }  // namespace alate

@@ -78,6 +78,33 @@
      (set-total! (+ (get-total) 1))
      (call server (lambda () (set-total! (+ (get-total) 1)) #t)))))
 
+;; Each has the reads, writes and data flow of a lost update that is not detected; see
+;; lost_update_through_untracked_paths.scm in tests/cases/cells.
+(define (add-to-total! amount) (set! total (+ total amount)))
+(define (raise-total! value) (set! total (max total value)))
+(check-programs stored server
+  (credit-bonus (let ((bonus total)) (add-in-server! server) (add-to-total! bonus)))
+  (record-verified-bound (let ((old total)) (add-in-server! server) (raise-total! (+ old 1))))
+  (release-after-delegate
+   (let ((progress (box 0)))
+     (when (box-cas! progress 0 1)
+       (call server (lambda () (box-add! progress 100)))
+       (set-box! progress 0))))
+  (read-first-to-overwrite
+   (let ((parent (self)))
+     (spawn (lambda () (send parent (get-total))))
+     (let ((value (recv)))
+       (add-in-server! server)
+       (log-total)
+       (set! total (+ value 1))))))
+(check-equal (let* ((count (box 0)) (old (unbox count)))
+               (define (count-tasks)
+                 (parallel-map (lambda (size) (box-add! count size)) '(1 2 3))
+                 (unbox count))
+               (set-box! count (* 2 (count-tasks)))
+               (list old (unbox count)))
+             '(0 12))
+
 (check-programs conflict server
   (after-own-store
    (let ((old total)) (set! total 7) (add-in-server! server) (set! total (+ old 1))))

@@ -1,0 +1,23 @@
+;; Each caller of a server receives the reads behind its large snapshot. The control has 10 boxes.
+;; case: severity=1
+(define (try-store thunk)
+  (guard (raised ((string-contains (error-object-message raised) "would be lost") 'conflict))
+    (thunk)
+    'stored))
+(define (add-concurrently! cell)
+  (spawn-monitor (lambda () (box-add! cell 100)))
+  (recv (('down _ _ _) #t)))
+(define (check-outcomes expected actual)
+  (unless (equal? expected actual) (error "expected and actual outcomes:" expected actual)))
+(define prices (map box (iota (if (get-environment-variable "CASE_CONTROL") 10 4000))))
+(define server
+  (spawn (lambda ()
+           (let ((snapshot (list->vector (map (lambda (price) (unbox price)) prices))))
+             (let serve-request ()
+               (recv (('call from index) (reply from (vector-ref snapshot index))))
+               (serve-request))))))
+(define (increment-price! index)
+  (await (async (lambda ()
+                  (try-store (lambda ()
+                               (set-box! (list-ref prices index) (+ (call server index) 1))))))))
+(check-outcomes '(stored conflict stored) (map increment-price! '(0 0 1)))
