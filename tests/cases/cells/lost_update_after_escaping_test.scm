@@ -1,15 +1,7 @@
 ;; A test that raises or escapes guards the later calls of procedure values, also if it is in a
 ;; callee. The control has no concurrent write.
 ;; case: severity=1
-(define (try-store thunk)
-  (guard (raised ((string-contains (error-object-message raised) "would be lost") 'conflict))
-    (thunk)
-    'stored))
-(define (add-concurrently! cell)
-  (spawn-monitor (lambda () (box-add! cell 100)))
-  (recv (('down _ _ _) #t)))
-(define (check-outcomes expected actual)
-  (unless (equal? expected actual) (error "expected and actual outcomes:" expected actual)))
+(include "../store_outcomes.scm")
 (define is-control? (get-environment-variable "CASE_CONTROL"))
 (define state (box 0))
 (define (finish!) (set-box! state 1))

@@ -1,15 +1,7 @@
 ;; A process remembers its reads and writes of any number of boxes: stale stores raise, and no
 ;; other does. The control has 100 boxes.
 ;; case: severity=1
-(define (try-store thunk)
-  (guard (raised ((string-contains (error-object-message raised) "would be lost") 'conflict))
-    (thunk)
-    'stored))
-(define (add-concurrently! cell)
-  (spawn-monitor (lambda () (box-add! cell 100)))
-  (recv (('down _ _ _) #t)))
-(define (check-outcomes expected actual)
-  (unless (equal? expected actual) (error "expected and actual outcomes:" expected actual)))
+(include "../store_outcomes.scm")
 (define box-count (if (get-environment-variable "CASE_CONTROL") 100 100000))
 (define boxes (await (async (lambda () (map box (iota box-count))))))
 (define contents (make-vector box-count))

@@ -1,15 +1,7 @@
 ;; A value keeps each read that a loop or a recursion has accumulated in it, through any number of
 ;; steps. The control has 5 steps.
 ;; case: severity=1
-(define (try-store thunk)
-  (guard (raised ((string-contains (error-object-message raised) "would be lost") 'conflict))
-    (thunk)
-    'stored))
-(define (add-concurrently! cell)
-  (spawn-monitor (lambda () (box-add! cell 100)))
-  (recv (('down _ _ _) #t)))
-(define (check-outcomes expected actual)
-  (unless (equal? expected actual) (error "expected and actual outcomes:" expected actual)))
+(include "../store_outcomes.scm")
 (define step-count (if (get-environment-variable "CASE_CONTROL") 5 2000))
 (define (store-sum! target boxes sum)
   (cond ((pair? boxes) (store-sum! target (cdr boxes) (+ sum (unbox (car boxes)))))

@@ -1,14 +1,6 @@
 ;; Each caller of a server receives the reads behind its large snapshot. The control has 10 boxes.
 ;; case: severity=1
-(define (try-store thunk)
-  (guard (raised ((string-contains (error-object-message raised) "would be lost") 'conflict))
-    (thunk)
-    'stored))
-(define (add-concurrently! cell)
-  (spawn-monitor (lambda () (box-add! cell 100)))
-  (recv (('down _ _ _) #t)))
-(define (check-outcomes expected actual)
-  (unless (equal? expected actual) (error "expected and actual outcomes:" expected actual)))
+(include "../store_outcomes.scm")
 (define prices (map box (iota (if (get-environment-variable "CASE_CONTROL") 10 4000))))
 (define server
   (spawn (lambda ()
