@@ -75,4 +75,8 @@ the named host while the model allows it a record. Removing the final read, the 
 - The first version kept the records of machines that were lost in a forced recovery. Reading the recovery procedure found that; no test had.
 - A model tester found that 100,000 concurrent lookups of different groups raised on a healthy cluster, because their reads queued in the gateway
   for over 4 s. A node now has 16 reads in flight, and a failure also fails the waiting ones. The burst then takes 10-16 s; one unlimited run that passed took 5 s. Limiting whole lookups instead would let 16 that wait for a dead host delay all others.
+- A model tester found that a client's first lookup after a sleep of 325 s omitted its own member: its read overtook the transactions that restore its keys.
+  A lookup now counts its own node as a host if that has a reservation at the start. Adding the local members to the result instead would miss one that departs meanwhile,
+  and waiting for a renewal would cost each lookup on such a client a commit. Other nodes still omit the member until the keys are back, 0.5 s in that run.
+  The first test passed without the fix: with a second member on a server, the lookup reads twice, and the keys were back by then.
 - The periodic sweep changes every simulated trace. Seeds 826318 and 828233, which show faults outside groups, replay their violations only at 320bb45a.

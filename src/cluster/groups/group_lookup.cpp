@@ -24,8 +24,10 @@ constexpr size_t kMaxSuccessorWaitCount = 3;
 
 }  // namespace
 
-void GroupLookup::start(const std::vector<NodeId>& expected_hosts) {
+void GroupLookup::start(const std::vector<NodeId>& expected_hosts, bool is_local_host) {
+  is_local_host_ = is_local_host;
   schedule_poll();
+  if (is_local_host) begin_at_host(context_.endpoint.get_node_id());
   for (const NodeId host : expected_hosts) begin_at_host(host);
   if (awaited_hosts_.empty()) read_hosts();
 }
@@ -88,6 +90,7 @@ void GroupLookup::handle_read_failure(const CatalogFailure& failure) {
 void GroupLookup::handle_hosts(HostNames hosts) {
   is_reading_ = false;
   if (!on_done_ || is_collecting_) return;
+  if (is_local_host_) hosts[context_.endpoint.get_node_id()] = context_.membership.get_self().name;
   if (hosts_.empty() || is_enabled(Safeguard::kGroupFinalRead)) hosts_ = std::move(hosts);
   bool is_last_read = true;
   bool awaits_successor = false;

@@ -44,8 +44,9 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
         scope_(scope),
         on_done_(std::move(on_done)) {}
 
-  /// If `expected_hosts` includes every host, one read of the catalog is enough.
-  void start(const std::vector<NodeId>& expected_hosts);
+  /// If `expected_hosts` includes every host, one read of the catalog is enough. With
+  /// `is_local_host`, every read counts as showing this node, whose keys may have expired.
+  void start(const std::vector<NodeId>& expected_hosts, bool is_local_host);
 
  private:
   using HostNames = std::map<NodeId, std::string>;
@@ -85,6 +86,7 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
   size_t successor_wait_count_ = 0;
   uint64_t read_count_ = 0;
   uint64_t request_count_ = 0;
+  bool is_local_host_ = false;
   bool is_reading_ = false;
   bool is_collecting_ = false;
   bool has_catalog_failed_ = false;

@@ -40,6 +40,9 @@ class HostRegistration {
   void reserve_groups(const std::vector<GroupId>& groups, Callback on_done);
   /// Adds a reservation without waiting. `group` must already have one.
   GroupReservation share_reservation(GroupId group) { return make_reservation({group}); }
+  bool is_reserved(GroupId group) const {
+    return !is_closed_ && reservation_counts_.contains(group);
+  }
 
   /// Checks that the keys still exist, after this node may have been regarded as gone.
   void schedule_verification();
@@ -64,9 +67,6 @@ class HostRegistration {
 
   GroupReservation make_reservation(const std::vector<GroupId>& groups);
   void release_group(GroupId group);
-  bool is_reserved(GroupId group) const {
-    return !is_closed_ && reservation_counts_.contains(group);
-  }
   bool has_keys(const std::vector<GroupId>& groups) const;
   void schedule_renewal(Duration delay);
 

@@ -29,7 +29,8 @@ void ProcessGroups::list_members(GroupId group, LookupScope scope, GroupLookup::
   };
   const auto hint = expected_hosts_.find(group);
   std::make_shared<GroupLookup>(context_, listings_, group, scope, std::move(finish_lookup))
-      ->start(hint == expected_hosts_.end() ? std::vector<NodeId>() : hint->second);
+      ->start(hint == expected_hosts_.end() ? std::vector<NodeId>() : hint->second,
+              registration_.is_reserved(group));
 }
 
 void ProcessGroups::handle_frame(NodeId /*source*/, ByteView /*payload*/) {

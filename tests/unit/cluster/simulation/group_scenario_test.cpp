@@ -102,6 +102,13 @@ class GroupScenario : public ScriptedScenario {
     }
   }
 
+  /// Has the effect of the expiry of `client`, which is not notified.
+  void delete_client_records(NodeId client) {
+    CatalogTransaction deletion{.writes = {{make_host_key(0, client)}}};
+    append_group_writes(deletion, kModelGroup, client, std::nullopt);
+    catalog_.commit_transaction(deletion);
+  }
+
   size_t count_keys(const std::string& prefix) {
     return catalog_.list_entries({prefix}).entries.size();
   }
@@ -504,11 +511,37 @@ TEST_F(GroupScenario, ClientThatReturnsAfterFiveMinutesIsListedAgain) {
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
+TEST_F(GroupScenario, FirstLookupOfAnExpiredClientListsItsOwnMember) {
+  const Members expected{create_member(second_client_)};
+  SimulatedNode& client = get_node(second_client_).get_node();
+  for (const LookupScope scope : {LookupScope::kAll, LookupScope::kReachable}) {
+    network_.pause_node(client);
+    network_.run_for(kClientExpiryTimeout);
+    ASSERT_EQ(count_keys(make_index_prefix(second_client_)), 0);
+    network_.resume_node(client);
+    EXPECT_EQ(list_members(second_client_, scope), expected);
+    network_.run_for(10s);
+  }
+}
+
+TEST_F(GroupScenario, ClientWithoutRecordsListsItsMemberThatDepartsDuringTheLookup) {
+  const GlobalId pid = create_member(second_client_);
+  for (const LookupScope scope : {LookupScope::kAll, LookupScope::kReachable}) {
+    for (Duration delay{}; delay < 20ms; delay += 1ms) {
+      delete_client_records(second_client_);
+      EXPECT_TRUE(start_migration(pid, get_server(0)));
+      network_.run_for(delay);
+      EXPECT_EQ(list_members(second_client_, scope), Members{pid});
+      network_.run_for(1s);
+      migrate_process(pid, second_client_);
+      network_.run_for(1s);
+    }
+  }
+}
+
 TEST_F(GroupScenario, JoinOnAClientRestoresRecordsWhoseDeletionItHasNotNoticed) {
   Members expected{create_member(second_client_)};
-  CatalogTransaction deletion{.writes = {{make_host_key(0, second_client_)}}};
-  append_group_writes(deletion, kModelGroup, second_client_, std::nullopt);
-  catalog_.commit_transaction(deletion);
+  delete_client_records(second_client_);
   expected.insert(create_member(second_client_));
   EXPECT_EQ(list_members(first_client_), expected);
 }
