@@ -75,6 +75,8 @@ the named host while the model allows it a record. Removing the final read, the 
 - The first version kept the records of machines that were lost in a forced recovery. Reading the recovery procedure found that; no test had.
 - A model tester found that 100,000 concurrent lookups of different groups raised on a healthy cluster, because their reads queued in the gateway
   for over 4 s. A node now has 16 reads in flight, and a failure also fails the waiting ones. The burst then takes 10-16 s; one unlimited run that passed took 5 s. Limiting whole lookups instead would let 16 that wait for a dead host delay all others.
+- That queue was first-in, first-out. During one user's 200,000 lookups (53 s on a loaded machine), another user's lookup in a task no longer raised, but waited 52 s.
+  The queue now serves accounts in round-robin order, and lookups are shared only within an account. The slowest of 96 such lookups, half of them in tasks, then took 0.07 s, and the burst 49 s (one run each).
 - A model tester found that a client's first lookup after a sleep of 325 s omitted its own member: its read overtook the transactions that restore its keys.
   A lookup now counts its own node as a host if that has a reservation at the start. Adding the local members to the result instead would miss one that departs meanwhile,
   and waiting for a renewal would cost each lookup on such a client a commit. Other nodes still omit the member until the keys are back, 0.5 s in that run.

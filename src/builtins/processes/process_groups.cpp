@@ -96,10 +96,12 @@ LookupScope parse_lookup_scope(std::optional<Value> scope) {
 Value list_members(CallContext& call, Value name, std::optional<Value> scope) {
   const std::string written_name = format_datum_name(name);
   const LookupScope lookup_scope = parse_lookup_scope(scope);
+  const auto requester =
+      reinterpret_cast<RequesterId>(&get_worker(call).get_process().get_account());
   const auto members = await_group_result<std::shared_ptr<const std::vector<GlobalId>>>(
       call, "cannot list group " + written_name + ": ",
       [&](auto on_done) {
-        get_group_component().list_members(written_name, lookup_scope, on_done);
+        get_group_component().list_members(written_name, lookup_scope, requester, on_done);
       },
       {.is_restartable = true});
   if (!members) return call.suspend();

@@ -50,7 +50,7 @@ void GroupLookup::read_hosts() {
   if (scope_ == LookupScope::kReachable && (has_catalog_failed_ || context_.is_quorum_lost()))
     return handle_read_failure({});
   is_reading_ = true;
-  listings_.list_entries({make_group_prefix(group_)},
+  listings_.list_entries(requester_, {make_group_prefix(group_)},
                          [this, self = shared_from_this()](const CatalogResult& page) {
                            if (page.failure) return handle_read_failure(*page.failure);
                            if (page.has_more) return read_all_hosts();

@@ -36,10 +36,11 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
   /// Also gets the hosts of the last read.
   using Callback = std::function<void(const LookupResult&, const std::vector<NodeId>& hosts)>;
 
-  GroupLookup(const GroupContext& context, ListingQueue& listings, GroupId group, LookupScope scope,
-              Callback on_done)
+  GroupLookup(const GroupContext& context, ListingQueue& listings, RequesterId requester,
+              GroupId group, LookupScope scope, Callback on_done)
       : context_(context),
         listings_(listings),
+        requester_(requester),
         group_(group),
         scope_(scope),
         on_done_(std::move(on_done)) {}
@@ -73,6 +74,7 @@ class GroupLookup final : public std::enable_shared_from_this<GroupLookup> {
 
   const GroupContext& context_;
   ListingQueue& listings_;
+  const RequesterId requester_;
   const GroupId group_;
   const LookupScope scope_;
   Callback on_done_;  // Null once the lookup has ended.

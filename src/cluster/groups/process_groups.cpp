@@ -17,7 +17,8 @@ ProcessGroups::ProcessGroups(GroupContext context, RouteResolver& resolver)
                                 [this] { handle_member_change(context_.membership.get_self()); });
 }
 
-void ProcessGroups::list_members(GroupId group, LookupScope scope, GroupLookup::Callback on_done) {
+void ProcessGroups::list_members(GroupId group, LookupScope scope, GroupLookup::Callback on_done,
+                                 RequesterId requester) {
   auto finish_lookup = [this, group, on_done = std::move(on_done)](
                            const LookupResult& result, const std::vector<NodeId>& hosts) {
     expected_hosts_.erase(group);
@@ -28,7 +29,8 @@ void ProcessGroups::list_members(GroupId group, LookupScope scope, GroupLookup::
     on_done(result, hosts);
   };
   const auto hint = expected_hosts_.find(group);
-  std::make_shared<GroupLookup>(context_, listings_, group, scope, std::move(finish_lookup))
+  std::make_shared<GroupLookup>(context_, listings_, requester, group, scope,
+                                std::move(finish_lookup))
       ->start(hint == expected_hosts_.end() ? std::vector<NodeId>() : hint->second,
               registration_.is_reserved(group));
 }

@@ -25,7 +25,8 @@ class ProcessGroups final : public Service {
   LocalMembers& get_local_members() { return local_members_; }
 
   /// `on_done` may run during the call.
-  void list_members(GroupId group, LookupScope scope, GroupLookup::Callback on_done);
+  void list_members(GroupId group, LookupScope scope, GroupLookup::Callback on_done,
+                    RequesterId requester = 0);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_peer_exit(NodeId /*peer*/) override { sweeper_.handle_peer_exit(); }

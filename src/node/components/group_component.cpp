@@ -82,9 +82,9 @@ void GroupComponent::leave_group(const std::string& name, GlobalId pid) {
   groups_.get_local_members().remove_member(compute_group_id(name), pid);
 }
 
-void GroupComponent::list_members(const std::string& name, LookupScope scope,
+void GroupComponent::list_members(const std::string& name, LookupScope scope, RequesterId requester,
                                   MembersCallback on_done) {
-  const LookupKey key(compute_group_id(name), scope);
+  const LookupKey key(compute_group_id(name), scope, requester);
   lookup_queues_[key].callbacks.push_back(std::move(on_done));
   start_lookup(key);
 }
@@ -108,7 +108,8 @@ void GroupComponent::start_lookup(const LookupKey& key) {
     --lookup_queues_[key].lookup_count;
     start_lookup(key);
   };
-  groups_.list_members(key.first, key.second, std::move(finish_calls));
+  const auto [group, scope, requester] = key;
+  groups_.list_members(group, scope, std::move(finish_calls), requester);
 }
 
 void GroupComponent::leave_all_groups(GlobalId pid) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -24,8 +24,10 @@ class GroupComponent {
 
   ProcessGroups& get_groups() { return groups_; }
 
-  /// Calls that wait together share the next lookup, which starts after all of them.
-  void list_members(const std::string& name, LookupScope scope, MembersCallback on_done);
+  /// Calls of one `requester` that wait together share the next lookup, which starts after all of
+  /// them.
+  void list_members(const std::string& name, LookupScope scope, RequesterId requester,
+                    MembersCallback on_done);
 
   /// `pid` is a process of this node, and must not migrate before `on_done` runs. A failure has no
   /// effect.
@@ -50,7 +52,7 @@ class GroupComponent {
 
  private:
   using ChargesByName = std::map<std::string, MemoryCharge>;
-  using LookupKey = std::pair<GroupId, LookupScope>;
+  using LookupKey = std::tuple<GroupId, LookupScope, RequesterId>;
   struct LookupQueue {
     std::vector<MembersCallback> callbacks;  ///< Those of the next lookup.
     size_t lookup_count = 0;                 ///< In flight.

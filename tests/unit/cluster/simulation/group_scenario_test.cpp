@@ -581,6 +581,24 @@ TEST_F(GroupScenario, BurstOfLookupsWaitsForASlowCatalogAndFailsInTimeWithoutIt)
   }
 }
 
+TEST_F(GroupScenario, BurstOfLookupsDoesNotDelayAnotherRequester) {
+  constexpr size_t kLookupCount = 100 * ListingQueue::kMaxListingCount;
+  constexpr RequesterId kBurstRequester = 1;
+  const Members expected{create_member(get_server(0))};
+  quorum_.max_delay = 100ms;
+  size_t result_count = 0;
+  for (size_t index = 0; index < kLookupCount; ++index) {
+    get_node(first_client_)
+        .get_groups()
+        .list_members(
+            {index, index}, LookupScope::kAll, [&](const auto&, const auto&) { ++result_count; },
+            kBurstRequester);
+  }
+  EXPECT_EQ(list_members(first_client_), expected);
+  EXPECT_LT(result_count, kLookupCount / 10);
+  ASSERT_TRUE(network_.run_until([&] { return result_count == kLookupCount; }, 2min));
+}
+
 TEST_F(GroupScenario, ConnectedClientNeverExpires) {
   const GlobalId pid = create_member(second_client_);
   for (int minute = 0; minute < 12; ++minute) {
