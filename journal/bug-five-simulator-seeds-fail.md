@@ -6,3 +6,17 @@
 - **Fix:** None was attempted.
 - **Cost:** None.
 - **Test:** `SeedsWithOpenViolationsKeepEveryPromise`, an expected failure.
+
+## Seed 828233, traced
+
+The simulator of release 0.3.0 was relinked with a log line for each send, notice and report. **No message was lost silently.**
+
+- The target was on a client that was paused from 2.0 to 8.5 s. Its sender migrated, and had sends refused on three nodes between 5.5 and 8.9 s. Each raised at the sender. The pair's only accepted signal was delivered.
+- Each of those nodes kept a notice of a missed message. The target then migrated twice, and a notice waits 2 to 4 s at each hop.
+- Two notices arrived together at 15.4 s, and the target raised. The third took a stale route and arrived at 17.6 s, 9 s after the outage: the violation.
+
+So the report repeats a true one, late. The checker allows that for a process that has been on the workload's own client, and this was the other client.
+
+**Not fixed.** A node cannot tell a repeated notice from that of a later outage, and dropping the latter would leave a `recv` waiting for ever. A fix needs an
+identifier of the outage in each notice, and the last one in the process's migrated state. Forwarding without the delay would only narrow the interval.
+The checker was left as it is. `MissedMessage.IsReportedOnceIfBothProcessesMigrate` is the expected failure, and replaces the test named above.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -255,6 +257,30 @@ TEST_F(MissedMessage, FollowsAProcessThatIsFrozenWhenItArrives) {
   network_.run_for(10s);
   EXPECT_EQ(world_.last_nodes.at(receiver_), get_server(1));
   EXPECT_EQ(get_process(receiver_).unraised_losses, std::set{sender_});
+}
+
+// An expected failure: a process is told once that the sends of a sender failed during its client's
+// outage, also if both migrate. Each node of the sender has its own notice, so a second wait raises
+// node-down over 5 s after the outage. No message is lost without an error at its sender.
+TEST_F(MissedMessage, IsReportedOnceIfBothProcessesMigrate) {
+  fail_send();
+  migrate_process(sender_, get_server(1));
+  network_.run_for(1s);
+  fail_send();
+  network_.heal_partitions();
+  const Instant heal_time = network_.get_now();
+  const auto wait_for_report = [this] {
+    return network_.run_until([this] { return !get_process(receiver_).unraised_losses.empty(); },
+                              20s);
+  };
+  ASSERT_TRUE(wait_for_report());
+  get_node(first_client_).receive_messages(get_process(receiver_));
+  migrate_process(receiver_, get_server(2));
+  ASSERT_EQ(world_.last_nodes.at(receiver_), get_server(2));
+
+  const bool has_late_report =
+      wait_for_report() && network_.get_now() > heal_time + kFailureReportTimeout;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_late_report), "has_late_report");
 }
 
 TEST_F(MissedMessage, IsNotReportedIfTheSenderSendsAgain) {
