@@ -1,10 +1,12 @@
 #include "compiler/codegen/code_generator.h"
 
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "base/check.h"
 #include "compiler/codegen/assembler.h"
+#include "compiler/race_checks/read_dependence.h"
 #include "compiler/top_level/builtin_library.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
@@ -28,6 +30,9 @@ constexpr std::string_view kTailCallingProcedures[] = {"apply",
                                                        "every",
                                                        "hash-table-ref"};
 
+/// Nested bindings reclaim the registers of their dead variables each time they have taken so many.
+constexpr size_t kCompactionInterval = 512;
+
 /// What the code of an expression does with its value.
 struct Context {
   enum Kind : uint8_t { kEffect, kValue, kTest, kTail };
@@ -39,6 +44,9 @@ struct Context {
   Register destination = 0;
   Label true_label = 0;
   Label false_label = 0;
+  /// The registers from this one on hold variables that are dead after the expression. 0 for none.
+  Register first_dead_register = 0;
+  Register next_compaction_register = 0;
 };
 
 Value make_name(std::string_view name) { return name.empty() ? kFalse : intern_symbol(name); }
@@ -249,7 +257,36 @@ class LambdaGenerator {
     generate_expression(sequence.get_body(), context);
   }
 
+  /// Moves the variables that `expression` uses from above `first_register` down to it. Returns
+  /// their previous registers.
+  std::unordered_map<const Variable*, Register> compact_registers(const Expression& expression,
+                                                                  Register first_register) {
+    std::unordered_map<const Variable*, Register> previous_registers;
+    std::map<Register, std::vector<const Variable*>> live_variables;
+    for (const Variable* variable : list_free_variables(const_cast<Expression&>(expression))) {
+      const auto found = registers_.find(variable);
+      if (found == registers_.end() || found->second < first_register) continue;
+      previous_registers.insert(*found);
+      live_variables[found->second].push_back(variable);
+    }
+    next_register_ = first_register;
+    for (const auto& [source, variables] : live_variables) {
+      const Register target = allocate_register();
+      if (target != source) assembler_.emit_instruction(Opcode::kMove, target, source);
+      for (const Variable* variable : variables) registers_[variable] = target;
+    }
+    return previous_registers;
+  }
+
   void generate_let(const Expression& binding, Context context) {
+    std::unordered_map<const Variable*, Register> previous_registers;
+    if (context.first_dead_register == 0) {
+      context.first_dead_register = next_register_;
+      context.next_compaction_register = next_register_ + kCompactionInterval;
+    } else if (next_register_ >= context.next_compaction_register) {
+      previous_registers = compact_registers(binding, context.first_dead_register);
+      context.next_compaction_register = next_register_ + kCompactionInterval;
+    }
     for (size_t index = 0; index < binding.variables.size(); ++index) {
       const Variable* variable = binding.variables[index];
       const Expression& value = *binding.operands[index];
@@ -258,6 +295,7 @@ class LambdaGenerator {
       registers_[variable] = may_alias ? generate_operand(value) : push_value(value);
     }
     generate_expression(binding.get_body(), context);
+    for (const auto& [variable, source] : previous_registers) registers_[variable] = source;
   }
 
   size_t add_child(CompiledLambda child) {
@@ -321,12 +359,16 @@ class LambdaGenerator {
       label_parameters_.insert(lambda->variables.begin(), lambda->variables.end());
     }
     const Label end = assembler_.make_label();
-    generate_expression(binding.get_body(), context);
+    // Code that may jump to one of the labels must keep the variables that those use.
+    Context jumping_context = context;
+    jumping_context.first_dead_register = 0;
+    generate_expression(binding.get_body(), jumping_context);
     for (const Variable* variable : binding.variables) {
       const auto [label, lambda] = jump_targets_.at(variable);
       assembler_.emit_jump(end);
       binding.is_loop ? assembler_.bind_loop_label(label) : assembler_.bind_label(label);
-      generate_expression(lambda->get_body(), context);
+      const bool may_jump = binding.is_loop || binding.variables.size() > 1;
+      generate_expression(lambda->get_body(), may_jump ? jumping_context : context);
     }
     assembler_.bind_label(end);
   }
