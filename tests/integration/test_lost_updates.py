@@ -95,7 +95,7 @@ def generate_body(rng, is_contended):
     wrappers = rng.choices(DERIVATIONS, k=rng.randrange(3))
     if is_guarded:
         wrappers.insert(rng.randrange(len(wrappers) + 1), rng.choice(TESTS))
-    elif rng.random() < 0.3:
+    if rng.random() < 0.3:
         wrappers.append(LOOP)
     for wrapper in wrappers:
         body = wrapper.replace("BODY", body)
@@ -133,8 +133,6 @@ def generate_program(rng, index, is_repl):
         stubs = [re.match(r"\(define \(.*?\)", form)[0] + " 1)"
                  for form in procedures if is_repl and rng.random() < 0.3]
         variables = [form for form in definitions if form not in procedures]
-        # An expression makes the REPL compile the callers of the preceding definitions again.
-        procedures = [form + "\n#f" * rng.randrange(2) for form in procedures]
         # An expression makes the REPL compile the callers of the preceding definitions again.
         procedures = [form + "\n#f" * rng.randrange(2) for form in procedures]
         forms = [f"(define {binding})", *stubs, *procedures, *variables, *sharing, report]

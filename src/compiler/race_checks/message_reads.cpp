@@ -166,6 +166,7 @@ class MessageRewriter {
     visit_expressions(root, [&](const Expression& part) {
       for (size_t index = part.kind == kCall ? 1 : 0; index < part.operands.size(); ++index)
         value_variables_.insert(part.operands[index]->variable);
+      if (!pinned_cells_.empty()) add_variable_values(part);
       if (const size_t index = find_procedure_index(part))
         task_cells_.merge(
             parameter_uses_.summarize_procedure(*part.operands[index]).overwritten_cells);
@@ -248,6 +249,29 @@ class MessageRewriter {
     bool is_entered = false;
   };
 
+  void add_variable_values(const Expression& part) {
+    for (size_t index = 0; !part.is_lambda() && index < part.variables.size(); ++index)
+      values_[part.variables[index]].push_back(part.operands[index]);
+    for (size_t index = 0; part.kind == kJump && index < part.operands.size(); ++index)
+      values_[values_.at(part.variable)[0]->variables[index]].push_back(part.operands[index]);
+  }
+
+  /// Whether a value of `root`, in any iteration, depends on one of `pinned_cells_`.
+  bool depends_on_pinned_cell(const Variable* root) {
+    VariableSet visited;
+    for (std::vector pending{root}; !pending.empty();) {
+      const Variable* variable = pending.back();
+      pending.pop_back();
+      if (!visited.insert(variable).second) continue;
+      for (Expression* value : values_[variable]) {
+        if (value->is_lambda()) continue;
+        if (!list_read_cells(*value, pinned_cells_).empty()) return true;
+        append_elements(pending, list_free_variables(*value));
+      }
+    }
+    return false;
+  }
+
   void declare_labels(const Expression& binding, const Scope& scope) {
     for (size_t index = 0; index < binding.variables.size(); ++index) {
       labels_[binding.variables[index]] = {binding.operands[index], scope.size()};
@@ -260,7 +284,12 @@ class MessageRewriter {
             });
           });
       for (const Variable* parameter : binding.operands[index]->variables) {
-        if ((has_closure || parameter_uses_.get_use(parameter).is_sent) && !parameter->is_assigned)
+        if (parameter->is_assigned) continue;
+        if (!pinned_cells_.empty() && has_opaque_call(binding) && depends_on_pinned_cell(parameter))
+          pinned_parameters_.insert(parameter);
+        if (has_closure || parameter_uses_.get_use(parameter).is_sent)
+          sent_parameters_.insert(parameter);
+        if (pinned_parameters_.contains(parameter) || sent_parameters_.contains(parameter))
           shadows_[parameter] = arena_.create(Variable{.name = "reads"});
       }
     }
@@ -276,8 +305,9 @@ class MessageRewriter {
                                              Initializer& argument, Scope& scope) {
     const Label& label = labels_.at(jump.variable);
     const bool is_captured = parameter_uses_.get_use(label.lambda->variables[index]).is_captured;
+    const bool is_sent = sent_parameters_.contains(label.lambda->variables[index]);
     if (!label.is_entered)
-      return list_sources(argument, scope, {.is_captured = is_captured},
+      return list_sources(argument, scope, {.names_cells = is_sent, .is_captured = is_captured},
                           list_accumulated_variables(*label.lambda, jump.variable, index));
     // An accumulator has had the sources of the outer variables since the first iteration.
     std::vector<Expression*> sources =
@@ -398,10 +428,24 @@ class MessageRewriter {
     const auto reads_cell = [&](const Expression* value) {
       return value && !list_read_cells(*value, pinned_cells_).empty();
     };
+    const auto holds_read = [&](const Variable* input) {
+      return pinned_parameters_.contains(input) || reads_cell(scope.at(input).value);
+    };
     return (reads_cell(&test) ||
-            std::ranges::any_of(list_inputs(list_free_variables(test), scope), reads_cell,
-                                [&](const Variable* input) { return scope.at(input).value; })) &&
+            std::ranges::any_of(list_inputs(list_free_variables(test), scope), holds_read)) &&
            (has_opaque_call(*branch.operands[1]) || has_opaque_call(*branch.operands[2]));
+  }
+
+  /// Returns the pin source of a parameter of a label. Its reads precede the current iteration.
+  static Expression* make_parameter_pin(const ExpressionBuilder& builder, Initializer& parameter) {
+    if (!parameter.start) parameter.start = builder.make_variable("clock");
+    Expression* start = builder.make_builtin_call(
+        "-", {builder.make_reference(parameter.start), builder.make_integer(1)});
+    Expression* pin =
+        builder.make_builtin_call("cons", {start, builder.make_reference(parameter.shadow)});
+    return builder.make_and(
+        builder.make_reference(parameter.shadow),
+        builder.make_unless(builder.make_call_on("null?", {parameter.start}), pin));
   }
 
   /// Returns the sources of CellAccessLog::get_pins for the reads of `cells` that `variables`
@@ -418,6 +462,8 @@ class MessageRewriter {
     for (const Variable* variable : list_inputs(variables, scope)) {
       Initializer& input = scope.at(variable);
       if (input.shadow && is_for_closure) sources.push_back(builder.make_reference(input.shadow));
+      if (pinned_parameters_.contains(variable) && input.shadow && !is_for_closure)
+        sources.push_back(make_parameter_pin(builder, input));
       const auto read_cells =
           input.value ? list_read_cells(*input.value, cells) : std::vector<CellName>();
       if (read_cells.empty()) continue;
@@ -557,6 +603,9 @@ class MessageRewriter {
     }
     for (size_t index = expression.variables.size(); index-- > 0;) {
       const Initializer initializer = scope.extract(expression.variables[index]).mapped();
+      if (initializer.shadow && initializer.start)
+        expression.get_body() = builder.make_let(
+            {initializer.start}, {make_read_clock_load(builder)}, expression.get_body());
       if (!initializer.reads) continue;
       expression.is_lambda() ? bind_argument_reads(expression, index, initializer.reads)
                              : bind_reads(expression, index, initializer);
@@ -1009,6 +1058,9 @@ class MessageRewriter {
   VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
   std::unordered_map<const Variable*, Label> labels_;
   std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.
+  VariableSet sent_parameters_;    ///< Those of `shadows_` for a message or a closure.
+  VariableSet pinned_parameters_;  ///< Those of `shadows_` for a pin.
+  std::unordered_map<const Variable*, std::vector<Expression*>> values_;  ///< Bound or passed.
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;
   const VariableSet& cells_;

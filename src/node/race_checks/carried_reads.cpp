@@ -22,6 +22,9 @@ Value encode_reads(Heap& heap, const TaskReads& reads) {
 TaskReads decode_reads(Value encoded_reads, CellFilter filter, TaskReads reads) {
   if (BytevectorRef::matches(encoded_reads))
     parse_read_trailer(get_raw_bytes(encoded_reads), reads, filter);
+  if (!VectorRef::matches(encoded_reads)) return reads;
+  for (const Value part : VectorRef(encoded_reads).get_slots())
+    reads = decode_reads(part, filter, std::move(reads));
   return reads;
 }
 

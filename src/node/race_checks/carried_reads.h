@@ -12,7 +12,7 @@ namespace alate {
 
 /// Returns a bytevector for parse_read_trailer, or #f if `reads` is empty.
 Value encode_reads(Heap& heap, const TaskReads& reads);
-/// Merges `encoded_reads`, unless it is no bytevector, into `reads`.
+/// Merges `encoded_reads`, a bytevector or a vector of them, into `reads`. Ignores other values.
 TaskReads decode_reads(Value encoded_reads, CellFilter filter = {}, TaskReads reads = {});
 
 /// Returns `value` itself if `reads` is empty.

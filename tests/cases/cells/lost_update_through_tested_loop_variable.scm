@@ -1,4 +1,4 @@
-;; A test of a cell guards the stores of a procedure value that its branch calls. It does not if the
+;; A test of a cell guards the stores of a procedure value that its branch calls, also if the
 ;; content reaches the test through a loop variable. The control tests the cell itself.
 ;; case: severity=1
 (define state (box 0))
