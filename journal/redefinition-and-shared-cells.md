@@ -79,9 +79,8 @@ A call of a stub that is not vectorized takes about 35 ns in a process with a to
   them. A read-only procedure, such as a task's capture, is therefore no longer `eq?` to its copy in the cell, if it has a stamp.
 - A receiver keeps about 50 bytes for each distinct cell that came with a view. Forgetting one would give an old value.
 - Whether a whole program can define later is decided by the names that it uses (`eval`, `load`, `environment`, `call/cc`), as before. If it calls `eval` only through a procedure from another
-  process, and redefines a variable that way, its stored procedures keep the old definition.
+  process, a redefinition raises; see the last section.
 - The source of an anonymous `lambda` from `eval` is not kept, because that memory would not be bounded by the number of names. It raises after the replacement of a name that it uses.
-- The stored format has no stamp, so a job that restarts from disk stores procedures that keep their definitions.
 
 ## Found by longer runs of the model test
 
@@ -89,3 +88,28 @@ A call of a stub that is not vectorized takes about 35 ns in a process with a to
   recompile its users, so the call raised.
 - Between seeds 100 and 500, a wrong value: the replay log of a migration replaced an entry with an equal later one, and lost the variable that only the first had allocated. All later library variables shifted by one.
   Keeping the sources of `eval` definitions had exposed that. The later entry now inherits the first one's index.
+
+## Four gaps that reading found
+
+A model listed three ways to an old definition, and a model tester found a needless error. Each was reproduced first.
+
+| Gap | Before | Now |
+| --- | --- | --- |
+| A whole program gets `eval` from a dataset, and redefines a helper of a stored procedure | The helper gave 2, the stored procedure 1. | The definition raises. |
+| The rerun of a job stores a procedure, and the client redefines its helper | 12 after a first run, 11 after a rerun | 12 |
+| A macro assigns an import, and its library then defines that name | Old and new expansions counted in two variables: `(5 105 10)`. | The reimport raises. |
+| A macro names a built-in, and its library then defines that name | Old expansions keep the built-in. | Unchanged: the manual says so, and a forwarder would prevent inlining. |
+
+- **The word list no longer selects an answer.** A whole program records in its binding table the names that it uses, and how many definitions of each variable it has. Any further
+  definition of a sent variable, or a replacement of such a name, raises once the node has had a shared cell. By the same count, a definition that a received `call/cc` repeats raises too.
+  Stamping every program would give the new value, but would put stubs and per-client code on the path of every batch program. My first version kept the counts in the `Namespace`; a job's
+  program can migrate, which loses that. The test for a shared cell is per node, so another user's cell can cause the error in a job.
+- **A job's thunk keeps its stamps** in annotations, as it keeps the identity of dataset rows, so the format's version is unchanged and unstamped thunks have the same bytes. Stamps alone
+  fixed a replaced built-in but not a variable: the callees were in a snapshot segment, which was read as a result of `freeze` and so kept its definitions. The writer's test for a thunk
+  (its root is in a capture) misses a thunk that is itself a snapshot, so the caller now says whether to keep stamps. Datasets must not have stamps, since their digests would differ by client.
+  A thunk that an earlier release stored has none.
+- **The moved import.** Moving only the forwarder would read one variable and assign the other, and a second expansion has failed before (`bug-reimport-misses-helper-moved-into-library`). The old
+  exception also missed an assigned variable whose library had been reloaded since; the check now follows aliases.
+- **A task that fetches a registry** still raises, where 0.3.0 ran the old definition. The sender cannot know that the task will find a cell: `whereis` needs no capture. Carrying up to 64 KB with every start
+  would slow each map after any redefinition. Fetching the definition from the client at the failed call would be exact and free otherwise, but needs a request that can suspend inside relinking, and the client
+  would have to keep replaced values for running tasks. Neither was built. The manual now says which sends carry definitions, and the error names the remedy.

@@ -8,10 +8,14 @@
 
 namespace alate {
 
+/// What an encoding does with each CodeStamp. Only a decoding with SegmentKind::kTaskCapture reads
+/// them. A dataset omits them, since they differ between the clients that put an equal value.
+enum class StoredStamps : uint8_t { kOmit, kKeep };
+
 /// The result includes the code and segments of `payload`. It names a node-bound value by its id,
 /// and does not keep it alive. `equal?` values may have different encodings. The dataset objects
 /// that a job's thunk refers to keep their identity in a decoding with SegmentKind::kTaskCapture.
-Bytes encode_stored_value(const Payload& payload);
+Bytes encode_stored_value(const Payload& payload, StoredStamps stamps = StoredStamps::kOmit);
 
 /// The SegmentInstance::get_subject of the dataset `name`, from which its identity is derived.
 inline std::string format_dataset_subject(std::string_view name) {

@@ -139,20 +139,57 @@ class StoredReader {
     return values;
   }
 
+  /// Returns #f for an annotation, which applies only to a job's thunk.
+  Value read_symbol() {
+    const ByteView key = reader_.read_bytes();
+    const bool is_thunk = default_kind_ == SegmentKind::kTaskCapture;
+    if (key.starts_with(kExcerptAnnotation)) {
+      if (is_thunk) annotated_names_ = key.substr(kExcerptAnnotation.size());
+    } else if (key.starts_with(kDatasetAnnotation)) {
+      if (is_thunk)
+        annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
+    } else if (key.starts_with(kStampAnnotation)) {
+      if (is_thunk) annotated_stamp_ = read_stamp(ByteReader(key.substr(kStampAnnotation.size())));
+    } else if (key.starts_with(kGenerationAnnotation)) {
+      if (is_thunk) annotated_generations_ = key.substr(kGenerationAnnotation.size());
+    } else if (key == kSnapshotAnnotation) {
+      has_snapshot_annotation_ = is_thunk;
+    } else {
+      return intern_symbol(key);
+    }
+    return kFalse;
+  }
+
+  static CodeStamp read_stamp(ByteReader fields) {
+    CodeStamp stamp;
+    stamp.namespace_id = make_ref({fields.read_fixed<NodeId>(), fields.read_varint()});
+    stamp.generation = static_cast<int64_t>(fields.read_varint());
+    for (auto* numbers : {&stamp.binding_indexes, &stamp.name_keys}) {
+      numbers->resize(fields.read_count());
+      for (uint32_t& number : *numbers) number = fields.read_varint();
+    }
+    return stamp;
+  }
+
+  /// Gives each environment of stamped code among the valid `objects` its generation.
+  void read_generations(std::span<const Value> objects) {
+    ByteReader generations(std::exchange(annotated_generations_, {}));
+    for (const Value object : objects) {
+      if (generations.is_at_end()) return;
+      if (!EnvironmentRef::matches(object) || !EnvironmentRef(object).get_code().is_stamped())
+        continue;
+      const uint64_t generation = generations.read_varint();
+      if (generation > static_cast<uint64_t>(Value::kMaxFixnum))
+        throw DecodeError("the generation of a stored environment is out of range");
+      initialize_slot(object, EnvironmentRef::kGenerationSlot,
+                      Value::from_fixnum(static_cast<int64_t>(generation)));
+    }
+  }
+
   Value read_node_object(StoredDefinition tag) {
     switch (tag) {
-      case StoredDefinition::kSymbol: {
-        const ByteView key = reader_.read_bytes();
-        if (key.starts_with(kExcerptAnnotation)) {
-          if (default_kind_ == SegmentKind::kTaskCapture)
-            annotated_names_ = key.substr(kExcerptAnnotation.size());
-          return kFalse;
-        }
-        if (!key.starts_with(kDatasetAnnotation)) return intern_symbol(key);
-        if (default_kind_ == SegmentKind::kTaskCapture)
-          annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
-        return kFalse;
-      }
+      case StoredDefinition::kSymbol:
+        return read_symbol();
       case StoredDefinition::kRecordType: {
         const RecordType& type = RecordType::intern_key(reader_.read_bytes());
         const Value unqualified_type = type.get_unqualified_type();
@@ -190,6 +227,7 @@ class StoredReader {
 
   const Code& read_code() {
     CodeDefinition code;
+    code.stamp = std::exchange(annotated_stamp_, {});
     for (uint16_t* count : {&code.required_count, &code.register_count, &code.free_count}) {
       *count = reader_.read_varint();
     }
@@ -211,7 +249,10 @@ class StoredReader {
   }
 
   void read_graph() {
-    const SegmentKind kinds[] = {default_kind_, SegmentKind::kFrozen, SegmentKind::kLiteral};
+    const bool is_snapshot = std::exchange(has_snapshot_annotation_, false);
+    const SegmentKind kinds[] = {default_kind_,
+                                 is_snapshot ? SegmentKind::kSnapshot : SegmentKind::kFrozen,
+                                 SegmentKind::kLiteral};
     SegmentKind kind = get_element(kinds, reader_.read_byte());
     const std::optional<uint64_t> dataset_id = std::exchange(annotated_id_, std::nullopt);
     const ByteView encoded_names = std::exchange(annotated_names_, {});
@@ -232,8 +273,9 @@ class StoredReader {
     if (names) word_count += names->get_word_count();
     SegmentInstance& segment = SegmentInstance::allocate(word_count, kind);
     segment.is_in_traversal_order = false;
-    segment.has_identity = kind == SegmentKind::kFrozen || kind == SegmentKind::kTaskCapture;
-    if (kind == SegmentKind::kFrozen) segment.id = definitions_.size();  // The same at each read.
+    segment.has_identity = stays_read_only_when_sent(kind) || kind == SegmentKind::kTaskCapture;
+    // The id is the same at each read.
+    if (stays_read_only_when_sent(kind)) segment.id = definitions_.size();
     if (kind == SegmentKind::kDataset && !dataset_name_.empty()) {
       const std::string subject = format_dataset_subject(dataset_name_);
       segment.set_subject(subject);
@@ -255,6 +297,7 @@ class StoredReader {
     }
     const std::span<const Value> objects = std::span(definitions_).subspan(first_index);
     for (const Value object : objects) check_contents(object.get_address(), base);
+    read_generations(objects);
     bool has_hash_table = false;
     for (const Value object : objects) {
       if (!has_type(object, ObjectType::kHashTable)) continue;
@@ -359,6 +402,9 @@ class StoredReader {
   std::vector<Value> definitions_;
   std::optional<uint64_t> annotated_id_;  ///< From a kDatasetAnnotation, for the next graph.
   ByteView annotated_names_;              ///< Likewise from a kExcerptAnnotation.
+  ByteView annotated_generations_;        ///< Likewise from a kGenerationAnnotation.
+  bool has_snapshot_annotation_ = false;  ///< Likewise.
+  CodeStamp annotated_stamp_;             ///< From a kStampAnnotation, for the next code.
   size_t next_index_ = 0;                 ///< What StoredReference::kNextObject names.
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "bytecode/named_procedure.h"
+#include "bytecode/procedure_stub.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/excerpt.h"
 #include "codec/stored/stored_format.h"
@@ -184,9 +185,13 @@ class StoredWriter {
  public:
   /// Each of `whole_datasets` is written as in its own file, after a kDatasetAnnotation. The parts
   /// of other datasets get a kExcerptAnnotation if `is_thunk`.
-  StoredWriter(Value root, bool is_thunk, std::span<const SegmentInstance* const> whole_datasets,
-               Bytes& output)
-      : root_(root), is_thunk_(is_thunk), whole_datasets_(whole_datasets), output_(output) {
+  StoredWriter(Value root, bool is_thunk, StoredStamps stamps,
+               std::span<const SegmentInstance* const> whole_datasets, Bytes& output)
+      : root_(root),
+        is_thunk_(is_thunk),
+        keeps_stamps_(stamps == StoredStamps::kKeep),
+        whole_datasets_(whole_datasets),
+        output_(output) {
     for (const SegmentInstance* segment : whole_datasets)
       definitions_.add_root(segment->get_first_object());
     definitions_.add_root(root);
@@ -206,6 +211,7 @@ class StoredWriter {
                    is_divisible(*definition->segment)) {
           write_excerpt_annotation(*definition);
         }
+        if (keeps_stamps_) write_stamped_graph_annotations(*definition);
         definition->first_index = std::exchange(count_, count_ + definition->objects.size());
         write_graph(*definition);
       } else {
@@ -269,11 +275,15 @@ class StoredWriter {
     writer_.write_bytes(text);
   }
 
+  void write_annotation(ByteView key) {
+    write_text_definition(StoredDefinition::kSymbol, key);
+    ++count_;
+  }
+
   void write_dataset_annotation(const SegmentInstance& segment) {
     Bytes key(kDatasetAnnotation);
     ByteWriter(key).write_fixed(obtain_blob(segment.get_primary()).read_origin_id());
-    write_text_definition(StoredDefinition::kSymbol, key);
-    ++count_;
+    write_annotation(key);
   }
 
   void write_excerpt_annotation(const Definition& graph) {
@@ -284,8 +294,35 @@ class StoredWriter {
       names.write_fixed(name.segment_id);
       names.write_varint(name.unit_index);
     }
-    write_text_definition(StoredDefinition::kSymbol, key);
-    ++count_;
+    write_annotation(key);
+  }
+
+  void write_stamp_annotation(const CodeStamp& stamp) {
+    Bytes key(kStampAnnotation);
+    ByteWriter fields(key);
+    const GlobalId namespace_id = get_global_id(stamp.namespace_id);
+    fields.write_fixed(namespace_id.node);
+    fields.write_varint(namespace_id.serial);
+    fields.write_varint(stamp.generation);
+    for (const auto* numbers : {&stamp.binding_indexes, &stamp.name_keys}) {
+      fields.write_varint(numbers->size());
+      for (const uint32_t number : *numbers) fields.write_varint(number);
+    }
+    write_annotation(key);
+  }
+
+  void write_stamped_graph_annotations(const Definition& graph) {
+    Bytes key(kGenerationAnnotation);
+    ByteWriter generations(key);
+    for (const Value object : graph.objects) {
+      if (EnvironmentRef::matches(object) && EnvironmentRef(object).get_code().is_stamped())
+        generations.write_varint(EnvironmentRef(object).get_generation());
+    }
+    const bool has_stamped_environment = key.size() > kGenerationAnnotation.size();
+    if (has_stamped_environment) write_annotation(key);
+    if (graph.segment->get_kind() == SegmentKind::kSnapshot &&
+        (has_stamped_environment || std::ranges::any_of(graph.objects, is_stamped_closure)))
+      write_annotation(kSnapshotAnnotation);
   }
 
   void write_node_object(const NodeObject& object) {
@@ -317,6 +354,7 @@ class StoredWriter {
       write_text_definition(StoredDefinition::kSymbol, get_opcode_info(opcode).name);
       ++count_;
     }
+    if (keeps_stamps_ && !code.stamp.namespace_id.is_false()) write_stamp_annotation(code.stamp);
     writer_.write_fixed(StoredDefinition::kCode);
     for (const uint16_t count : {code.required_count, code.register_count, code.free_count}) {
       writer_.write_varint(count);
@@ -433,6 +471,7 @@ class StoredWriter {
 
   const Value root_;
   const bool is_thunk_;
+  const bool keeps_stamps_;
   const std::span<const SegmentInstance* const> whole_datasets_;
   DefinitionSet definitions_;
   Bytes& output_;
@@ -458,7 +497,7 @@ bool is_task_procedure(Value root) {
 
 }  // namespace
 
-Bytes encode_stored_value(const Payload& payload) {
+Bytes encode_stored_value(const Payload& payload, StoredStamps stamps) {
   const MutatorScope scope;
   Value root = decode_for_storage(payload, SegmentKind::kDataset);
   std::vector<const SegmentInstance*> whole_datasets;
@@ -469,7 +508,7 @@ Bytes encode_stored_value(const Payload& payload) {
     whole_datasets = select_whole_datasets(root);
   }
   Bytes output;
-  StoredWriter(root, is_thunk, whole_datasets, output).write_file();
+  StoredWriter(root, is_thunk, stamps, whole_datasets, output).write_file();
   return output;
 }
 

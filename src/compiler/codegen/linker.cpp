@@ -66,6 +66,7 @@ class Namespace::Linker {
 
   CompiledForms link_forms(TopLevelContext& context, const ExecutionState& state) {
     names_.redefinitions_.check_running_calls(context, state);
+    check_unstamped_names(context);
     const std::vector<Expression*> forms = context.expand_deferred_forms();
     try {
       return link_expanded_forms(context, forms, state);
@@ -79,6 +80,30 @@ class Namespace::Linker {
 
  private:
   using FormSource = RedefinitionTracker::FormSource;
+
+  void check_unstamped_names(const TopLevelContext& context) const {
+    if (names_.replay_ || &context.get_expander().get_scope() != &names_.main_scope_) return;
+    for (const Denotation replaced : context.get_replaced_variables()) {
+      const std::optional<DefinitionKey> key = find_name_key(replaced);
+      if (!key) continue;
+      const auto* builtin = get_denoted<BuiltinDefinition>(replaced);
+      bindings_.check_unstamped_use(
+          heap_, *key,
+          builtin ? std::string_view(builtin->name) : get_denoted<GlobalVariable>(replaced)->name);
+    }
+  }
+
+  /// Records what the stamps of a program without dynamic definitions leave out of `form`.
+  void record_unstamped_uses(Expression& form) {
+    for (const uint32_t name_key : list_name_keys(form))
+      bindings_.add_unstamped_use(heap_, DefinitionKey(name_key));
+    visit_expressions(form, [this](const Expression& part) {
+      if (!part.global) return;
+      bindings_.add_unstamped_use(heap_,
+                                  DefinitionKey::from_binding(get_binding_index(*part.global)),
+                                  part.kind == kGlobalDefinition ? 1 : 0);
+    });
+  }
 
   CompiledForms link_expanded_forms(TopLevelContext& context, const std::vector<Expression*>& forms,
                                     const ExecutionState& state) {
@@ -430,6 +455,7 @@ class Namespace::Linker {
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
     const StampFactory make_stamp = make_stamp_factory(*form);
+    if (stamped_forms_) record_unstamped_uses(*form);
     lower_expression(*form);
     if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.

@@ -1,7 +1,12 @@
 #include "compiler/top_level/binding_table.h"
 
+#include <fmt/format.h>
+
 #include "codec/segments/snapshot.h"
 #include "data/lists.h"
+#include "objects/bound_object.h"
+#include "value/error.h"
+#include "value/identity.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -62,13 +67,47 @@ BindingTable BindingTable::create(Heap& heap, Value namespace_id) {
   const Value zero = Value::from_fixnum(0);
   return BindingTable(heap.make_object(
       ObjectType::kVector,
-      {heap.make_vector(0, kFalse), zero, zero, ViewRef::create(heap, namespace_id)}));
+      {heap.make_vector(0, kFalse), zero, zero, ViewRef::create(heap, namespace_id), kFalse}));
 }
 
 int64_t BindingTable::increment_slot(Heap& heap, Slot slot) const {
   const int64_t number = load_slot(value_, slot).get_fixnum() + 1;
   heap.store_slot(value_, slot, Value::from_fixnum(number));
   return number;
+}
+
+Value BindingTable::find_unstamped_use(Heap& heap, DefinitionKey key) const {
+  const Value uses = load_slot(value_, kUnstampedUses);
+  return uses.is_false() ? kAbsent : HashTableRef(uses).find_value(heap, key.get_value());
+}
+
+void BindingTable::add_unstamped_use(Heap& heap, DefinitionKey key,
+                                     int64_t definition_count) const {
+  if (load_slot(value_, kUnstampedUses).is_false())
+    heap.store_slot(value_, kUnstampedUses, HashTableRef::create(heap, KeyEquivalence::kEqv));
+  if (const Value use = find_unstamped_use(heap, key); use != kAbsent)
+    return heap.store_car(use, Value::from_fixnum(get_car(use).get_fixnum() + definition_count));
+  HashTableRef(load_slot(value_, kUnstampedUses))
+      .store_value(heap, key.get_value(),
+                   heap.make_pair(Value::from_fixnum(definition_count), kNull));
+}
+
+void BindingTable::check_unstamped_use(Heap& heap, DefinitionKey key, std::string_view name) const {
+  const Value use = find_unstamped_use(heap, key);
+  if (use == kAbsent || get_car(use).get_fixnum() > 0) return;
+  // A process that has migrated may have stored a procedure from another node.
+  const bool has_migrated =
+      get_global_id(get_view().get_namespace_id()).node != get_local_node_id();
+  if (!BoundObject::has_had_shared_cell && !has_migrated) return;
+  throw SchemeError(fmt::format(
+      "cannot redefine {}: procedures in shared cells would keep the previous definition, because "
+      "the program does not name eval or load; pass eval to the procedure that calls it",
+      name));
+}
+
+void BindingTable::count_definition(Heap& heap, DefinitionKey key) const {
+  if (const Value use = find_unstamped_use(heap, key); use != kAbsent)
+    heap.store_car(use, Value::from_fixnum(get_car(use).get_fixnum() - 1));
 }
 
 BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {

@@ -83,6 +83,17 @@ class BindingTable : public ValueRef {
   /// Has the changes of the bindings that have been sent.
   ViewRef get_view() const { return ViewRef(load_slot(value_, kView)); }
 
+  // A program that names no way to define later has stamps only for its own definitions. A
+  // procedure that it has received may still run another one.
+
+  /// Records that such a program uses `key`, and has `definition_count` more definitions of it.
+  void add_unstamped_use(Heap& heap, DefinitionKey key, int64_t definition_count = 0) const;
+  /// Throws if the program uses `key`, has no definition of it left to run, and may have a
+  /// procedure in a shared cell. `name` is for the message.
+  void check_unstamped_use(Heap& heap, DefinitionKey key, std::string_view name) const;
+  /// Records that a definition of `key` has run. It allocates nothing.
+  void count_definition(Heap& heap, DefinitionKey key) const;
+
   /// Each element is a binding, or #f for an unused index.
   std::span<const Value> get_elements() const {
     return VectorRef(load_slot(value_, kBindings)).get_slots();
@@ -104,7 +115,16 @@ class BindingTable : public ValueRef {
                      std::span<const uint32_t> indexes) const;
 
  private:
-  enum Slot : uint8_t { kBindings, kSerial, kGeneration, kView };
+  enum Slot : uint8_t {
+    kBindings,
+    kSerial,
+    kGeneration,
+    kView,
+    kUnstampedUses,  ///< #f, or a table from a key to (count of definitions to run).
+  };
+
+  /// Returns the pair whose car is that count, or kAbsent.
+  Value find_unstamped_use(Heap& heap, DefinitionKey key) const;
 
   int64_t increment_slot(Heap& heap, Slot slot) const;
 };

@@ -1,5 +1,7 @@
 #include "compiler/top_level/libraries.h"
 
+#include <fmt/format.h>
+
 #include <filesystem>
 
 #include "compiler/expander/syntax_rules.h"
@@ -210,6 +212,25 @@ const Syntax& create_identifier(const TopLevelContext& context, const std::strin
   return *arena.create(make_identifier(arena.copy_text(name)));
 }
 
+/// Returns what `denotation` follows through any number of aliases.
+Denotation resolve_aliases(const LibraryRegistry& registry, Denotation denotation) {
+  for (std::set<Denotation> visited; visited.insert(denotation).second;) {
+    const auto alias = registry.aliases.find(get_denoted<GlobalVariable>(denotation));
+    if (alias != registry.aliases.end()) denotation = alias->second.source;
+  }
+  return denotation;
+}
+
+/// Whether a form outside its library assigns `target` or an earlier version of it.
+bool is_externally_assigned(const LibraryRegistry& registry, Denotation target) {
+  const auto& assigned = registry.externally_assigned_variables;
+  return assigned.contains(get_denoted<GlobalVariable>(target)) ||
+         std::ranges::any_of(registry.aliases, [&](const auto& entry) {
+           return assigned.contains(entry.first) &&
+                  resolve_aliases(registry, entry.first) == target;
+         });
+}
+
 /// Binds each imported name of a program again if its library now exports an unrelated variable.
 void rebind_replaced_imports(TopLevelContext& context) {
   LibraryRegistry& registry = context.get_libraries();
@@ -395,16 +416,20 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
     if (!earlier.has_same_origin(version.path)) continue;
     for (const auto& [name, previous] : earlier.macro_variables) {
       if (!previous.has_unchanged_macro(version.macro_rules)) continue;
-      // An assignment does not use the forwarder, which must therefore keep the assigned variable.
-      if (const auto alias = registry.aliases.find(previous.variable);
-          previous.is_forwarder && alias != registry.aliases.end() &&
-          registry.externally_assigned_variables.contains(
-              get_denoted<GlobalVariable>(alias->second.source)))
-        continue;
       const Denotation source = scope.find_denotation(make_identifier(name));
-      // A variable whose export name remains follows that export.
-      if (is_bound(source) && !is_keyword_denotation(source))
+      if (!is_bound(source) || is_keyword_denotation(source)) continue;
+      // An assignment does not use the forwarder, which must therefore keep the assigned variable.
+      const Denotation target = resolve_aliases(registry, previous.variable);
+      if (!previous.is_forwarder || !is_externally_assigned(registry, target)) {
+        // A variable whose export name remains follows that export.
         new_sources.emplace(previous.variable, source);
+      } else if (resolve_aliases(registry, source) != target) {
+        throw_syntax_error(
+            form.position,
+            fmt::format("cannot reload {}: an unchanged macro names {}, which is now another "
+                        "variable, and existing code assigns the previous one; rename the variable",
+                        key, name));
+      }
     }
   }
   add_alias_definitions(context, builder, new_sources);

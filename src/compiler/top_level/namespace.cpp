@@ -206,12 +206,17 @@ void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t bindin
                                 Value value, bool is_assigned) {
   const GlobalVariable* variable = variables_.at(binding_index);
   const BindingRef binding = bindings.get_binding(heap, binding_index);
+  const DefinitionKey key = DefinitionKey::from_binding(binding_index);
+  if (binding.was_ever_sent() && binding.get_content() != kUnbound &&
+      binding.get_content() != value)
+    bindings.check_unstamped_use(heap, key, variable ? variable->name : "a variable");
   // The content of another binding may already be a cell, which both then share.
   if ((is_assigned || binding.is_always_cell()) && !is_variable_cell(value) && value != kUnbound)
     value = make_variable_cell(heap, variable ? variable->name : "", value);
   bindings.set_content(
       heap, binding, value,
       binding.was_ever_sent() && is_equivalent_definition(heap, binding.get_content(), value));
+  bindings.count_definition(heap, key);
   pending_summaries_.record_definition(variable);
 }
 

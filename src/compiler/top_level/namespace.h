@@ -58,7 +58,7 @@ class Namespace {
   void finish_replay(BindingTable bindings);
 
   /// Executes a compiled definition. The binding is a cell if `is_assigned` or
-  /// BindingRef::is_always_cell.
+  /// BindingRef::is_always_cell. May throw as BindingTable::check_unstamped_use does.
   void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
                        bool is_assigned);
 

@@ -372,7 +372,8 @@ void throw_missing_definition(StubRef stub) {
   if (is_symbol(cause)) {
     throw SchemeError(fmt::format(
         "{} is from a shared cell and has the previous definition of {}, and this process was not "
-        "sent the new one; store the procedure again",
+        "sent the new one; pass it the cell from the process that has the definition, or store the "
+        "procedure again",
         subject, get_symbol_name(cause)));
   }
   std::string_view name = "a name that has been replaced";

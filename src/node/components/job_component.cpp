@@ -67,7 +67,7 @@ JobComponent::JobComponent(Node& node)
 }
 
 void JobComponent::encode_job_value(Payload value, StorageHost::EncodeCallback on_done) {
-  encode_in_background(std::move(value), std::move(on_done));
+  encode_in_background(std::move(value), StoredStamps::kKeep, std::move(on_done));
 }
 
 void JobComponent::decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) {

@@ -58,10 +58,10 @@ void convert_in_background(Convert convert, std::function<void(const Result&)> o
 
 }  // namespace
 
-void encode_in_background(Payload value, StorageHost::EncodeCallback on_done) {
-  convert_in_background(
-      [value = std::move(value)] { return share_bytes(encode_stored_value(value)); },
-      std::move(on_done));
+void encode_in_background(Payload value, StoredStamps stamps, StorageHost::EncodeCallback on_done) {
+  convert_in_background([value = std::move(value),
+                         stamps] { return share_bytes(encode_stored_value(value, stamps)); },
+                        std::move(on_done));
 }
 
 void decode_in_background(SharedBytes content, SegmentKind kind, ValueCallback on_done) {
@@ -147,7 +147,7 @@ void StorageComponent::add_statistics() {
 }
 
 void StorageComponent::encode_dataset(Payload value, EncodeCallback on_done) {
-  encode_in_background(std::move(value), std::move(on_done));
+  encode_in_background(std::move(value), StoredStamps::kOmit, std::move(on_done));
 }
 
 void StorageComponent::decode_dataset(const std::string& name, SharedBytes content,

@@ -4,6 +4,7 @@
 
 #include "cluster/storage/storage_service.h"
 #include "codec/segments/segment_kind.h"
+#include "codec/stored/stored_format.h"
 #include "node/components/catalog_component.h"
 #include "process/workers/background_pool.h"
 
@@ -59,7 +60,7 @@ inline StorageComponent& get_storage_component() {
 
 /// These convert to and from the stored format on a background thread, and run `on_done` under the
 /// NodeLock.
-void encode_in_background(Payload value, StorageHost::EncodeCallback on_done);
+void encode_in_background(Payload value, StoredStamps stamps, StorageHost::EncodeCallback on_done);
 void decode_in_background(SharedBytes content, SegmentKind kind, ValueCallback on_done);
 
 }  // namespace alate

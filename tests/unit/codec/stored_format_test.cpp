@@ -9,6 +9,7 @@
 #include "unit/codec/payload_archive.h"
 #include "unit/codec/random_graph.h"
 #include "unit/codec/test_process.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -22,6 +23,27 @@ class StoredFormatTest : public testing::Test {
   static Value load_dataset(ByteView bytes) {
     const Payload payload = decode_stored_value(bytes, SegmentKind::kDataset);
     return decode_frozen(read_archive(write_archive(payload)), SegmentKind::kDataset);
+  }
+
+  /// Returns a closure of stamped code whose environment has the generation 9.
+  Value make_stamped_closure() {
+    CodeDefinition definition = create_global_reader(0).get_definition();
+    definition.stamp = {make_ref(generate_global_id()), 7, {300}, {4, 70000}};
+    const Code& code = Code::create(std::move(definition));
+    const Value environment = make_environment(process_.heap, code, kTrue);
+    initialize_slot(environment, EnvironmentRef::kGenerationSlot, Value::from_fixnum(9));
+    return process_.heap.make_object(ObjectType::kClosure, {code.get_value(), environment});
+  }
+  Bytes store_thunk(Value procedure) {
+    Heap& heap = process_.heap;
+    return encode_stored_value(
+        encode_value(heap, heap.make_list({freeze_task_procedure(heap, procedure), kNull}),
+                     {.keeps_read_only = true}),
+        StoredStamps::kKeep);
+  }
+  ClosureRef load_thunk(ByteView bytes) {
+    return ClosureRef(get_car(
+        decode_value(process_.heap, decode_stored_value(bytes, SegmentKind::kTaskCapture))));
   }
 
   TestProcess process_;
@@ -74,6 +96,26 @@ TEST_F(StoredFormatTest, StoresNumericArraysRawAndAligned) {
         store_dataset(process_.heap.make_pair(process_.heap.make_string(text), array));
     EXPECT_EQ(bytes.find(get_raw_bytes(array)) % sizeof(double), 0);
   }
+}
+
+TEST_F(StoredFormatTest, KeepsStampsOnlyInAThunk) {
+  const ClosureRef original(make_stamped_closure());
+  const ClosureRef loaded = load_thunk(store_thunk(original));
+  const CodeStamp& stamp = loaded.get_code().get_definition().stamp;
+  EXPECT_EQ(stamp.namespace_id, original.get_code().get_definition().stamp.namespace_id);
+  EXPECT_EQ(stamp.generation, 7);
+  EXPECT_THAT(stamp.binding_indexes, testing::ElementsAre(300));
+  EXPECT_THAT(stamp.name_keys, testing::ElementsAre(4, 70000));
+  EXPECT_EQ(EnvironmentRef(loaded.get_environment()).get_generation(), 9);
+  EXPECT_FALSE(ClosureRef(load_dataset(store_dataset(original))).get_code().is_stamped());
+}
+
+TEST_F(StoredFormatTest, DecodesOrRefusesADamagedThunkWithStamps) {
+  const auto decode_thunk = [&](const Bytes& bytes) {
+    decode_value(process_.heap, decode_stored_value(bytes, SegmentKind::kTaskCapture));
+  };
+  EXPECT_GT(count_rejected_mutations(store_thunk(make_stamped_closure()), 5000, decode_thunk), 0);
+  TestProcess::collect_node({&process_});
 }
 
 TEST_F(StoredFormatTest, RefusesALaterVersion) {
