@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from workload import INITIAL_SKEW_SLOPE
+from skew import Skew
 
 MAX_STARTING_CLIENT_COUNT = 8
 SOURCE_NAMES = ("model.scm", "jobs.scm", "requests.scm", "ticks.scm", "background.scm")
@@ -30,7 +30,7 @@ class Request:
 @dataclass
 class Client:
     process: "subprocess.Popen[bytes]"
-    skew_slope: float = INITIAL_SKEW_SLOPE
+    skew: Skew = Skew()
     fx_rate: float = 1.0
     running_job_count: int = 0
     partial_line: bytes = b""
@@ -40,11 +40,9 @@ class Client:
         self.process.stdin.write(source.encode() + b"\n")
         self.process.stdin.flush()
 
-    def redefine_pricer(self, skew_slope: float) -> None:
-        self.skew_slope = skew_slope
-        self.write_source(
-            f"(define (compute-volatility-skew moneyness) (- 1.0 (* {skew_slope!r} moneyness)))"
-        )
+    def redefine_pricer(self, redefinition: Skew) -> None:
+        self.skew = self.skew.apply_redefinition(redefinition)
+        self.write_source(self.skew.format_definition())
 
     def assign_fx_rate(self, fx_rate: float) -> None:
         self.fx_rate = fx_rate

@@ -2,7 +2,7 @@
 ;; (shard-index start end): a range of the positions on one underlying. A slice is divided into
 ;; blocks, each a range of its positions in a range of scenarios, which one process revalues.
 
-(define (get-shard-name index) (list 'main-job positions-per-shard index))
+(define (get-shard-name index) (list 'main-job 'shard positions-per-shard index))
 (define fx-rates-name '(main-job fx-rates))
 
 ;; Generates and stores the shards that the cluster does not have yet.
@@ -80,29 +80,33 @@
 
 ;; Expands to (lambda (shard positions block) ...), which returns the block's P&L per scenario. As a
 ;; macro, it gives each shape code of its own. `fx-rate` is evaluated once per block and
-;; `scenario-fx-rate` once per scenario. A `job-seed` of #f selects the historical scenarios.
+;; `scenario-fx-rate` once per scenario. The last argument selects the scenarios: #f for the shard's
+;; f64vectors, `snapshots` for its daily snapshots, or the seed of simulated ones.
 (define-syntax make-revaluer
-  (syntax-rules ()
+  (syntax-rules (snapshots)
     ((_ price-position fx-rate scenario-fx-rate #f)
      (make-revaluer price-position fx-rate scenario-fx-rate (shard scenario)
-                    (f64vector-ref (shard-spots shard) scenario)
-                    (f64vector-ref (shard-volatility-scales shard) scenario)))
+                    (spot current-spot (f64vector-ref (shard-spots shard) scenario))
+                    (scale 1.0 (f64vector-ref (shard-volatility-scales shard) scenario))))
+    ((_ price-position fx-rate scenario-fx-rate snapshots)
+     (make-revaluer price-position fx-rate scenario-fx-rate (shard scenario)
+                    (snapshot current-snapshot (find-snapshot shard scenario))))
     ((_ price-position fx-rate scenario-fx-rate job-seed)
      (make-revaluer price-position fx-rate scenario-fx-rate (shard scenario)
-                    (draw-spot (+ job-seed (shard-index shard)) scenario)
-                    (draw-volatility-scale (+ job-seed (shard-index shard)) scenario)))
-    ((_ price-position fx-rate scenario-fx-rate (shard scenario) scenario-spot scenario-scale)
+                    (spot current-spot (draw-spot (+ job-seed (shard-index shard)) scenario))
+                    (scale 1.0 (draw-volatility-scale (+ job-seed (shard-index shard)) scenario))))
+    ((_ price-position fx-rate scenario-fx-rate (shard scenario) (input current-input scenario-input) ...)
      (lambda (shard positions block)
-       (define (price-block spot volatility-scale)
+       (define (price-block input ...)
          (do ((index (block-start block) (+ index 1))
-              (total 0.0 (+ total (price-position (vector-ref positions index) spot volatility-scale))))
+              (total 0.0 (+ total (price-position (vector-ref positions index) input ...))))
              ((= index (block-end block)) total)))
        (let ((rate fx-rate)
-             (current-value (price-block current-spot 1.0)))
+             (current-value (price-block current-input ...)))
          (f64vector-tabulate (lambda (offset)
                                (let ((scenario (+ (block-first-scenario block) offset)))
                                  (* rate scenario-fx-rate
-                                    (- (price-block scenario-spot scenario-scale) current-value))))
+                                    (- (price-block scenario-input ...) current-value))))
                              (block-scenario-count block)))))))
 
 ;;; Results. A hash table is keyed by scenario.

@@ -24,14 +24,25 @@
   (cash-flows bond-cash-flows)
   (quantity bond-quantity))
 
-;; One underlying: a vector of positions, and the spot and volatility scale of each historical day.
+;; The market on one day. `quotes` is an alist with the keys spot and yield, and `volatility-curve`
+;; a list of (expiry . volatility-scale) in order of expiry.
+(define-record-type snapshot
+  (make-snapshot day quotes volatility-curve)
+  snapshot?
+  (day snapshot-day)
+  (quotes snapshot-quotes)
+  (volatility-curve snapshot-volatility-curve))
+
+;; One underlying: a vector of positions, and the historical days both as f64vectors of spots and
+;; volatility scales and as a list of snapshots.
 (define-record-type shard
-  (make-shard index positions spots volatility-scales)
+  (make-shard index positions spots volatility-scales snapshots)
   shard?
   (index shard-index)
   (positions shard-positions)
   (spots shard-spots)
-  (volatility-scales shard-volatility-scales))
+  (volatility-scales shard-volatility-scales)
+  (snapshots shard-snapshots))
 
 (define current-spot 100.0)
 (define historical-day-count 500)
@@ -56,6 +67,17 @@
 
 (define (draw-volatility-scale seed scenario)
   (exp (* 0.05 (draw-normal seed (+ (* 2 scenario) 1)))))
+
+(define (create-snapshot day spot volatility-scale)
+  (make-snapshot day
+                 (list (cons 'yield (* 0.03 volatility-scale)) (cons 'spot spot))
+                 (map (lambda (expiry) (cons expiry (expt volatility-scale (- 2.0 expiry))))
+                      '(0.25 0.5 0.75 1.0))))
+
+(define current-snapshot (create-snapshot 'today current-spot 1.0))
+
+(define (find-snapshot shard day)
+  (find (lambda (snapshot) (eqv? (snapshot-day snapshot) day)) (shard-snapshots shard)))
 
 ;; A position holds one of the underlying's 128 listed contracts. With `mixed?`, one contract in
 ;; eight is a digital option and one is a bond.
@@ -83,7 +105,10 @@
                 positions
                 (f64vector-tabulate (lambda (day) (draw-spot history day)) historical-day-count)
                 (f64vector-tabulate (lambda (day) (draw-volatility-scale history day))
-                                    historical-day-count))))
+                                    historical-day-count)
+                (map (lambda (day)
+                       (create-snapshot day (draw-spot history day) (draw-volatility-scale history day)))
+                     (iota historical-day-count)))))
 
 ;; Abramowitz and Stegun, formula 26.2.17.
 (define (compute-normal-cdf x)
@@ -93,7 +118,7 @@
          (tail (* 0.3989422804014327 (exp (* -0.5 x x)) polynomial)))
     (if (< x 0.0) tail (- 1.0 tail))))
 
-;; The driver redefines this procedure with another slope before one job in five.
+;; The driver redefines this procedure before one job in five (skew.py).
 (define (compute-volatility-skew moneyness)
   (- 1.0 (* 0.1 moneyness)))
 
@@ -133,3 +158,14 @@
   (cond ((position? position) (price-option-position position spot volatility-scale))
         ((digital? position) (price-digital position spot volatility-scale))
         (else (price-bond position (* 0.03 volatility-scale)))))
+
+(define (price-position-in-snapshot position snapshot)
+  (define (get-quote name) (cdr (assq name (snapshot-quotes snapshot))))
+  (define (get-volatility-scale expiry)
+    (cdr (find (lambda (point) (>= (car point) expiry)) (snapshot-volatility-curve snapshot))))
+  (cond ((position? position)
+         (price-option-position position (get-quote 'spot)
+                                (get-volatility-scale (position-expiry position))))
+        ((digital? position)
+         (price-digital position (get-quote 'spot) (get-volatility-scale (digital-expiry position))))
+        (else (price-bond position (get-quote 'yield)))))

@@ -9,10 +9,10 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
+from skew import Floats
 from workload import MONTE_CARLO, Job
 
 Integers = NDArray[np.int64]
-Floats = NDArray[np.float64]
 
 HASH_MODULUS = 2**31 - 1
 CONTRACT_COUNT = 128
@@ -50,14 +50,16 @@ def price_contracts(job: Job, market: int, contracts: Integers, spots: Floats,
     strikes = 85.0 + 2 * (contracts // 8)
     expiries = (1 + contracts // 2 % 4) / 4
     moneyness = np.log(spots) - np.log(strikes)
-    skews = 1 - job.skew_slope * moneyness
+    skews = job.skew.compute_factors(moneyness)
+    if job.shape.instruments == "snapshots":
+        skews = skews * scales ** (1 - expiries)  # The snapshot's volatility curve.
     volatilities = (0.15 + (contracts + market) % 21 / 100) * skews * scales
     deviations = volatilities * np.sqrt(expiries)
     d1 = (moneyness + (RATE + volatilities**2 / 2) * expiries) / deviations
     asset_leg = spots * compute_normal_cdf(signs * d1)
     digitals = np.exp(-RATE * expiries) * compute_normal_cdf(signs * (d1 - deviations))
     prices = signs * (asset_leg - strikes * digitals)
-    if job.shape.instruments == "mixed":
+    if job.shape.instruments != "options":
         bonds = sum(amount * np.exp(-RATE * scales * time) for time, amount in BOND_CASH_FLOWS)
         prices = np.where(contracts % 8 == 6, DIGITAL_PAYOUT * digitals, prices)
         prices = np.where(contracts % 8 == 7, bonds, prices)

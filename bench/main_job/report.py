@@ -54,7 +54,7 @@ class Report:
             for job in jobs:
                 if (job.job_class == job_class
                         and PHASES[failure_start <= job.scheduled_time < failure_end] == phase):
-                    for label in ("", *["compact"] * job.is_compact(), *job.shape.list_labels()):
+                    for label in ("", *job.list_labels()):
                         histograms[label][job.latency * 1000 if job.is_correct else math.inf] += 1
             targets = {"": job_class.target_ms, "compact": job_class.compact_target_ms}
             for label, histogram in sorted(histograms.items()):

@@ -33,5 +33,19 @@
     (map (lambda (key) (apply + (map (lambda (stats) (cdr (assq key stats))) all-stats)))
          '(cpu-seconds resident-bytes))))
 
+;; Returns the median of 21 round trips to a process on the last server, in seconds.
+(define (measure-round-trip)
+  (let* ((count 21)
+         (echo (spawn (last (nodes))
+                      (lambda ()
+                        (do ((index 0 (+ index 1)))
+                            ((= index count))
+                          (recv (('call caller 'ping) (reply caller 'pong))))))))
+    (define (time-call index)
+      (let ((start-time (get-monotonic-seconds)))
+        (call echo 'ping)
+        (- (get-monotonic-seconds) start-time)))
+    (list (quantile (f64vector-tabulate time-call count) 0.5))))
+
 (define (get-monotonic-seconds)
   (/ (inexact (current-jiffy)) (jiffies-per-second)))

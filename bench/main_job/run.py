@@ -4,6 +4,10 @@
 The defaults are a small load on a temporary local cluster. --fleet selects the full load, and
 --connect an existing cluster. The exit status is 1 if any job failed or gave a wrong answer.
 
+One job in five follows a redefinition of the pricer, which changes a literal or, in half of the
+cases, the structure of the code. With --instruments snapshots, a historical job prices mixed
+instruments from lists of daily records, always split by scenario into blocks of 10 to 25.
+
 To spread the clients over machines, run one driver on each, with the same options except for
 --driver-index. They start together, and merge.py combines their --json files.
 """
@@ -66,6 +70,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--secret-file", help="the secret of the cluster given by --connect")
     parser.add_argument("--fleet", action="store_true", help="default to the full fleet load")
     parser.add_argument("--headroom", action="store_true", help="default to ten times that load")
+    parser.add_argument("--layout", choices=("packed", "spread"), default="packed",
+                        help="packed (default): the nodes of a machine share a router; spread: "
+                             "each node is a separate machine, and all share the same cores")
+    parser.add_argument("--round-trip-ms", type=float, default=0, metavar="MS",
+                        help="add this round trip, such as 3, between the local cluster's machines "
+                             "and to its clients, through relay processes that need spare cores")
     parser.add_argument("--driver-count", type=int, default=1,
                         help="drivers that share the clients and the jobs")
     parser.add_argument("--driver-index", type=int, default=0,
@@ -103,6 +113,10 @@ def parse_options() -> argparse.Namespace:
         parser.error("--driver-index must be at least 0 and below --driver-count")
     if options.driver_count > 1 and not options.connect:
         parser.error("--driver-count above 1 requires --connect")
+    if not 0 <= options.round_trip_ms < math.inf:
+        parser.error(f"--round-trip-ms must be finite and at least 0, not {options.round_trip_ms}")
+    if options.connect and (options.layout != "packed" or options.round_trip_ms):
+        parser.error("--layout and --round-trip-ms apply to a local cluster, not to --connect")
     if options.fleet or options.headroom:
         parser.set_defaults(**{entry[0].replace("-", "_"): entry[3] for entry in SIZE_OPTIONS})
     if options.headroom:
@@ -123,8 +137,13 @@ class Benchmark:
         addresses, secret_file = options.connect, options.secret_file
         if not addresses:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-            self.cluster = stack.enter_context(closing(LocalCluster(options.alate, directory)))
-            self.cluster.start_nodes(options.nodes, options.machines, options.machine_cores)
+            self.cluster = stack.enter_context(closing(
+                LocalCluster(options.alate, directory, options.round_trip_ms / 1000)))
+            if options.layout == "spread":
+                self.cluster.start_separate_nodes(options.nodes,
+                                                  options.machines * options.machine_cores)
+            else:
+                self.cluster.start_nodes(options.nodes, options.machines, options.machine_cores)
             addresses, secret_file = ",".join(self.cluster.addresses), self.cluster.secret_file
         command = [options.alate, "repl", "--connect", addresses]
         if secret_file:
@@ -157,9 +176,9 @@ class Benchmark:
         return [self.pool.start_client(f"{user_prefix}{index}", library) for index in indexes]
 
     def submit_job(self, client: Client, job: Job) -> None:
-        if job.new_skew_slope is not None:
-            client.redefine_pricer(job.new_skew_slope)
-        job.skew_slope = client.skew_slope
+        if job.redefinition is not None:
+            client.redefine_pricer(job.redefinition)
+        job.skew = client.skew
         if job.shape.input == "setting":
             if not client.running_job_count:  # An assignment would change a running job's answer.
                 client.assign_fx_rate(job.fx_rate)
@@ -224,6 +243,8 @@ class Benchmark:
         pool.wait_for_clients()
         log_progress("waiting for the shards, the live positions and any other drivers")
         pool.wait_for_numbers(setup)
+        round_trip_seconds, = pool.evaluate(controller, "(measure-round-trip)")
+        self.report.figures["server round trip ms"] = round_trip_seconds * 1000
         if options.driver_count > 1:
             pool.evaluate(controller, "(wait-for-drivers)")
         time.sleep(max(0, options.start_at - options.batch_lead - time.time()))
@@ -293,7 +314,7 @@ def main() -> int:
     if options.json:
         jobs = [
             {"class": job.job_class.name, "time": job.scheduled_time, "latency": job.latency,
-             "valuations": job.count_valuations(), "redefined": job.new_skew_slope is not None,
+             "valuations": job.count_valuations(), "redefinition": job.get_redefinition_kind(),
              "is_correct": job.is_correct, "is_compact": job.is_compact(),
              **dataclasses.asdict(job.shape)}
             for job in benchmark.jobs

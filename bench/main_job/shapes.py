@@ -8,13 +8,20 @@ DIMENSIONS = {
     "split": ("position", "scenario"),
     "input": ("constant", "dataset", "parameter", "setting"),
     "result": ("f64vector", "list", "hash-table"),
-    "instruments": ("options", "mixed"),
+    "instruments": ("options", "mixed", "snapshots"),
     "launch": ("attached", "detached"),
 }
 SHARD_COUNT_RANGES = ((1, 3), (4, 30), (31, 300), (301, 1000))
 SUB_BOOK_COUNT = 12
 STORED_FX_RATE = 0.875
-PRICERS = {"options": "price-option-position", "mixed": "price-any-position"}
+# By scenarios and instruments, the `price-position` and `scenarios` arguments of make-revaluer.
+PRICERS = {
+    "historical-options": ("price-option-position", "#f"),
+    "historical-mixed": ("price-any-position", "#f"),
+    "historical-snapshots": ("price-position-in-snapshot", "snapshots"),
+    "simulated-options": ("price-option-position", "seed"),
+    "simulated-mixed": ("price-any-position", "seed"),
+}
 # The `fx-rate` and `scenario-fx-rate` arguments of make-revaluer.
 FX_RATE_READS = {
     "constant": "fx-rate 1.0",
@@ -25,10 +32,9 @@ FX_RATE_READS = {
 }
 # By name, the definition of each (name fx-rate seed) that returns a revaluer.
 REVALUER_DEFINITIONS = {
-    (name := f"make-{scenarios}-{instruments}-{read}-revaluer"):
-    f"(define ({name} fx-rate seed) (make-revaluer {pricer} {rates} {seed}))"
-    for scenarios, seed in (("historical", "#f"), ("simulated", "seed"))
-    for instruments, pricer in PRICERS.items()
+    (name := f"make-{pricer_name}-{read}-revaluer"):
+    f"(define ({name} fx-rate seed) (make-revaluer {pricer} {rates} {scenarios}))"
+    for pricer_name, (pricer, scenarios) in PRICERS.items()
     for read, rates in FX_RATE_READS.items()
 }
 

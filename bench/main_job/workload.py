@@ -7,15 +7,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from shapes import STORED_FX_RATE, Shape
+from skew import Skew, draw_redefinition
 
 HISTORICAL_DAY_COUNT = 500
-INITIAL_SKEW_SLOPE = 0.1
 SIZE_SIGMA = 0.5
 ZIPF_EXPONENT = 0.9
 REDEFINITION_PROBABILITY = 0.2
+STRUCTURAL_REDEFINITION_FRACTION = 0.5
 MAX_RESULT_NUMBER_COUNT = 500_000
 MAX_COMPACT_RESULT_BYTES = 100_000
 MIN_BLOCK_SCENARIO_COUNT = 10
+MAX_SNAPSHOT_BLOCK_SCENARIO_COUNT = 25
 
 
 @dataclass(frozen=True)
@@ -28,6 +30,10 @@ class JobClass:
     arrivals_per_second: float = 0
     target_ms: float | None = None
     compact_target_ms: float | None = None
+
+    def count_min_snapshot_blocks(self) -> int:
+        """Returns the least number of blocks per slice in a job that reads snapshots."""
+        return self.scenario_count // MAX_SNAPSHOT_BLOCK_SCENARIO_COUNT
 
 
 WHAT_IF = JobClass("what-if", 100, HISTORICAL_DAY_COUNT, (1, 100), 100, 16, 25, 15)
@@ -45,12 +51,21 @@ class Job:
     slices: list[tuple[int, int, int]]  # Shard index, and the start and end of its positions.
     fx_rate: float
     seed: int
-    new_skew_slope: float | None  # Set if the client redefines the pricer before this job.
-    skew_slope: float = INITIAL_SKEW_SLOPE
+    redefinition: Skew | None  # Set if the client redefines the pricer before this job.
+    skew: Skew = Skew()
     latency: float = math.inf
     answer: list[float] | None = None
     error: str = "no answer before the timeout"
     is_correct: bool = False
+
+    def get_redefinition_kind(self) -> str:
+        if self.redefinition is None:
+            return "none"
+        return "structure" if self.redefinition.operations else "literal"
+
+    def list_labels(self) -> list[str]:
+        return [*["compact"] * self.is_compact(), *self.shape.list_labels(),
+                f"redefinition={self.get_redefinition_kind()}"]
 
     def count_valuations(self) -> int:
         return sum(end - start for _, start, end in self.slices) * self.job_class.scenario_count
@@ -58,6 +73,8 @@ class Job:
     def count_blocks_per_slice(self) -> int:
         job_class, shape = self.job_class, self.shape
         count = round(job_class.process_count / shape.shard_count)
+        if shape.instruments == "snapshots":
+            count = max(count, job_class.count_min_snapshot_blocks())
         if shape.split == "scenario":
             count = min(count, job_class.scenario_count // MIN_BLOCK_SCENARIO_COUNT)
         elif shape.fan_out == "map" or job_class == MONTE_CARLO:
@@ -114,6 +131,13 @@ class Workload:
         else:
             values["launch"] = "attached"
             low, high = np.clip(self.shard_count_range, low, high)
+        if values["instruments"] == "snapshots" and job_class == MONTE_CARLO:
+            values["instruments"] = "mixed"  # Simulated scenarios have no daily snapshots.
+        if values["instruments"] == "snapshots":
+            values["split"] = "scenario"
+            # Small blocks on more shards would exceed the process count of the class.
+            high = np.clip(job_class.process_count // job_class.count_min_snapshot_blocks(),
+                           low, high)
         shard_count = int(low * ((high + 1) / low) ** self.rng.random())
         return Shape(min(shard_count, position_count, len(self.popularity)), **values)
 
@@ -127,9 +151,10 @@ class Workload:
         half_count = self.positions_per_shard // 2  # The second half of a shard is mixed.
         sizes = np.minimum((position_count + np.arange(len(shards))) // len(shards), half_count)
         starts = self.rng.integers(half_count - sizes + 1)
-        if shape.instruments == "mixed":
+        if shape.instruments != "options":
             starts += half_count
         redefines = self.rng.random() < REDEFINITION_PROBABILITY
+        is_structural = self.rng.random() < STRUCTURAL_REDEFINITION_FRACTION
         return Job(
             job_class,
             scheduled_time,
@@ -137,18 +162,19 @@ class Workload:
             list(zip(shards.tolist(), starts.tolist(), (starts + sizes).tolist())),
             fx_rate=STORED_FX_RATE if shape.input == "dataset" else self.rng.uniform(0.5, 2),
             seed=int(self.rng.integers(10**6, 10**9)),
-            new_skew_slope=self.rng.uniform(0.05, 0.5) if redefines else None,
+            redefinition=draw_redefinition(self.rng, is_structural) if redefines else None,
         )
 
     def draw_arrivals(self, rate_scale: float, bursts: list[tuple[float, float]],
                       burst_factor: float) -> list[Job]:
         """Returns Poisson arrivals in time order, thinned from the rate of the burst."""
-        jobs = []
+        arrivals = []  # All are drawn before the jobs, so that they do not depend on the shapes.
         for job_class in INTERACTIVE_CLASSES:
             peak_rate = job_class.arrivals_per_second * rate_scale * burst_factor
             count = self.rng.poisson(peak_rate * self.duration)
             for time in self.rng.uniform(0, self.duration, count):
                 is_in_burst = any(start <= time < end for start, end in bursts)
                 if is_in_burst or self.rng.random() < 1 / burst_factor:
-                    jobs.append(self.draw_job(job_class, float(time)))
-        return sorted(jobs, key=lambda job: job.scheduled_time)
+                    arrivals.append((job_class, float(time)))
+        arrivals.sort(key=lambda arrival: arrival[1])
+        return [self.draw_job(job_class, time) for job_class, time in arrivals]

@@ -132,9 +132,12 @@ def test_the_example_checks_its_inputs(alate, tmp_path, last_price_row, position
 
 
 def start_driver(alate, cluster, report_path, *options):
+    """With a `cluster` of None, the driver starts its own."""
+    if cluster:
+        options += (f"--connect={cluster.address}",)
     return subprocess.Popen(
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",
-         f"--connect={cluster.address}", f"--json={report_path}", *options,
+         f"--json={report_path}", *options,
          "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
          "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400"],
         env=alate.environment)
@@ -148,6 +151,20 @@ def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
     report = json.loads((tmp_path / "report.json").read_text())
     assert {row["name"].split()[0] for row in report["rows"]} == {
         "what-if", "desk-var", "monte-carlo", "batch", "ticks"}
+    assert {job["redefinition"] for job in report["jobs"]} == {"none", "literal", "structure"}
+    assert {job["instruments"] for job in report["jobs"]} == {"options", "mixed", "snapshots"}
+
+
+@pytest.mark.parametrize("layout, round_trip_ms", [("spread", 0), ("spread", 3), ("packed", 3)])
+def test_the_benchmark_driver_checks_snapshot_jobs_on_its_own_cluster(
+        alate, tmp_path, layout, round_trip_ms):
+    driver = start_driver(alate, None, tmp_path / "report.json", f"--layout={layout}",
+                          f"--round-trip-ms={round_trip_ms}", "--nodes=2",
+                          "--instruments=snapshots", "--input=constant", "--batch-jobs=0")
+    assert driver.wait() == 0
+    jobs = json.loads((tmp_path / "report.json").read_text())["jobs"]
+    assert all(job["is_correct"] for job in jobs)
+    assert {job["split"] for job in jobs if job["instruments"] == "snapshots"} == {"scenario"}
 
 
 @pytest.mark.parametrize("failure_duration, reachable_count, stopped_count, lost_count, is_valid", [
