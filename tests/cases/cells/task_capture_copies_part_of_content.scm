@@ -1,0 +1,45 @@
+;; A part of a cell's content or of a dataset is the same object in a task that captures it, whatever
+;; its size and whichever operation has stored it. The control reads the cell in the task.
+;; case: severity=1 nodes=2
+(define (make-rows count) (list-tabulate count (lambda (index) (vector index))))
+
+(define (count-deleted-rows cell)
+  (let ((rows (unbox cell)))
+    (parallel-map
+     (lambda (index)
+       (let ((row (if (get-environment-variable "CASE_CONTROL")
+                      (find (lambda (row) (= (vector-ref row 0) index)) (unbox cell))
+                      (list-ref rows index))))
+         (box-update! cell (lambda (old) (delete row old eq?)))
+         #t))
+     (iota 3))
+    (- (length rows) (length (unbox cell)))))
+
+(define (make-remote-box) (await (async 'n0 (lambda () (box '())))))
+(define (make-cells count)
+  (let ((rows (make-rows count))
+        (stored (make-remote-box))
+        (updated (make-remote-box))
+        (stored-by-task (make-remote-box))
+        (first-sent (box (make-rows count))))
+    (await (async (lambda () (length (unbox first-sent)))))
+    (set-box! stored rows)
+    (box-update! updated (lambda (old) rows))
+    (await (async 'n1 (lambda () (box-swap! stored-by-task rows) #t)))
+    (list first-sent stored updated stored-by-task)))
+
+(define (is-dataset-row-shared? count)
+  (let ((name (list 'captured-rows count)))
+    (dataset-put! name (make-rows count))
+    (let ((row (cadr (dataset-ref name))))
+      (define (is-shared?) (eq? row (cadr (dataset-ref name))))
+      (and (every (lambda (node) (await (async node is-shared?))) (nodes))
+           (job-result (job-submit name is-shared?))))))
+
+(for-each (lambda (count)
+            (let ((actual (map count-deleted-rows (make-cells count))))
+              (unless (equal? actual '(3 3 3 3))
+                (error "expected 3 deleted rows in each cell" count actual)))
+            (unless (or (get-environment-variable "CASE_CONTROL") (is-dataset-row-shared? count))
+              (error "a captured row is not the dataset's object" count)))
+          '(3 100 5000))
