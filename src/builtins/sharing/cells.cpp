@@ -248,8 +248,10 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   CellAccessLog log(call, get_shared_cell(box));
   static const Value kEntryPoint = find_named_procedure("%report-box-update").value();
   static const Value kViewEntryPoint = find_named_procedure("%apply-with-views").value();
-  Value arguments =
-      call.get_heap().make_list({update, box, procedure, save_default_generator(call)});
+  static const Value kUpdateWithResult = find_named_procedure("%serve-box-update").value();
+  const bool needs_content = is_continuation_cell(call, get_shared_cell(box));
+  Value arguments = call.get_heap().make_list({needs_content ? kUpdateWithResult : Value(update),
+                                               box, procedure, save_default_generator(call)});
   const Value views = has_started_request() ? kNull : export_start_views(call, arguments);
   if (!views.is_null()) arguments = call.get_heap().make_list({views, kEntryPoint, arguments});
   const Value report = update_remote_box(
@@ -269,6 +271,7 @@ Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
   const UnlimitedAllocation allocation(call.get_heap());  // The update has been applied.
   detach_reads(call, report);
   if (!version.is_fixnum()) return call.raise(value);
+  if (needs_content && value.is_pointer()) record_cell_content(call, get_shared_cell(box), value);
   return return_content(call, apply_message_views(call, box, value));
 }
 
@@ -318,7 +321,7 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
   CellAccessLog log(call, get_shared_cell(box));  // A cell that has moved has another id.
   const Value original = std::exchange(content, freeze_content(call.get_heap(), content, cell));
-  record_stored_continuations(call, original, content);
+  record_stored_continuations(call, cell, original, content);
   flush_recent_writes();  // Another node may read the change at any time.
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});

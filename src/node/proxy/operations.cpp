@@ -217,7 +217,8 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
     for (Value* operand : {&operation.first, &operation.second}) {
       move_repeated_graph(heap, *operand);
       const Value original = std::exchange(*operand, freeze_content(heap, *operand, object));
-      if (is_shared_cell(object.get_value())) record_stored_continuations(call, original, *operand);
+      if (is_shared_cell(object.get_value()))
+        record_stored_continuations(call, object, original, *operand);
     }
   }
   BoundObject& target = object.resolve_moves();
@@ -338,7 +339,7 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
     static const Value kEntryPoint = find_named_procedure("%apply-captured").value();
     const Value request = heap.make_list({kEntryPoint, parameters, procedure, arguments});
     const Value start = freeze_update_request(heap, request, box);
-    record_stored_continuations(call, request, start);
+    record_stored_continuations(call, box, request, start);
     OwnerId owner = get_current_owner().get_id();
     owner.leave_task();  // The caller has claimed the effect.
     auto& proxy = static_cast<Proxy&>(target);

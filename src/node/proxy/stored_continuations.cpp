@@ -1,6 +1,7 @@
 #include "node/proxy/stored_continuations.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
 
 #include "base/mix_bits.h"
 #include "bytecode/procedure_stub.h"
@@ -10,16 +11,20 @@
 #include "codec/segments/source_identities.h"
 #include "codec/wire/segment_blob.h"
 #include "data/lists.h"
+#include "objects/shared_cell.h"
 #include "value/error.h"
 #include "value/symbol.h"
 
 namespace alate {
 namespace {
 
-// Older records are dropped beyond either limit, except those of the latest two stores. Calling
-// a copy whose record has been dropped raises.
+// Older records are dropped beyond either limit, except those of the latest two stores and those
+// that one of the latest cells holds. Calling a copy whose record has been dropped raises.
 constexpr size_t kMaxRecordCount = 256;
 constexpr size_t kMaxRecordedSize = size_t{8} << 20;
+constexpr size_t kMaxRecentCellCount = 8;
+
+using SegmentSet = boost::unordered_flat_set<const SegmentInstance*>;
 
 /// The records are a process-local list of (copy . original), newest first.
 Value get_records_key() {
@@ -27,10 +32,25 @@ Value get_records_key() {
   return key;
 }
 
-Value get_records(CallContext& call) {
-  const Value records = call.get_process_local(get_records_key());
-  return records.is_pair() ? records : kNull;
+/// The cells in which the process has stored continuations are a process-local list of
+/// (cell . the latest content that it has seen there), newest first.
+Value get_cells_key() {
+  static const Value key = intern_permanent_symbol("%stored-continuation-cells");
+  return key;
 }
+
+/// What the process may record before it next drops records: (record count . bytes).
+Value get_budget_key() {
+  static const Value key = intern_permanent_symbol("%stored-continuation-budget");
+  return key;
+}
+
+Value get_local_list(CallContext& call, Value key) {
+  const Value list = call.get_process_local(key);
+  return list.is_pair() ? list : kNull;
+}
+
+Value get_records(CallContext& call) { return get_local_list(call, get_records_key()); }
 
 /// The segments with recorded copies have consecutive ids, so that the process recognizes them
 /// without a record. The process-local value is (first id . count).
@@ -94,9 +114,99 @@ std::vector<Value> match_continuations(Heap& heap, Value original_root, Value fr
   return records;
 }
 
+/// Returns the entry of `cell` among the recent cells, or #f.
+Value find_cell_entry(CallContext& call, BoundObject& cell) {
+  for (const Value entry : ListElements(get_local_list(call, get_cells_key()))) {
+    if (get_car(entry) == cell.get_value()) return entry;
+  }
+  return kFalse;
+}
+
+/// Returns the segments of the continuations that the recent cells hold, as far as is known without
+/// a request.
+SegmentSet list_held_segments(CallContext& call) {
+  std::vector<Value> pending;
+  for (const Value entry : ListElements(get_local_list(call, get_cells_key()))) {
+    BoundObject& cell = BoundObject::from_value(get_car(entry)).resolve_moves();
+    pending.push_back(cell.is_proxy() ? get_cdr(entry)
+                                      : static_cast<SharedCell&>(cell).get_content());
+  }
+  SegmentSet segments;
+  for (boost::unordered_flat_set<Value> visited; !pending.empty();) {
+    const Value object = pending.back();
+    pending.pop_back();
+    const SegmentInstance* segment = SegmentInstance::find_containing(object);
+    if (segment == nullptr || (!object.is_closure() && !segment->get_reach().has_closure) ||
+        !visited.insert(object).second)
+      continue;
+    if (is_continuation(object)) segments.insert(segment);
+    std::ranges::copy_if(get_sent_slots(object), std::back_inserter(pending), &Value::is_pointer);
+  }
+  return segments;
+}
+
+void set_budget(CallContext& call, int64_t record_count, int64_t size) {
+  call.set_process_local(
+      get_budget_key(),
+      call.get_heap().make_pair(Value::from_fixnum(record_count), Value::from_fixnum(size)));
+}
+
+/// Returns false if the budget does not cover `record_count` records with `size` bytes.
+bool try_charge_budget(CallContext& call, int64_t record_count, int64_t size) {
+  if (!call.get_process_local(get_budget_key()).is_pair())
+    set_budget(call, kMaxRecordCount, kMaxRecordedSize);
+  const Value budget = call.get_process_local(get_budget_key());
+  record_count = get_car(budget).get_fixnum() - record_count;
+  size = get_cdr(budget).get_fixnum() - size;
+  set_budget(call, record_count, size);
+  return record_count >= 0 && size >= 0;
+}
+
+/// Returns the earlier records that stay. The new budget is at least what the cells hold, so the
+/// search costs amortized constant time per record.
+Value drop_old_records(CallContext& call) {
+  const SegmentSet held_segments = list_held_segments(call);
+  std::vector<Value> records;
+  // The previous store stays, because the present one may fail.
+  const SegmentInstance* last_segment = nullptr;
+  size_t recorded_size = 0;
+  size_t kept_size = 0;
+  bool is_dropped = false;
+  for (const Value record : ListElements(get_records(call))) {
+    const SegmentInstance* segment = SegmentInstance::find_containing(get_car(record));
+    if (segment == nullptr) continue;
+    if (segment != last_segment) {
+      recorded_size += segment->get_size();
+      is_dropped = std::exchange(last_segment, segment) != nullptr &&
+                   !held_segments.contains(segment) &&
+                   (records.size() >= kMaxRecordCount || recorded_size > kMaxRecordedSize);
+      kept_size += held_segments.contains(segment) ? segment->get_size() : 0;
+    }
+    if (!is_dropped || !has_own_id(call, get_car(record))) records.push_back(record);
+  }
+  set_budget(call, std::max(kMaxRecordCount, held_segments.size()),
+             std::max(kMaxRecordedSize / 2, kept_size));
+  return call.get_heap().make_list(records);
+}
+
 }  // namespace
 
-void record_stored_continuations(CallContext& call, Value original, Value frozen) {
+bool is_continuation_cell(CallContext& call, BoundObject& cell) {
+  return !find_cell_entry(call, cell).is_false();
+}
+
+void record_cell_content(CallContext& call, BoundObject& cell, Value content) {
+  Heap& heap = call.get_heap();
+  std::vector<Value> entries = {heap.make_pair(cell.get_value(), content)};
+  for (const Value entry : ListElements(get_local_list(call, get_cells_key()))) {
+    if (get_car(entry) != cell.get_value() && entries.size() < kMaxRecentCellCount)
+      entries.push_back(entry);
+  }
+  call.set_process_local(get_cells_key(), heap.make_list(entries));
+}
+
+void record_stored_continuations(CallContext& call, BoundObject& cell, Value original,
+                                 Value frozen) {
   if (original == frozen || !contains_frames(frozen)) return;
   Heap& heap = call.get_heap();
   std::vector<Value> records = match_continuations(heap, original, frozen);
@@ -107,21 +217,16 @@ void record_stored_continuations(CallContext& call, Value original, Value frozen
   // Only a private original shows that `stored` is new.
   if (!is_shared_pointer(original) && std::ranges::any_of(records, is_in_stored))
     assign_next_id(call, stored);
-  // The previous store stays, because this one may fail.
-  const SegmentInstance* last_segment = nullptr;
-  size_t recorded_size = 0;
-  bool is_full = false;
-  for (const Value record : ListElements(get_records(call))) {
-    const SegmentInstance* segment = SegmentInstance::find_containing(get_car(record));
-    if (segment == nullptr) continue;
-    if (segment != last_segment) {
-      recorded_size += segment->get_size();
-      is_full = std::exchange(last_segment, segment) != nullptr &&
-                (records.size() >= kMaxRecordCount || recorded_size > kMaxRecordedSize);
-    }
-    if (!is_full || !has_own_id(call, get_car(record))) records.push_back(record);
-  }
-  call.set_process_local(get_records_key(), heap.make_list(records));
+  Value all_records = try_charge_budget(call, records.size(), stored.get_size())
+                          ? get_records(call)
+                          : drop_old_records(call);
+  for (const Value record : records | std::views::reverse)
+    all_records = heap.make_pair(record, all_records);
+  call.set_process_local(get_records_key(), all_records);
+  // The request of a remote update is not the content, which only its result shows.
+  const Value entry =
+      stored.get_kind() == SegmentKind::kTaskCapture ? find_cell_entry(call, cell) : kFalse;
+  record_cell_content(call, cell, entry.is_false() ? frozen : get_cdr(entry));
 }
 
 Value find_original_continuation(CallContext& call, Value continuation) {
@@ -135,7 +240,8 @@ Value find_original_continuation(CallContext& call, Value continuation) {
   if (is_store_recorded || !has_own_id(call, continuation)) return kFalse;
   throw SchemeError(ErrorKind::kLimit,
                     "cannot resume this continuation: since the process stored it in a shared "
-                    "cell, it has stored 256 others, or 8 MB with them");
+                    "cell, it has stored 256 others, or 8 MB with them, while none of the last 8 "
+                    "cells that it used for them held this one");
 }
 
 }  // namespace alate
