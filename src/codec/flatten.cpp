@@ -21,7 +21,8 @@ Value copy_with_plan(Heap& heap, GraphCopy& copy, Value value, LiteralSet kept_l
   std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
   copy.clear();
   std::ranges::for_each(segments, &SegmentInstance::examine);
-  const SegmentPlan plan(std::move(segments), std::move(kept_literals));
+  const SegmentPlan plan(std::move(segments), std::move(kept_literals),
+                         copy.get_reference_filter());
   for (const auto& [referenced, excluded] : plan.get_conflicts()) {
     record_conflict(heap, *referenced, *excluded);
   }

@@ -18,8 +18,6 @@ namespace {
 
 constexpr size_t kBufferReservation = Heap::kNurseryReservation;
 
-// The cost of copying part of a segment, in bytes plus a charge per object for the hash table.
-constexpr size_t kCostPerObject = 256;
 constexpr size_t kMinLargePartCost = size_t{64} << 10;
 
 /// Address space whose start stays resident, and whose remainder uses huge pages.
@@ -292,10 +290,11 @@ Value GraphCopy::copy_environment(Value object) {
       (has_type(pointer, ObjectType::kFloat) || has_type(pointer, ObjectType::kBignum));
   // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
   const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
-  const bool is_referenced = policy_.referenced_kinds.contains(segment->get_kind()) ||
-                             (policy_.references_captured_data &&
-                              is_captured(segment->get_kind()) && is_data_object(pointer)) ||
-                             (reference_filter_ != nullptr && (*reference_filter_)(*segment));
+  const bool is_referenced =
+      policy_.referenced_kinds.contains(segment->get_kind()) ||
+      (policy_.references_captured_data && is_captured(segment->get_kind()) &&
+       is_data_object(pointer)) ||
+      (reference_filter_ != nullptr && !is_number(pointer) && (*reference_filter_)(*segment));
   if (!is_referenced || is_small_number || is_migrated_overlay ||
       (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
     if (pointer.is_closure() && policy_.resolves_promises && is_active_stub(pointer))

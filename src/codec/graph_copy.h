@@ -54,6 +54,9 @@ inline uint32_t add_cell_segment_count(uint32_t count, const SegmentInstance& se
 /// A send that gives a mutable copy of part of a smaller read-only segment never carries all of it.
 inline constexpr size_t kMinReferencedSize = size_t{32} << 10;
 
+/// The cost of copying part of a segment is its bytes, plus this per object for the hash table.
+inline constexpr size_t kCostPerObject = 256;
+
 struct alignas(8) CopyPolicy {
   /// Objects in segments of these kinds are never copied.
   SegmentKindSet referenced_kinds = SegmentKindSet::all_except({});
@@ -117,8 +120,9 @@ class GraphCopy {
   /// Objects in a segment that satisfies `filter` are copied even if the policy references its
   /// kind. `filter` must outlive the copy.
   void set_copy_filter(const SegmentFilter* filter) { copy_filter_ = filter; }
-  /// The converse: they are referenced even if the policy copies their kind.
+  /// The converse: they are referenced even if the policy copies their kind, except for numbers.
   void set_reference_filter(const SegmentFilter* filter) { reference_filter_ = filter; }
+  const SegmentFilter* get_reference_filter() const { return reference_filter_; }
   /// Makes restore_source append to `log`, unless that is null.
   void set_source_log(SourceLog* log) { source_log_ = log; }
   /// Each unshared cell is replaced by its value in `shared_cells`.

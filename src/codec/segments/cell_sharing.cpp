@@ -6,8 +6,9 @@
 //   groups of large elements have segments of their own.
 // - A read from another node: The stores that the node lacks. Beyond about 2,000 stores or 8 MB, or
 //   if most of them is garbage, all that the content reaches, after each change.
-// - A remote `box-update!` captures a read-only object: That object, if it is a small part of a
-//   content or dataset. Otherwise its segment, once per node.
+// - A remote `box-update!` captures a read-only object, or a task a part of a content or dataset:
+//   That object, if it is a small part of a content or dataset. Otherwise its segment, once per
+//   node.
 // - A segment arrives at a node that holds a part of it: One more copy of the rest.
 
 #include "codec/segments/cell_sharing.h"
@@ -19,6 +20,7 @@
 
 #include "bytecode/procedure_stub.h"
 #include "codec/graph_copy.h"
+#include "codec/segments/content_marks.h"
 #include "codec/segments/large_graph.h"
 #include "codec/segments/receipts.h"
 #include "codec/segments/snapshot.h"
@@ -252,8 +254,10 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   const std::string subject = describe_cells(cells, shared_cells);
   const size_t end_indexes[] = {data_end_index, procedure_end_index, copy.get_words().size()};
   const ContentSegments segments(copy.get_words(), end_indexes, subject);
-  for (auto& [original, replacement] : replacements)
+  for (auto& [original, replacement] : replacements) {
     replacement = segments.resolve_value(replacement);
+    add_content_marks(replacement);
+  }
   for (const Value cell : cells) initialize_shared_object(cell, replacements);
   // A snapshot may have a closure that now has a stub, and whose definitions no longer invalidate
   // it.

@@ -72,25 +72,34 @@ bool SegmentPlan::has_common_object(const SegmentInstance& segment,
 }
 
 /// Returns whether that has made `segment` open.
-bool SegmentPlan::try_keep_open(const SegmentInstance& segment) {
+bool SegmentPlan::try_keep_open(const SegmentInstance& segment,
+                                const SegmentFilter* reference_filter) {
   const ClosedSegment* closed = find_closed_segment(segment);
+  if (closed == nullptr) return false;
+  const auto is_referenced = [&](const SegmentInstance* source) {
+    return reference_filter != nullptr && (*reference_filter)(*source);
+  };
   const auto is_literal = [](const auto* source) {
     return source->get_kind() == SegmentKind::kLiteral;
   };
   const auto is_copied = [&](Value literal) { return closed->copies.contains(literal); };
-  if (closed == nullptr || std::ranges::none_of(kept_literals_, is_copied) ||
-      !std::ranges::all_of(closed->copied_segments, is_literal)) {
+  if (std::ranges::none_of(closed->copied_segments, is_referenced) &&
+      (std::ranges::none_of(kept_literals_, is_copied) ||
+       !std::ranges::all_of(closed->copied_segments, is_literal))) {
     return false;
   }
   open_segments_.insert(&segment);
-  for (const auto& [literal, copy] : closed->copies) kept_literals_.insert(literal);
+  for (const auto& [literal, copy] : closed->copies) {
+    if (!is_referenced(SegmentInstance::find_containing(literal))) kept_literals_.insert(literal);
+  }
   return true;
 }
 
-SegmentPlan::SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals)
+SegmentPlan::SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals,
+                         const SegmentFilter* reference_filter)
     : kept_literals_(std::move(kept_literals)) {
-  while (std::ranges::any_of(segments,
-                             [this](const auto* segment) { return try_keep_open(*segment); }))
+  while (std::ranges::any_of(
+      segments, [&](const auto* segment) { return try_keep_open(*segment, reference_filter); }))
     continue;
   std::ranges::stable_sort(segments, std::greater(), &SegmentInstance::get_size);
   for (const SegmentInstance* segment : segments) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "codec/graph_copy.h"
 #include "codec/segments/code_literals.h"
 #include "codec/segments/segment_instance.h"
 
@@ -31,8 +32,10 @@ struct ClosedSegment {
 class SegmentPlan {
  public:
   /// Each of `segments` must have been examined: see SegmentInstance::examine.
-  /// `kept_literals` are referenced, not copied: see code_literals.h.
-  SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals);
+  /// `kept_literals` are referenced, not copied: see code_literals.h. So are the objects in the
+  /// segments that satisfy `reference_filter`, which may be null.
+  SegmentPlan(std::vector<const SegmentInstance*> segments, LiteralSet kept_literals,
+              const SegmentFilter* reference_filter = nullptr);
 
   bool is_literal_kept(Value pointer) const { return kept_literals_.contains(pointer); }
 
@@ -46,7 +49,7 @@ class SegmentPlan {
   const std::vector<Conflict>& get_conflicts() const { return conflicts_; }
 
  private:
-  bool try_keep_open(const SegmentInstance& segment);
+  bool try_keep_open(const SegmentInstance& segment, const SegmentFilter* reference_filter);
   /// Null for a segment that is sent as it is.
   const ClosedSegment* find_closed_segment(const SegmentInstance& segment) const;
   bool has_common_object(const SegmentInstance& segment, const SegmentInstance& other) const;

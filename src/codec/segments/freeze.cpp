@@ -1,12 +1,15 @@
 #include "codec/segments/freeze.h"
 
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/mix_bits.h"
 #include "bytecode/procedure_stub.h"
 #include "codec/flatten.h"
 #include "codec/segments/capture_parts.h"
 #include "codec/segments/closed_segment.h"
+#include "codec/segments/content_marks.h"
+#include "codec/segments/excerpt.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/receipts.h"
 #include "codec/segments/segment_rebinding.h"
@@ -124,6 +127,7 @@ Value freeze_with_copy(Heap& heap, GraphCopy& copy, Value value, SegmentKind kin
     assign_source_identity(*const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen)),
                            id);
   }
+  if (kind == SegmentKind::kCellContent) add_content_marks(frozen);
   return frozen;
 }
 
@@ -140,6 +144,20 @@ Value freeze_distinct_capture(Heap& heap, GraphCopy& copy, Value value) {
       segment->get_size() <= kMaxDistinctSize && &segment->get_primary() == segment) {
     const_cast<SegmentInstance*>(segment)->has_identity = true;
   }
+  return frozen;
+}
+
+/// The capture refers to the objects in the segments that satisfy `keeps_identity`.
+Value freeze_procedure(Heap& heap, Value procedure, const SegmentFilter& keeps_identity) {
+  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
+  copy.set_reference_filter(&keeps_identity);
+  const Value frozen = freeze_distinct_capture(heap, copy, procedure);
+  if (frozen == procedure || !copy.get_referenced_kinds().intersects(kDivisibleKinds))
+    return frozen;
+  auto& capture = *const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen));
+  if (capture.get_kind() == SegmentKind::kTaskCapture && &capture.get_primary() == &capture &&
+      capture.get_attached_blob() == nullptr)
+    encode_capture_with_excerpts(capture);
   return frozen;
 }
 
@@ -229,8 +247,22 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 }
 
 Value freeze_task_procedure(Heap& heap, Value procedure) {
-  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  return freeze_distinct_capture(heap, copy, procedure);
+  // Another thread may add a mark at any time, but no object may be both copied and referenced.
+  boost::unordered_flat_map<const SegmentInstance*, bool> marks;
+  const Value frozen = freeze_procedure(heap, procedure, [&](const SegmentInstance& segment) {
+    return is_divisible(segment) ||
+           marks.try_emplace(&segment, has_content_mark(segment)).first->second;
+  });
+  // The executor derives the marks of the parts from that of the capture.
+  if (std::ranges::any_of(marks, [](const auto& entry) { return entry.second; }))
+    add_content_marks(frozen);
+  return frozen;
+}
+
+Value freeze_job_procedure(Heap& heap, Value procedure) {
+  return freeze_procedure(heap, procedure, [](const SegmentInstance& segment) {
+    return segment.get_kind() == SegmentKind::kDataset;
+  });
 }
 
 bool contains_frames(Value frozen) {

@@ -25,8 +25,12 @@ class SegmentInstance;
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
 
 /// As freeze_value for kTaskCapture, but a capture stays distinct from an equal one, since
-/// tasks may store parts of both in a cell.
+/// tasks may store parts of both in a cell. The parts of cell contents and of datasets keep their
+/// identity.
 Value freeze_task_procedure(Heap& heap, Value procedure);
+
+/// As freeze_task_procedure, but small parts of cell contents are copied.
+Value freeze_job_procedure(Heap& heap, Value procedure);
 
 /// Whether the segment of `frozen` holds a continuation.
 bool contains_frames(Value frozen);

@@ -175,6 +175,9 @@ class alignas(16) SegmentInstance final : public Segment {
   // The state of object_directory.cpp.
   enum class Registration : uint8_t { kNone, kWhole, kExcerpt };
   mutable std::atomic<Registration> registration = Registration::kNone;
+  /// The state of content_marks.cpp. With kTransitive, the segments that it reaches have marks too.
+  enum class ContentMark : uint8_t { kNone, kDirect, kTransitive };
+  mutable std::atomic<ContentMark> content_mark = ContentMark::kNone;
   mutable uint64_t registered_id = 0;
 
   // GraphCopy's memory of which parts of this segment are too large to copy.

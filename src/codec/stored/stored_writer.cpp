@@ -6,6 +6,7 @@
 #include "bytecode/named_procedure.h"
 #include "bytecode/procedure_stub.h"
 #include "codec/flat_graph.h"
+#include "codec/graph_copy.h"
 #include "codec/segments/excerpt.h"
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
@@ -134,9 +135,9 @@ class DefinitionSet {
     return *definition;
   }
 
-  /// Lists the dataset segments to store whole. Their unreachable objects take at most
-  /// kMaxUnreachableSize more than the reachable ones. A rerun that also loads such a dataset needs
-  /// no copy of it, as it does for an excerpt.
+  /// Lists the dataset segments to store whole: those of which the root reaches a large part, if
+  /// their unreachable objects take at most kMaxUnreachableSize more than the reachable ones. A
+  /// rerun that also loads such a dataset needs no copy of it, as it does for an excerpt.
   std::vector<const SegmentInstance*> select_whole_datasets() const {
     constexpr size_t kMaxUnreachableSize = size_t{16} << 20;
     std::vector<const SegmentInstance*> segments;
@@ -151,6 +152,8 @@ class DefinitionSet {
                                  : get_object_word_count(*object.get_address()));
       }
       budget += size;
+      if (size + kCostPerObject * definition->objects.size() < definition->segment->get_size() / 2)
+        continue;
       if (definition->segment->get_size() > size + budget) continue;
       budget = size + budget - definition->segment->get_size();
       segments.push_back(definition->segment);

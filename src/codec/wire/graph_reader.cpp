@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bytecode/named_procedure.h"
+#include "codec/segments/content_marks.h"
 #include "codec/segments/object_directory.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
@@ -233,7 +234,8 @@ Value GraphReader::read_segment_object() {
   if (number == segments_.size()) {
     const auto& primary =
         static_cast<const SegmentInstance&>(read_blob_owner(ObjectType::kSegment));
-    auto kind = reader_.read_fixed<SegmentKind>();
+    const uint8_t kind_byte = reader_.read_byte();
+    auto kind = static_cast<SegmentKind>(kind_byte & ~kContentMarkBit);
     if (kind > SegmentKind::kCopyOnWrite) throw DecodeError("a segment has an invalid kind");
     const bool is_mutable = kind == SegmentKind::kCopyOnWrite;
     if (is_mutable) kind = mutable_kind_;
@@ -243,6 +245,8 @@ Value GraphReader::read_segment_object() {
     }));
     used_instances_.insert(segments_.back());
     if (!is_mutable) register_segment(*segments_.back());
+    if (!is_mutable && (kind == SegmentKind::kCellContent || (kind_byte & kContentMarkBit) != 0))
+      add_content_marks(*segments_.back());
     if (kind == SegmentKind::kCopyOnWrite) mutable_segments_.push_back(segments_.back());
   }
   const SegmentInstance& segment = *segments_[number];

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "codec/segments/content_marks.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
 #include "data/hash_table.h"
@@ -183,7 +184,10 @@ void GraphWriter::write_segment_object(const SegmentInstance& segment, Value poi
   if (is_new) {
     write_blob_index(segment.get_primary());
     const bool is_mutable = std::ranges::count(mutable_segments_, &segment) != 0;
-    writer_.write_fixed(is_mutable ? SegmentKind::kCopyOnWrite : segment.get_kind());
+    const SegmentKind kind = is_mutable ? SegmentKind::kCopyOnWrite : segment.get_kind();
+    const bool has_mark = includes_content_marks_ && !is_mutable &&
+                          kind != SegmentKind::kCellContent && has_content_mark(segment);
+    writer_.write_byte(static_cast<uint8_t>(kind) | (has_mark ? kContentMarkBit : 0));
   }
   writer_.write_varint(segment.get_offset(pointer) / (2 * sizeof(Value)));
 }

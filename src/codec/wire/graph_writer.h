@@ -29,6 +29,8 @@ class GraphWriter {
   void set_bundle(const SegmentInstance& bundle);
   /// `substitutions` may be null, and must outlive the writer.
   void set_substitutions(const Substitutions* substitutions) { substitutions_ = substitutions; }
+  /// Only for a payload: the hash of a blob must not depend on marks. See content_marks.h.
+  void include_content_marks() { includes_content_marks_ = true; }
 
   void write_graph(const FlatGraph& graph);
   /// Writes the objects of a segment, with no root.
@@ -62,6 +64,7 @@ class GraphWriter {
   ValueNumbering segments_;
   ValueNumbering blobs_;
   const Substitutions* substitutions_ = nullptr;
+  bool includes_content_marks_ = false;
   const SegmentInstance* bundle_ = nullptr;
   boost::unordered_flat_map<Value, size_t> bundle_indexes_;
 };

@@ -41,23 +41,29 @@ SegmentSet list_heavily_used_segments(std::vector<Value> pending,
   return segments;
 }
 
-}  // namespace
+/// Returns the divisible segments of which `objects` reach a large part, as GraphCopy defines it.
+SegmentSet list_large_parts(std::span<const Value> objects) {
+  GraphCopy copy({.referenced_kinds = SegmentKindSet::all_except(kDivisibleKinds)});
+  for (const Value object : objects) copy.add_root(object);
+  const std::vector<const SegmentInstance*>& segments = copy.get_findings().large_segments;
+  return {segments.begin(), segments.end()};
+}
 
-void encode_request_with_excerpts(SegmentInstance& request, const SegmentFilter& is_at_home) {
-  const SegmentFilter is_candidate = [&](const SegmentInstance& segment) {
-    // An excerpt in a reply may be much larger than the part, and the home does not keep it.
-    return is_divisible(segment) &&
-           (segment.get_primary().naming == SegmentInstance::Naming::kExcerpt ||
-            !is_at_home(segment));
-  };
+/// Returns the slots of `capture` that point into a segment that satisfies `is_candidate`.
+std::vector<Value> list_candidate_objects(const SegmentInstance& capture,
+                                          const SegmentFilter& is_candidate) {
   std::vector<Value> objects;
-  scan_slots(request.get_words(), [&](Value slot) {
+  scan_slots(capture.get_words(), [&](Value slot) {
     const SegmentInstance* segment = SegmentInstance::find_containing(slot);
     if (segment != nullptr && is_candidate(*segment)) objects.push_back(slot);
   });
-  if (objects.empty()) return;
+  return objects;
+}
 
-  const SegmentSet whole_segments = list_heavily_used_segments(objects, is_candidate);
+/// Gives `capture` a blob with excerpts of what `objects` reach in the segments that satisfy
+/// `is_candidate`, except `whole_segments`.
+void encode_with_excerpts(SegmentInstance& capture, const std::vector<Value>& objects,
+                          const SegmentFilter& is_candidate, const SegmentSet& whole_segments) {
   std::vector<Value> copies = objects;
   for (const SegmentKind kind : {SegmentKind::kDataset, SegmentKind::kCellContent}) {
     create_sent_excerpt(copies, kind, [&](const SegmentInstance& segment) {
@@ -68,8 +74,28 @@ void encode_request_with_excerpts(SegmentInstance& request, const SegmentFilter&
   Substitutions substitutions;
   for (size_t index = 0; index < objects.size(); ++index)
     substitutions.emplace(objects[index], copies[index]);
-  encode_segment_blob(request, &substitutions);
-  request.reached_cell_segment_count = 0;  // A bundle would add the excerpted segments.
+  encode_segment_blob(capture, &substitutions);
+  capture.reached_cell_segment_count = 0;  // A bundle would add the excerpted segments.
+}
+
+}  // namespace
+
+void encode_request_with_excerpts(SegmentInstance& request, const SegmentFilter& is_at_home) {
+  const SegmentFilter is_candidate = [&](const SegmentInstance& segment) {
+    // An excerpt in a reply may be much larger than the part, and the home does not keep it.
+    return is_divisible(segment) &&
+           (segment.get_primary().naming == SegmentInstance::Naming::kExcerpt ||
+            !is_at_home(segment));
+  };
+  const std::vector<Value> objects = list_candidate_objects(request, is_candidate);
+  if (objects.empty()) return;
+  encode_with_excerpts(request, objects, is_candidate,
+                       list_heavily_used_segments(objects, is_candidate));
+}
+
+void encode_capture_with_excerpts(SegmentInstance& capture) {
+  const std::vector<Value> objects = list_candidate_objects(capture, is_divisible);
+  encode_with_excerpts(capture, objects, is_divisible, list_large_parts(objects));
 }
 
 }  // namespace alate

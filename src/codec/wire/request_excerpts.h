@@ -10,4 +10,7 @@ namespace alate {
 /// that satisfy `is_at_home`.
 void encode_request_with_excerpts(SegmentInstance& request, const SegmentFilter& is_at_home);
 
+/// Likewise for the new `capture` of a task. A segment travels whole if a send would share it.
+void encode_capture_with_excerpts(SegmentInstance& capture);
+
 }  // namespace alate

@@ -40,6 +40,7 @@ void write_with_long_chain(const GraphCopy& copy, Value root, Bytes& output,
   add_object(root);
   scan_slots(copy.get_words(), add_object);
   GraphWriter writer(output, dependencies, mutable_segments);
+  writer.include_content_marks();
   Substitutions substitutions;
   if (const SegmentInstance* bundle = try_create_bundle(objects)) {
     writer.set_bundle(*bundle);
@@ -118,8 +119,9 @@ ByteView resolve_accepted_encoding(const Payload& payload) {
   try {
     if (const uint32_t count = copy.get_cell_segment_count();
         count == 0 || count <= select_path_limit(kMaxCellSegmentCount)) [[likely]] {
-      GraphWriter(output, dependencies, copy.get_findings().large_segments)
-          .write_graph({root, copy.get_words()});
+      GraphWriter writer(output, dependencies, copy.get_findings().large_segments);
+      writer.include_content_marks();
+      writer.write_graph({root, copy.get_words()});
     } else {
       write_with_long_chain(copy, root, output, dependencies);
     }

@@ -31,7 +31,7 @@ enum class Token : uint8_t {
   kSharedClosure,   ///< Index in Dependencies::blobs; see get_shared_closure.
   kBoundObject,     ///< Index in Dependencies::references.
   /// The number of a segment instance; at its first use, an index in Dependencies::blobs and a
-  /// SegmentKind; then an offset in units of two words.
+  /// SegmentKind, possibly with kContentMarkBit; then an offset in units of two words.
   kSegmentObject,
   /// In place of the contents of a hash table's entries and of its buckets, which are the next
   /// object: an entry count, each key and value, and padding up to one byte per word of the two.
@@ -57,5 +57,8 @@ inline constexpr int kBlobFormatBitCount = 6;
 constexpr BlobFormat get_blob_format(uint8_t first_byte) {
   return static_cast<BlobFormat>(first_byte % (1 << kBlobFormatBitCount));
 }
+
+/// In the SegmentKind of a reference: the segment has a mark; see segments/content_marks.h.
+inline constexpr uint8_t kContentMarkBit = 0x80;
 
 }  // namespace alate

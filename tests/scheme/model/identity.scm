@@ -1,7 +1,7 @@
-;; A model test of identity in shared cells: stores, reads, updates, tasks and migrations of daemons
-;; on every node, and of the client. Each cell holds a list of entries. An entry and its payload
-;; have a label each, and the model says that two of them are `eq?` exactly if their labels are
-;; equal. tests/integration/test_identity.py loads this file, and drains nodes between the steps.
+;; A model test of identity in shared cells: stores, reads, updates, tasks, captures and migrations
+;; of daemons on every node, and of the client. Each cell holds a list of entries. An entry and its
+;; payload have a label each, and the model says that two of them are `eq?` exactly if their labels
+;; are equal. tests/integration/test_identity.py loads this file, and drains nodes between steps.
 
 (define cell-count 4)
 (define max-held-count 60)
@@ -69,6 +69,22 @@
   (box-update! cell (lambda (old) (check-identities (cons entry old)) old))
   #t)
 
+;; Runs `action` on `entries` in a task, which captures them.
+(define (run-captured method node entries action)
+  (define (run-task entries) (await (async node (lambda () (action entries) #t))))
+  (case method
+    ((task) (run-task entries))
+    ((nested-task) (await (async (lambda () (run-task entries)))))
+    ((parameter)
+     (parameterize ((current-entry entries)) (await (async (lambda () (run-task (current-entry)))))))
+    ((migrating-task) (await (async (lambda () (migrate! node) (run-task entries)))))
+    ;; The vector is large enough to be moved out of the heap.
+    ((moved)
+     (let ((slots (make-vector 140000 #f)))
+       (vector-set! slots 0 entries)
+       (await (async node (lambda () (action (vector-ref slots 0)) #t)))))
+    ((map) (parallel-map (lambda (index) (action entries) #t) (iota 3)))))
+
 (define (select-entry held index) (and (pair? held) (list-ref held (modulo index (length held)))))
 
 ;; Returns the labels that `operation` has added to `cell`, or removed from it.
@@ -102,6 +118,19 @@
      (let ((entry (select-entry held index)))
        (when entry (box-update! cell (lambda (old) (delete entry old eq?))))
        (if entry (list (entry-label entry)) '())))
+    (('remove-captured method node index)
+     (let ((entry (select-entry (unbox cell) index)))
+       (when entry
+         (run-captured method node (list entry)
+                       (lambda (entries)
+                         (box-update! cell (lambda (old) (delete (car entries) old eq?))))))
+       (if entry (list (entry-label entry)) '())))
+    (('compare-in-task method node)
+     (for-each (lambda (entries)
+                 (run-captured method node entries
+                               (lambda (captured) (check-identities (append captured (unbox cell))))))
+               (list held (unbox cell)))
+     '())
     (('truncate count)
      (box-update! cell (lambda (old) (take old (min count (length old)))))
      '())
@@ -151,11 +180,12 @@
     (define (make-label) (car (make-labels 1)))
     (define (choose-method)
       (choose '(store swap update task task-update nested-task parameter migrating-task map)))
+    (define (choose-capture) (choose '(task nested-task parameter migrating-task moved map)))
     (let* ((worker (choose workers))
            (cell-index (draw cell-count))
            (node (choose usable-nodes))
            (operation
-            (case (draw 16)
+            (case (draw 20)
               ((0 1) (list 'push-new (choose-method) node (make-label) (choose payload-sizes)))
               ((2 3) (list 'push-receipt (choose-method) node (make-label) (choose templates)))
               ((4 5) (list 'push-held (choose '(store swap update)) (draw 1000)))
@@ -167,6 +197,8 @@
               ((12) '(compare-at-home))
               ((13) (if (eq? worker (car workers)) '(read) (list 'migrate node)))
               ((14) '(collect))
+              ((15 16) (list 'remove-captured (choose-capture) node (draw 1000)))
+              ((17 18) (list 'compare-in-task (choose-capture) node))
               (else '(read))))
            (kept-indexes (and (> (draw 4) 0) (list 0 (draw 1000) (draw 1000))))
            (held-count (if (= (draw 12) 0) (draw 3) max-held-count))
@@ -177,7 +209,8 @@
                 (error-object-message raised) (error-object-irritants raised)))
         ((labels actual)
          (let ((expected (match operation
-                           (('remove-held _) (remove (lambda (label) (memv label labels)) old))
+                           (((or 'remove-held 'remove-captured) . _)
+                            (remove (lambda (label) (memv label labels)) old))
                            (('truncate count) (take old (min count (length old))))
                            (_ (append labels old)))))
            (vector-set! contents cell-index expected)
