@@ -90,6 +90,48 @@ collector freed room under its cap between two sweeps. Waiting makes the home as
 - Only the captured objects that reach a receipt move to the switched capture. A cell may already hold the others.
 - Parameter bindings and the raised value of an update leave the process read-only without the ids, so they switch first.
 
+## Captured parts
+
+A model tester found the last threshold for tasks: tasks that captured `(unbox b)` and deleted its rows with `eq?` deleted nothing with 3 or 100 rows, and all with 5,000.
+A capture copied a small part of a segment, and shared a large one. It now refers to the parts, and the old threshold only selects between an excerpt and the whole segment.
+
+Referring to contents and datasets is not enough, because a row that a task or an update has stored stays in its capture's segment, and a stored literal in its code's.
+
+| Option | Result |
+| --- | --- |
+| Refer to all read-only data, as a remote update does | Not coded. Captures have no names, so a nested task that uses one row would bring its parent's whole capture, with no cell involved. |
+| Mark the segments that a content reaches, and refer to those | Chosen. A store and an arrival scan each new segment once. |
+| Write the marks in every segment reference | Not coded. The hash of a blob would depend on the node's history, and switched captures need one hash. Only payloads carry marks, so a capture that refers to a marked segment is marked itself. |
+
+- A moved structure that holds a part stays open, as one with a literal of its code does. Its closed form would have a copy.
+- **Wrong guess:** stubs need an exception. A task already carries the definitions for the stubs that it reaches.
+- A job stores a dataset whole only if it reaches much of it. Otherwise each job that captures a row would store up to 16 MB.
+- The copy of a dataset that arrives after one of its rows is now easy to cause, and held the directory's lock. With 10 million rows, another task's cell operations on that node waited 3.7 s.
+  A long copy now locks for each lookup and starts again after a conflict: they wait 0.15 s.
+
+Three alternating runs with two servers, at a load average of about 45 on 32 cores:
+
+| Operation | Before | After |
+| --- | --- | --- |
+| A map of 4 tasks that captures private data and a literal | 221 to 255 µs | 211 to 311 µs |
+| A task that captures a content of 100 rows | 111 to 180 µs | 100 to 148 µs |
+| Of 50,000 rows | 264 to 344 µs | 325 to 531 µs |
+| Of 2,000 stores | 0.6 to 1.1 ms | 1.7 to 2.4 ms |
+| A local store of a small list | 1.1 to 1.5 µs | 1.3 to 1.4 µs |
+| A task that captures a row of 1 million, then loads the dataset | 97 to 115 ms | 688 to 804 ms |
+
+## Continuations that a cell still holds
+
+Dropping the oldest of 256 records broke a shared stack of escape continuations, which had worked by resuming a copy: after 1,000 pushes and pops, the outer one raised.
+
+| Option | Result |
+| --- | --- |
+| Keep every record | Not coded. A daemon that stores its continuation in a loop would grow without bound. |
+| Keep those that any cell holds | Not coded. An original usually reaches its cell, so neither would ever be freed. |
+| Keep those that the last 8 cells hold | Chosen. The search runs once per 256 records or 4 MB, or per what those cells hold if that is more. |
+
+For a remote cell the process searches the content that it last stored or got from an update. So a remote `box-update!` of such a cell always returns its result.
+
 ## Found on the way
 
 - Equal requests of remote updates had one hash, so equal vectors that they stored in another cell became one. Giving every request an identity made an update take
@@ -101,7 +143,7 @@ collector freed room under its cap between two sweeps. Waiting makes the home as
 
 ## The test
 
-`tests/integration/test_identity.py` compares `eq?` with labels after random stores, updates, tasks, migrations and drains, with random path limits.
+`tests/integration/test_identity.py` compares `eq?` with labels after random stores, updates, tasks, captures, migrations and drains, with random path limits.
 0.3.0 failed all four seeds within the first round. The new code passed each of 32 seeds at the first attempt.
 
 ## Costs
@@ -122,9 +164,9 @@ The last two rows presumably differ because such a value is no longer moved. Sto
 
 ## Not done
 
-- A task's capture of a small part of a content or dataset is a copy, and that of a large part is the object. The manual leaves this unspecified. Referring to the parts needs an exception for
-  stubs and forced promises, and another for moved structures that hold a part. It would also make an executor copy a dataset that it loads after it has received a row.
-  Registering the objects that reach no known one in place would remove that copy.
+- A job's capture of a small part of a content is a copy, and that of a large part is the object in its first run (`job_capture_copies_part_of_content`). The stored thunk has no names
+  for contents and no active stubs, and a capture segment that a content reaches often holds a client's cell, for which the job would be refused.
+- A node that loads a dataset while it holds a row copies the rest, again after each collection that frees that copy. Registering the objects that reach no known one in place would remove it.
 - Reading a list of over 2,000 stores after each `cons` is still quadratic. An excerpt could refer to earlier ones.
-- Resolving an excerpt holds the directory's lock, and for a segment that arrives, the node's lock, for time linear in its size.
+- Resolving a segment that arrives holds the node's lock for time linear in its size.
 - `large_capture_exceeds_client_share`: the second 300 MB is the read-only instance that the capture points to, beside the sender's copy-on-write one. It is not an encoding.

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "codec/path_limits.h"
 #include "codec/wire/segment_blob.h"
 
 namespace alate {
@@ -93,6 +94,10 @@ class Directory {
   }
 
   std::mutex mutex;
+  /// Each is held during a long copy, so that no two threads make the same one. Lock before
+  /// `mutex`.
+  std::mutex dataset_copy_mutex;
+  std::mutex content_copy_mutex;
 
  private:
   using Ranges = std::map<ObjectName, Range>;
@@ -121,6 +126,36 @@ Directory& get_directory() {
   return *directory;
 }
 
+/// Resolves the `values` of `kind`. After `max_locked_lookup_count` lookups, other threads may use
+/// the directory between two of them. Returns false, and leaves `values` unchanged, if one of the
+/// copied objects then has a representative.
+bool try_resolve_objects(std::span<Value> values, SegmentKind kind,
+                         size_t max_locked_lookup_count) {
+  Directory& directory = get_directory();
+  std::unique_lock copy_lock(
+      kind == SegmentKind::kDataset ? directory.dataset_copy_mutex : directory.content_copy_mutex,
+      std::defer_lock);
+  std::unique_lock lock(directory.mutex);
+  size_t lookup_count = 0;
+  const ExcerptBoundary find_representative = [&](const SegmentInstance& segment,
+                                                  Value object) -> std::optional<Value> {
+    if (is_registered(segment)) return object;
+    if (lookup_count++ == max_locked_lookup_count) {
+      lock.unlock();
+      copy_lock.lock();
+    }
+    if (lock.owns_lock()) return directory.find_representative(segment, object);
+    const std::lock_guard lookup_lock(directory.mutex);
+    return directory.find_representative(segment, object);
+  };
+  std::vector<Value> results(values.begin(), values.end());
+  const SegmentInstance* excerpt = create_excerpt(results, kind, find_representative);
+  if (!lock.owns_lock()) lock.lock();
+  if (excerpt != nullptr && !directory.try_add_segment(*excerpt)) return false;
+  std::ranges::copy(results, values.begin());
+  return true;
+}
+
 }  // namespace
 
 bool try_register_segment(const SegmentInstance& segment) {
@@ -132,15 +167,14 @@ bool try_register_segment(const SegmentInstance& segment) {
 }
 
 void resolve_objects(std::span<Value> values, SegmentKindSet kinds) {
-  Directory& directory = get_directory();
-  const ExcerptBoundary find_representative = [&](const SegmentInstance& segment, Value object) {
-    return is_registered(segment) ? object : directory.find_representative(segment, object);
-  };
-  const std::lock_guard lock(directory.mutex);
+  constexpr size_t kMaxLockedLookupCount = 4096;
+  constexpr int kMaxConcurrentAttemptCount = 4;
   for (const SegmentKind kind : {SegmentKind::kDataset, SegmentKind::kCellContent}) {
     if (!kinds.contains(kind)) continue;
-    const SegmentInstance* excerpt = create_excerpt(values, kind, find_representative);
-    if (excerpt != nullptr && !directory.try_add_segment(*excerpt))
+    bool is_resolved = false;
+    for (int attempt = 0; attempt < kMaxConcurrentAttemptCount && !is_resolved; ++attempt)
+      is_resolved = try_resolve_objects(values, kind, select_path_limit(kMaxLockedLookupCount));
+    if (!is_resolved && !try_resolve_objects(values, kind, SIZE_MAX))
       throw DecodeError("the objects of two excerpts overlap");
   }
 }
