@@ -104,7 +104,7 @@ Referring to contents and datasets is not enough, because a row that a task or a
 | Write the marks in every segment reference | Not coded. The hash of a blob would depend on the node's history, and switched captures need one hash. Only payloads carry marks, so a capture that refers to a marked segment is marked itself. |
 
 - A moved structure that holds a part stays open, as one with a literal of its code does. Its closed form would have a copy.
-- **Wrong guess:** stubs need an exception. A task already carries the definitions for the stubs that it reaches.
+- **Wrong guess:** stubs need an exception. A task already carries the definitions for the stubs that it reaches. But a node that had never had a cell skipped that search, so a nested task raised.
 - A job stores a dataset whole only if it reaches much of it. Otherwise each job that captures a row would store up to 16 MB.
 - The copy of a dataset that arrives after one of its rows is now easy to cause, and held the directory's lock. With 10 million rows, another task's cell operations on that node waited 3.7 s.
   A long copy now locks for each lookup and starts again after a conflict: they wait 0.15 s.

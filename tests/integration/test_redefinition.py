@@ -170,6 +170,14 @@ class Session:
                           and self.may_raise(pricer, is_remote and runner != RUNNERS[0]))
             expected.append(result if is_excused else str(price))
         assert results == expected, "\n".join(self.history[len(SETUP):])
+        self.check_captured_prices(registry, runner)
+
+    def check_captured_prices(self, registry, runner):
+        """A thunk that captures the content has the prices of the process that has read it."""
+        captured_form = runner.format("(lambda () (price-all pricers))")
+        form = (f"(let* ((pricers {get_read(registry)}) (prices (price-all pricers)))"
+                f" (or (pair? (memq 'raised prices)) (equal? prices {captured_form})))")
+        assert self.evaluate(form) == "#t", "\n".join(self.history[len(SETUP):])
 
     def run_step(self, rng, number):
         registry = rng.choice(list(self.registries))
@@ -210,3 +218,17 @@ def test_stored_procedures_use_the_newest_known_definitions(alate, uses_eval):
         for session in sessions:
             assert "error" not in session.repl.get_errors()
             session.repl.close()
+
+
+def test_nested_task_uses_newest_definition_of_captured_content(alate):
+    """The outer task runs on n1, which gets the procedure but never a cell."""
+    repl = alate.start_cluster(2).start_repl()
+    for form in ["(define (get-rate) 1)",
+                 "(define cell (await (async 'n0 (lambda () (box '())))))",
+                 "(set-box! cell (list (lambda () (get-rate))))",
+                 "(define pricers (unbox cell))",
+                 "(define (get-rate) 2)",
+                 "(define (price-on node) (await (async node (lambda () ((car pricers))))))"]:
+        repl.evaluate(form)
+    result = repl.evaluate("(await (async 'n1 (lambda () (map price-on '(n0 n1)))))")
+    assert result == "(2 2)", repl.get_errors()

@@ -5,6 +5,7 @@
 #include "base/mix_bits.h"
 #include "builtins/data/memo_redefinitions.h"
 #include "builtins/sharing/cell_search.h"
+#include "codec/segments/content_marks.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/snapshot.h"
@@ -87,7 +88,9 @@ class ViewExporter {
   /// Returns whether `value` reaches a shared cell.
   bool search_value(Value value) {
     // A send that shares the first cell is executed again.
-    if (!BoundObject::has_had_shared_cell || is_small_without_cells(value)) return false;
+    if ((!BoundObject::has_had_shared_cell && !has_had_content_marks()) ||
+        is_small_without_cells(value))
+      return false;
     store_count_ = Value::from_fixnum(SharedCell::get_link_store_count());
     cell_search_.add_value(value);
     cell_search_.run_search(heap_);

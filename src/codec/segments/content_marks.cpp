@@ -10,6 +10,8 @@ namespace {
 
 using ContentMark = SegmentInstance::ContentMark;
 
+std::atomic<bool> has_marked_segment = false;
+
 bool needs_scan(const SegmentInstance& segment) {
   using enum SegmentKind;
   return SegmentKindSet{kLiteral, kTaskCapture, kCellContent}.contains(segment.get_kind()) &&
@@ -20,6 +22,7 @@ bool needs_scan(const SegmentInstance& segment) {
 
 void add_content_marks(const SegmentInstance& segment) {
   if (!needs_scan(segment)) return;
+  if (!has_marked_segment) has_marked_segment = true;
   boost::container::small_vector<const SegmentInstance*, 8> segments = {&segment};
   boost::unordered_flat_set<const SegmentInstance*> visited;
   for (size_t index = 0; index < segments.size(); ++index) {
@@ -37,6 +40,8 @@ void add_content_marks(const SegmentInstance& segment) {
   for (const SegmentInstance* marked : segments)
     marked->content_mark.store(ContentMark::kTransitive, std::memory_order_release);
 }
+
+bool has_had_content_marks() { return has_marked_segment; }
 
 void add_content_marks(Value value) {
   if (const SegmentInstance* segment = SegmentInstance::find_containing(value))

@@ -18,6 +18,10 @@ void add_content_marks(const SegmentInstance& segment);
 /// Likewise for the segment that contains `value`, if there is one.
 void add_content_marks(Value value);
 
+/// Whether this node has ever had a part of a cell's content, which a task can bring without a
+/// cell.
+bool has_had_content_marks();
+
 inline bool has_content_mark(const SegmentInstance& segment) {
   return segment.content_mark.load(std::memory_order_acquire) !=
          SegmentInstance::ContentMark::kNone;
