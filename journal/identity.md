@@ -166,7 +166,7 @@ The last two rows presumably differ because such a value is no longer moved. Sto
 
 - A job's capture of a small part of a content is a copy, and that of a large part is the object in its first run (`job_capture_copies_part_of_content`). The stored thunk has no names
   for contents and no active stubs, and a capture segment that a content reaches often holds a client's cell, for which the job would be refused.
-- A node that loads a dataset while it holds a row copies the rest, again after each collection that frees that copy. Registering the objects that reach no known one in place would remove it.
+- A node that loads a dataset while it holds a row copies the rest, again after each collection that frees that copy (0.8 s for 1 million rows). Registering the objects that reach no known one in place would remove it.
 - Reading a list of over 2,000 stores after each `cons` is still quadratic. An excerpt could refer to earlier ones.
 - Resolving a segment that arrives holds the node's lock for time linear in its size.
 - `large_capture_exceeds_client_share`: the second 300 MB is the read-only instance that the capture points to, beside the sender's copy-on-write one. It is not an encoding.
