@@ -100,7 +100,39 @@ In seconds of CPU time, in three alternating runs:
 The first was not the nesting, as guessed: each test searched its whole branch twice, for an opaque call (to 0.76 s) and for a task (to 0.28 s). The rest is the checks
 that 0.3.0 omitted. For the second, a first definition stops at its direct callers if their merged summaries are the same with and without it. Stored signatures would also cover
 redefinitions, but go stale after a failed compilation, or if a change is undone before it is applied. If each of the 1,500 tests uses a new variable that a
-procedure value computes, the procedure is now too large, which is a limit error; 0.3.0 compiled it without the checks.
+procedure value computes, the procedure was too large; see the next section.
+
+## Procedures with thousands of escaping tests
+
+The checks nest the code after each escaping test, and the code generator allocated registers as a stack, so no clock or variable of an earlier test was ever freed.
+The verifier's liveness maps take registers times instructions. Of six shapes of a repeated test and setter call, all compiled with 500 tests, one failed with 1,000,
+and five with 1,500. 0.3.0 compiled all six with 1,500, five with 2,000, two with 3,000, and one with 12,000.
+
+| Change | Largest count that compiles |
+| --- | --- |
+| None | Between 500 and 1,000 for the worst shape |
+| Nested bindings move their live variables down after each 512 registers. Smaller procedures keep their code and digests. | 1,759: the compiler's stack, at up to 4.7 KB per test |
+| A form with over 512 tests is compiled on a temporary stack of 64 MiB | 3,000 for all six, in 1.5 to 3.8 s. The limit of 10 s per call comes next. |
+
+Smaller stack frames were no option: the largest recursive one has 1.1 KB. A larger stack for every thread would also let a runaway macro go eight times as deep.
+One regression remains, for lack of time: 12,000 tests that each have their own `let` took 2.4 s in 0.3.0, and now exceed the 10 s; 6,000 were near it on a loaded machine.
+A third of the time at 3,000 is in `list_free_variables`, which each compaction calls on the rest of the chain. An index of last uses would make that part linear.
+
+## A tested loop variable
+
+A loop variable that may hold a pinned cell's content gets the shadow that a sent one has, and a test of it pins that shadow. The shadow has no start time,
+so the pin uses the tick before the iteration began: the iteration's own tasks and literals release it. With the iteration's own time, a task that only writes would not,
+since it does not advance the clock. The seeded test now puts its loop around guarded stores too.
+
+In ns per iteration, on a loaded machine, for loops that test such a variable around a procedure value, in a program with a setter value:
+
+| Loop | 0.3.0 | Now |
+| --- | --- | --- |
+| An index that starts at an unshared box's content, with a sum of halves | 1.6, 0.9 | 1.5, 1.4 |
+| The same, counting square roots above 5 | 2.2 | 2.3 |
+| A poll of an unshared box around an empty thunk | 0.005 (the vectorizer removes it) | 2.5, 1.7, 2.6 |
+| The first two with a shared box, where each call is now pinned | 0.9 to 2.2 | 71 to 79 |
+| The poll with a shared box | 45, 65, 45 | 230, 258, 225 |
 
 ## Paths that stay open
 
@@ -123,7 +155,20 @@ the correct program, which has been added. A pin of an unshared cell would cost 
 
 `lost_update_in_code_that_is_not_recompiled` has a running call and a closure from `eval`. A frame cannot change its code, and keeping the source of each `eval` is a leak.
 Compiling each operand that calls a top-level procedure as dependent, wherever `eval` or `load` could run, would make `(set! total (+ total (price row)))` raise in a `parallel-map`.
-`lost_update_through_tested_loop_variable` has no such argument: it needs a pin that takes the sources of a loop variable.
+
+A last pass over these four cases changed no code:
+
+| Case | Loses an update | Is correct, in 0.3.0 and now | What could separate them |
+| --- | --- | --- | --- |
+| `lost_update_of_collected_proxy` | It reads a remote box, uses 24,000 others, and stores that content plus 1, while the owner adds | The same, but the first read is of another box, so the store is a plain write | Only a record of every cell that was ever read. After the eviction the two logs are equal. |
+| `lost_update_in_code_that_is_not_recompiled` | `(get-amount)` is redefined to return the total that it read | It is redefined to display the total and return 1, which gives 101 | Not the log: both read the cell in the operand. The old code would have to consult the new summary at run time, with clock loads in each such update, shared or not. |
+| `lost_update_of_read_before_first_send` | See the table above | See the table above | A time for each unshared read, which slows code without shared cells. Its loop and thunk paths have no pair, and were not attempted. |
+
+`lost_update_after_repeated_reply` has no such pair: it is open because time ran out. Three designs were considered, and none was built.
+
+- Every reply carries the reads, and the caller defers the import of equal bytes until it next uses its log. That is exact, but a loop of one call and one store imports 4,000 reads each time.
+- The reply carries a read of a pseudo-cell for the snapshot, which each entry names. That takes constant time, but an entry names one snapshot, so a cell in two is missed.
+- The caller keeps each server's snapshot, and replays the repeated replies for one cell when it uses that cell. This looks right. It needs a way to have a dropped snapshot sent again.
 
 Three false errors remain. In `parameterize_rejects_second_task_of_callee`, the second task stores a value from a read that the first task has outdated, and
 `captured_reads_test.scm` requires that shape to raise. `unrelated_test_rejects_callee_literal_store` needs the time of an unshared read, and

@@ -5,6 +5,7 @@
 #include "compiler/codegen/code_generator.h"
 #include "compiler/passes/optimizer.h"
 #include "compiler/syntax/datum.h"
+#include "compiler/syntax/large_stack.h"
 #include "compiler/top_level/builtin_library.h"
 #include "compiler/top_level/namespace.h"
 #include "compiler/top_level/top_level_context.h"
@@ -452,6 +453,15 @@ class Namespace::Linker {
     };
   }
 
+  /// The race checks nest the code after each escaping test, which takes up to 5 KB of stack.
+  static bool has_many_tests(const Expression& form) {
+    constexpr size_t kMaxTestCount = 512;
+    size_t test_count = 0;
+    return contains_expression(form, [&](const Expression& part) {
+      return part.kind == ExpressionKind::kIf && ++test_count > kMaxTestCount;
+    });
+  }
+
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
     const StampFactory make_stamp = make_stamp_factory(*form);
@@ -462,11 +472,14 @@ class Namespace::Linker {
       Variable* result = builder.make_variable("result");
       form = builder.make_let({result}, {form}, builder.make_reference(result));
     }
-    const Expression* lambda =
-        optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
-                            names_.pending_summaries_.setter_values);
-    const CompiledLambda compiled =
-        generate_code(*lambda, CodeOrigin::kProgram, previous_code, make_stamp);
+    CompiledLambda compiled;
+    const auto compile_form = [&] {
+      const Expression* lambda =
+          optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
+                              names_.pending_summaries_.setter_values);
+      compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code, make_stamp);
+    };
+    has_many_tests(*form) ? run_on_large_stack(compile_form) : compile_form();
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));

@@ -1,7 +1,6 @@
 #include "compiler/syntax/syntax.h"
 
 #include <fmt/format.h>
-#include <pthread.h>
 
 #include <atomic>
 #include <mutex>
@@ -14,21 +13,6 @@
 
 namespace alate {
 namespace {
-
-/// Left for the functions that the deepest recursive call makes, and for unwinding.
-constexpr size_t kReservedStackBytes = size_t{256} << 10;
-constexpr size_t kMaxStackBytes = size_t{64} << 20;
-
-const char* compute_stack_limit() {
-  pthread_attr_t attributes;
-  void* lowest_address = nullptr;
-  size_t size = 0;
-  if (pthread_getattr_np(pthread_self(), &attributes) != 0) return nullptr;
-  pthread_attr_getstack(&attributes, &lowest_address, &size);
-  pthread_attr_destroy(&attributes);
-  return static_cast<const char*>(lowest_address) + size - std::min(size, kMaxStackBytes) +
-         kReservedStackBytes;
-}
 
 [[noreturn]] void throw_at_position(ErrorKind kind, SourcePosition position,
                                     std::string_view message) {
@@ -100,14 +84,6 @@ void throw_read_error(SourcePosition position, std::string_view message) {
 
 void throw_compiler_limit_error(SourcePosition position, std::string_view message) {
   throw_at_position(ErrorKind::kLimit, position, message);
-}
-
-void check_stack_depth(SourcePosition position) {
-  check_cancellation();
-  thread_local const char* const limit = compute_stack_limit();
-  if (static_cast<const char*>(__builtin_frame_address(0)) < limit) {
-    throw_compiler_limit_error(position, "the form or its macro expansion is nested too deeply");
-  }
 }
 
 void check_expansion_size(const Arena& arena, SourcePosition position, size_t temporary_bytes) {

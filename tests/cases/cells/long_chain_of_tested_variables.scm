@@ -1,5 +1,5 @@
-;; A procedure with 1,500 escaping tests, each of a new computed variable, compiles, and its last
-;; store is still checked. The compiler's stack is too small for it under AddressSanitizer.
+;; A procedure with 2,000 escaping tests, each of a new computed variable, compiles, and its last
+;; store is still checked.
 ;; case: severity=3
 (define total 0)
 (define (set-total! value) (set! total value))
@@ -11,10 +11,10 @@
       (set-total! ,name))))
 (define count-up!
   (eval `(lambda (compute pause)
-           ,@(append-map make-step (iota 1500))
+           ,@(append-map make-step (iota 2000))
            (pause)
            (set-total! 0)
-           (list value-1 value-700 value-1499 total))))
+           (list value-1 value-700 value-1999 total))))
 (define (add-concurrently!)
   (spawn-monitor (lambda () (set! total (+ total 100))))
   (recv (('down _ _ _) #t)))
@@ -23,5 +23,5 @@
     (list uncontended
           (guard (raised ((string-contains (error-object-message raised) "be lost") total))
             (count-up! values add-concurrently!)))))
-(format #t "expected: ((1 700 1499 0) 1599)~%actual: ~s~%" actual)
-(exit (equal? actual '((1 700 1499 0) 1599)))
+(format #t "expected: ((1 700 1999 0) 2099)~%actual: ~s~%" actual)
+(exit (equal? actual '((1 700 1999 0) 2099)))
