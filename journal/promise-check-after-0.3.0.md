@@ -38,6 +38,7 @@ About 95 scripted procedures covered upgrades of two, three and four machines th
 1. `catalog/put_raises_late_in_split_of_two_machines`: 11 to 16 s instead of 5 s, as in 0.3.0.
 2. `messages/past_client_sleep_delays_failure_report`: the 30 s wait after a wake continues after the client has reconnected, as in 0.3.0. All 19 violations
    were on a client that had woken 11 to 24 s earlier. The first guess, a starved CPU, was wrong: the case takes 22 s, and passes without the sleep.
+   [Fixed since](bug-past-client-sleep-delays-failure-report.md).
 3. `messages/concurrent_group_lookups_fail_on_healthy_cluster`, a regression: 20,000 lookups of different groups took 0.25 s in 0.3.0, and now raise after 4 s.
 4. `cells/redefinition_fails_task_that_fetches_registry`, `catalog/restart_error_omits_missing_machine` and `catalog/resume_on_new_machine_advises_recover`.
 5. The fault injector records a gap of 2 ms between a drain and the following stop, so a refused migration in it has no explanation.

@@ -3,8 +3,8 @@
 //   a backlog only after the held ones. A backlog is in send order, although gossip can precede the
 //   end of an epoch.
 // - A process's plain messages to its own client join the backlog, as do a client's messages and
-//   plain spawns for 30 s after it wakes, and their loss is reported only if that is given up. A
-//   client may sleep.
+//   plain spawns while is_awaiting_network(), and their loss is reported only if that is given up.
+//   A client may sleep.
 // - A client that returns is told which of its processes missed a message that was given up. Their
 //   `recv` would never end.
 // - Another server keeps that notice for each target of a backlog for a sleeping client, and sends

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/format_count.h"
+#include "cluster/membership/reconnection.h"
 #include "cluster/storage/failure_encoding.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
@@ -26,7 +27,6 @@ constexpr uint8_t kMaxMisplacedCount = kMisplacedCountBeforeFetch + 3;
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr Duration kPlacementRetryInterval = 50ms;
-constexpr Duration kReconnectionTimeout = 30s;
 // Includes one whole epoch after the return of the network.
 constexpr Duration kClientAnswerTimeout = 2 * kFailureTimeout;
 // Of one map. A brief silence of its entry must not cause a lookup for each task.
@@ -547,8 +547,9 @@ void TaskDispatcher::fail_if_servers_are_silent(const TaskGroupPtr& group, size_
 }
 
 bool TaskDispatcher::is_reconnecting() const {
-  const bool is_client = services_.membership.get_self().is_client;
-  return services_.endpoint.has_resumed_within(is_client ? kReconnectionTimeout : kFailureTimeout);
+  if (services_.membership.get_self().is_client)
+    return is_awaiting_network(services_.endpoint, services_.membership);
+  return services_.endpoint.has_resumed_within(kFailureTimeout);
 }
 
 bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
@@ -556,10 +557,12 @@ bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
   if (!services_.membership.get_self().is_client || endpoint.has_exited(executor)) return false;
   if (!endpoint.is_unreachable(executor)) return true;
   const Member* member = services_.membership.find_member(executor);
-  if (!is_reconnecting() || member == nullptr || !member->is_live()) return false;
+  if (member == nullptr || !member->is_live()) return false;
+  if (!member->is_client) return is_reconnecting();
   // Gossip reports the failure of a server, but not that of another client.
-  return !member->is_client || endpoint.has_resumed_within(kClientAnswerTimeout) ||
-         endpoint.get_now() < disconnection_time_ + kClientAnswerTimeout;
+  return endpoint.has_resumed_within(kClientAnswerTimeout) ||
+         (endpoint.has_resumed_within(kNetworkReturnTimeout) &&
+          endpoint.get_now() < disconnection_time_ + kClientAnswerTimeout);
 }
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {

@@ -1,6 +1,5 @@
 # A client that has woken and has used the cluster since reports a new failure within 5 s.
-# Its 30 s wait for the network stays in force after it has reconnected, so a read takes 22 s to
-# raise. tests/faults/run.py reports this if a sleep precedes an outage. The control does not sleep.
+# Its 30 s wait for the network does not cover a later outage. The control does not sleep.
 # case: timeout=90 severity=3
 import time
 

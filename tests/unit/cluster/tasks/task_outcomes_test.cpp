@@ -104,6 +104,32 @@ TEST(TaskOutcomes, ACrashDuringASleepIsReportedWithinFiveSecondsOfItsEnd) {
   EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
 }
 
+TEST(TaskOutcomes, AnOutageAfterAReconnectionIsReportedWithinFiveSeconds) {
+  for (const Duration reconnection_delay : {0s, 10s}) {
+    for (Duration outage_delay = 1s; outage_delay < 12s; outage_delay += 650ms) {
+      SCOPED_TRACE(testing::Message()
+                   << reconnection_delay / 1s << " s, " << outage_delay / 1ms << " ms");
+      TaskCluster cluster(6, 3);
+      const TaskGroupPtr group = submit_pinned_task(cluster, {2min});
+      suspend_client(cluster, {100ms, 7s, reconnection_delay});
+      cluster.network.run_for(outage_delay);
+      ASSERT_FALSE(group->failure);
+      cluster.network.isolate_node(cluster.client->get_id());
+      ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+      EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
+    }
+  }
+}
+
+TEST(TaskOutcomes, TasksSurviveASecondSleepSoonAfterAReconnection) {
+  TaskCluster cluster(6, 3);
+  const TaskGroupPtr group =
+      submit_pinned_task(cluster, {.has_effect = 1, .time_after_effect = 1min});
+  suspend_client(cluster, {100ms, 7s});
+  suspend_client(cluster, {5s, 7s, 20s});
+  expect_one_effect_per_task(cluster, group);
+}
+
 TEST(TaskOutcomes, ATaskOnACrashedClientFailsSoonAfterASleep) {
   TaskCluster cluster(3);
   TaskNode& executor = add_known_client(cluster);
