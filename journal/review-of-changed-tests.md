@@ -12,7 +12,7 @@ The other verdicts follow.
 
 | Test | What it had stopped checking | Now |
 | --- | --- | --- |
-| `SupervisorTest.DiskFromBeforeGrowthDoesNotServeAlone` | After one failure, it waited a minute for the roles. The reason given was that promotion is asynchronous. But the start waits for `is_settled`, which a leader grants only when no change of members remains. A learner after that suggests that the old disk had led a cluster of its own. | The original assertion. It can fail under load until the bug below is fixed. |
+| `SupervisorTest.DiskFromBeforeGrowthDoesNotServeAlone` | After one failure, it waited a minute for the roles. The reason given was that promotion is asynchronous. But the start waits for `is_settled`, which a leader grants only when no change of members remains. A learner after that suggests that the old disk had led a cluster of its own. | The original assertion. It failed again in the next CI run, under ThreadSanitizer. |
 | `find_quorum_faults` in `tests/faults` | Any fault of a server within 5 s before a second fault excused the whole second one, even a pause that had ended. The rule of restarts explains that only for a kill or a disk fault. | Only those two count. Three checker cases pin that. |
 | The simulator's group workload | A rolling restart allowed no failed lookup. The new checker excused one that named a stopped host. | None is allowed. |
 | `LeaveCompletesIfTheFormerNodeCrashes` | The crash moved 200 ms later, past the deletion of the former host's record. | A second test has the original timing. The lookup may raise until the record expires, and never lists the former member. |
@@ -24,7 +24,7 @@ The other verdicts follow.
 
 **One product bug.** `catalog/disk_from_before_growth_serves_alone` confirms a second value for a name, in 0.3.0 too. The disk names no other member, so it votes after 0.5 s, although
 its `--join` list names two machines that have not answered. `restarts.md` calls this a limit, and without such a list it is one. With the list, the barrier could wait for those addresses.
-That this bug caused the one failure of the unit test is an inference; that failure was not reproduced.
+That this bug causes the failures of the unit test is an inference from the code. [restarts.md](restarts.md) has its status.
 
 ## Wrong expectations
 
@@ -57,9 +57,19 @@ That this bug caused the one failure of the unit test is an inference; that fail
 
 ## Accepted, with less coverage
 
-- `LostCallerTest` replaces a case of 340 s, and its author saw it fail with the fix reverted. It checks the fence, and neither a job nor the kill of real processes.
+- `LostCallerTest` replaces a case of 340 s, and its author saw it fail with the fix reverted. It checks the fence, and neither a job nor the kill of real processes. The deleted case still passed when the reviewer ran it.
 - CI has every former stage. The simulator no longer runs under ThreadSanitizer, since it has one thread. Three speed cases, which never affected the status, moved to `bench/`.
 - The check of the wire version compares releases, not commits. Nothing now checks that two unreleased builds with one version interoperate.
+
+## Later changes
+
+Four further passes read the changes up to 184bf989, and those of the fix for the old disk. None weakens a test.
+
+- `redefinition_fails_task_that_fetches_registry` was replaced by a case that checks only the error. It is no wrong expectation, and c39c3bce restored it as an expected failure.
+- The generator of `test_lost_updates.py` gained loops, and always shares the cell first in those programs. `lost_update_of_read_before_first_send` lists that gap as a bug.
+- `interrupted_recover_damages_store` runs `cluster resume`, and the control of the two-machine group cases drains the voter. Both follow from the new rules.
+- The injector's drain ends at the instant of the following kill. That closes a gap of 2 ms in the record, in which the node was still draining.
+- Seed 828233 has a directed expected failure, `MissedMessage.IsReportedOnceIfBothProcessesMigrate`.
 
 ## A wrong guess
 
