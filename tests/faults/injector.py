@@ -181,13 +181,14 @@ class FaultInjector:
 
     @contextmanager
     def stop_drained_node(self):
-        """Records the drain as a Fault of its own. The stop begins when the drain has ended."""
+        """Records the drain as a Fault of its own. It ends at the instant when the stop begins."""
         machine, name = self._draw_node()
         self._cluster.run_admin_command(machine, "drain", name, f"--timeout={DRAIN_TIMEOUT}")
         active_start = time.time()
         time.sleep(DRAIN_TIMEOUT)
-        self._record_fault("drain", "drain-node", [name], None, active_start, time.time())
-        self._start_time = time.time()
+        kill_time = time.time()
+        self._record_fault("drain", "drain-node", [name], None, active_start, kill_time, kill_time)
+        self._start_time = kill_time
         signal_processes([machine.get_pids()[name]], signal.SIGKILL)
         yield [name], None
         machine.restart_node(name)
@@ -242,11 +243,11 @@ class FaultInjector:
             active_start = time.time()
             time.sleep(duration)
             active_end = time.time()
-        self._record_fault(kind, name, nodes, peers, active_start, active_end)
+        self._record_fault(kind, name, nodes, peers, active_start, active_end, time.time())
 
-    def _record_fault(self, kind, name, nodes, peers, active_start, active_end):
+    def _record_fault(self, kind, name, nodes, peers, active_start, active_end, end_time):
         machines = {machine.name: machine.node_names for machine in self._cluster.machines}
-        fault = Fault(kind, self._start_time, time.time(), nodes, peers, active_start, active_end,
+        fault = Fault(kind, self._start_time, end_time, nodes, peers, active_start, active_end,
                       name, machines)
         with self._path.open("a") as file:
             print(json.dumps(dataclasses.asdict(fault)), file=file)
