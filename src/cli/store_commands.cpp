@@ -62,9 +62,10 @@ std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
         format_size(usage.stored_bytes));
   }
   return fmt::format(
-      "Storage: {} used and {} free here; {} of the cluster's {} files under-replicated\n",
-      format_size(usage.stored_bytes), format_size(usage.free_bytes), usage.under_replicated_count,
-      usage.file_count);
+      "Storage: {} used and {} free here; of the cluster's catalog and {} files, {} "
+      "under-replicated\n",
+      format_size(usage.stored_bytes), format_size(usage.free_bytes), usage.file_count,
+      usage.under_replicated_count);
 }
 
 /// Throws unless the catalog can resume without the stores of `machines`, and returns those.

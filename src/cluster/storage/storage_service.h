@@ -62,7 +62,7 @@ class StorageService final : public Service {
   AdoptionRegistry adoption_registry_{context_, history_, files_.get_store_table()};
   DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_, history_};
   ExtraHolders extra_holders_{context_, locator_, holder_};
-  DatasetStore datasets_{context_, locator_, loader_, holder_, extra_holders_};
+  DatasetStore datasets_{context_, files_, locator_, loader_, holder_, extra_holders_};
   std::unique_ptr<StoreLeader> leader_;
   std::optional<size_t> dependent_file_count_;
   uint64_t dependent_count_version_ = 0;  // The Placement::get_version() of that count.

@@ -1,6 +1,5 @@
 # If two machines are partitioned and the client reaches both, a put raises node-down within 5 s.
-# It takes 10 to 14 s, because the client tries one holder after another. tests/faults/run.py
-# --machines 2 reports this too. The control also cuts the client off from machine b.
+# The client does not try one holder after another. The control also cuts the client off from machine b.
 # case: timeout=90 severity=3
 from harness import IS_CONTROL, Cluster, check_condition
 

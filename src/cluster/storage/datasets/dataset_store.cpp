@@ -42,10 +42,11 @@ struct DatasetStore::Put {
   bool may_commit = false;           // Of the current attempt.
 };
 
-DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locator,
-                           DatasetLoader& loader, DatasetHolder& holder,
+DatasetStore::DatasetStore(const StorageContext& context, const FileStore& files,
+                           DatasetLocator& locator, DatasetLoader& loader, DatasetHolder& holder,
                            ExtraHolders& extra_holders)
     : context_(context),
+      files_(files),
       locator_(locator),
       holder_(holder),
       extra_holders_(extra_holders),
@@ -220,7 +221,13 @@ void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, NodeId co
   const bool is_local_outage = failure.node == kNoNode &&
                                (is_unknown || failure.kind == FailureKind::kNodeDownNotApplied) &&
                                !quorum_monitor_.is_quorum_overdue(put->start_time);
-  const NodeId failed_node = is_local_outage ? coordinator : failure.node;
+  NodeId failed_node = is_local_outage ? coordinator : failure.node;
+  // No other holder could commit without the second of two machines.
+  if (const auto disk_failure = files_.check_second_disk();
+      disk_failure && (is_unknown || failure.kind == FailureKind::kNodeDownNotApplied)) {
+    failure.message = "cannot store dataset " + put->request.name + ": " + disk_failure->message;
+    failed_node = kNoNode;
+  }
   if (failed_node != kNoNode && ++put->failure_count < kMaxPutAttemptCount &&
       (replace_holders(*put, coordinator, failed_node, failure.kind == FailureKind::kMemoryLimit) ||
        (is_local_outage && is_unknown))) {
@@ -294,15 +301,19 @@ void DatasetStore::read_and_drop(const std::string& name, const std::string& use
 }
 
 void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done,
-                               size_t attempt_count) {
+                               size_t attempt_count, uint64_t drop_id) {
+  if (attempt_count == 1) drop_id = context_.endpoint.generate_random() | 1;
   const std::string& name = record->name;
   const FileRecord& file = record->file;
   CatalogTransaction transaction{.conditions = {{get_dataset_key(name), file.revision}},
                                  .needs_second_disk = true};
   add_file_removal(transaction, kDatasetFilePrefix + name);
-  const Tombstone tombstone{
-      record->metadata.digest, file.first_revision, file.user, record->metadata.has_tombstone,
-      record->metadata.version.make_successor(context_.host.get_cluster_id())};
+  const Tombstone tombstone{record->metadata.digest,
+                            file.first_revision,
+                            file.user,
+                            record->metadata.has_tombstone,
+                            record->metadata.version.make_successor(context_.host.get_cluster_id()),
+                            drop_id};
   transaction.writes.push_back({get_tombstone_key(name), tombstone.encode()});
   const CompletionCallback finish = [=](std::optional<Failure> failure) {
     // An earlier attempt may have been applied.
@@ -314,19 +325,27 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
     if (result.failure) {
       if (result.failure->kind == CatalogFailure::Kind::kUnknown &&
           quorum_monitor_.should_repeat_commit(start_time, attempt_count))
-        return drop_record(record, on_done, attempt_count + 1);
+        return drop_record(record, on_done, attempt_count + 1, drop_id);
       return finish(make_catalog_failure("drop dataset " + name, *result.failure));
     }
-    if (!result.is_committed) {
-      if (attempt_count == 1) return read_and_drop(name, record->file.user, on_done);
-      // A put may have followed the earlier attempt, and a drop is applied at most once.
-      if (result.entries.front().exists()) {
-        return finish(make_catalog_failure("drop dataset " + name,
-                                           {.message = "the catalog was unreachable"}));
-      }
-    }
-    locator_.remove_record(name, result.revision);
-    release_holders(*record, result.revision, on_done);
+    const auto complete_drop = [=, this, revision = result.revision] {
+      locator_.remove_record(name, revision);
+      release_holders(*record, revision, on_done);
+    };
+    if (result.is_committed) return complete_drop();
+    if (attempt_count == 1) return read_and_drop(name, record->file.user, on_done);
+    const auto report_unknown_outcome = [=] {
+      finish(
+          make_catalog_failure("drop dataset " + name, {.message = "the catalog was unreachable"}));
+    };
+    // A put may have followed the earlier attempt, and a drop is applied at most once.
+    if (result.entries.front().exists()) return report_unknown_outcome();
+    // The record may have been removed by another caller's drop.
+    context_.catalog.get_entry(get_tombstone_key(name), [=](const CatalogResult& read) {
+      const auto stored =
+          read.failure ? std::nullopt : Tombstone::decode(read.entries.front().value);
+      stored && stored->drop_id == drop_id ? complete_drop() : report_unknown_outcome();
+    });
   };
   context_.catalog.commit_transaction(std::move(transaction), handle_result);
 }

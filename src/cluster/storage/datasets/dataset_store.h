@@ -33,8 +33,8 @@ class DatasetStore {
   /// Reports whether the caller of a put still awaits it, and has not been superseded.
   using CallerCheck = std::function<void(const std::function<void(bool)>&)>;
 
-  DatasetStore(const StorageContext& context, DatasetLocator& locator, DatasetLoader& loader,
-               DatasetHolder& holder, ExtraHolders& extra_holders);
+  DatasetStore(const StorageContext& context, const FileStore& files, DatasetLocator& locator,
+               DatasetLoader& loader, DatasetHolder& holder, ExtraHolders& extra_holders);
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
   /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.
@@ -86,7 +86,7 @@ class DatasetStore {
   /// Gives `put` holders on which it has not failed. Returns false if there are too few.
   bool replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full);
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done,
-                   size_t attempt_count = 1);
+                   size_t attempt_count = 1, uint64_t drop_id = 0);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
   void read_listing(const std::string& prefix, const ListCallback& on_done);
@@ -96,6 +96,7 @@ class DatasetStore {
                      const CompletionCallback& on_done);
 
   StorageContext context_;
+  const FileStore& files_;
   DatasetLocator& locator_;
   DatasetHolder& holder_;
   ExtraHolders& extra_holders_;

@@ -84,15 +84,17 @@ Bytes Tombstone::encode() const {
   writer.write_bytes(user);
   if (is_replacement || version != NameVersion()) writer.write_byte(is_replacement);
   version.write(writer);
+  if (drop_id != 0) writer.write_fixed(drop_id);
   return bytes;
 }
 
 std::optional<Tombstone> Tombstone::decode(ByteView bytes) {
   try {
     ByteReader reader(bytes);
-    return Tombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
-                     std::string(reader.read_bytes()),
-                     !reader.is_at_end() && reader.read_byte() == 1, NameVersion::read(reader)};
+    return Tombstone{
+        reader.read_fixed<ContentHash>(), reader.read_varint(),
+        std::string(reader.read_bytes()), !reader.is_at_end() && reader.read_byte() == 1,
+        NameVersion::read(reader),        reader.is_at_end() ? 0 : reader.read_fixed<uint64_t>()};
   } catch (const DecodeError&) {
     return std::nullopt;
   }

@@ -77,6 +77,8 @@ struct Tombstone {
   std::string user;
   bool is_replacement = false;  ///< Of an earlier tombstone.
   NameVersion version;          ///< Of a dataset: the successor of the dropped record's.
+  /// Random. By it a drop of a dataset recognizes its own earlier attempt. Needs a `version`.
+  uint64_t drop_id = 0;
 
   Bytes encode() const;
   static std::optional<Tombstone> decode(ByteView bytes);

@@ -300,7 +300,9 @@ void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Call
 
 std::optional<Failure> FileStore::check_second_disk() const {
   const auto* const second = find_second_member(context_.host.get_catalog_members());
-  if (second == nullptr || second->contact == CatalogStatus::Contact::kLive) return std::nullopt;
+  // While restarted members wait for it, there is no quorum, and that error gives the remedy.
+  if (second == nullptr || second->contact == CatalogStatus::Contact::kLive || second->is_awaited)
+    return std::nullopt;
   return Failure{FailureKind::kNodeDownNotApplied,
                  describe_second_member(*second, "is unreachable")};
 }

@@ -94,6 +94,28 @@ TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
   for (TaskNode* server : cluster.servers) EXPECT_EQ(cluster.fetch_dataset(*server, "a"), "first");
 }
 
+TEST(Datasets, AreDroppedByAtMostOneOfTwoConcurrentCallers) {
+  constexpr int kNameCount = 300;
+  TaskCluster cluster(3);
+  int dropped_count = 0;
+  for (int index = 0; index < kNameCount; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, "value"));
+    cluster.storage.quorum.failure_probability = 0.2;
+    int success_count = 0;
+    for (TaskNode* caller : {cluster.client, cluster.servers[0]}) {
+      caller->datasets.drop_dataset(
+          name, "owner", [&](const std::optional<Failure>& failure) { success_count += !failure; });
+    }
+    cluster.network.run_for(100ms);
+    cluster.storage.quorum.failure_probability = 0;
+    cluster.network.run_for(SimulatedCatalog::kMaxCommitDelay + 2s);
+    EXPECT_LE(success_count, 1) << name;
+    dropped_count += success_count;
+  }
+  EXPECT_GT(dropped_count, kNameCount / 2);
+}
+
 TEST(Datasets, AreReleasedByAHolderThatTheCallerOfADropCannotReach) {
   // The seed varies whether the holder is also a registrar.
   for (uint64_t seed = 1; seed <= 6; ++seed) {
