@@ -95,3 +95,26 @@ Clusters of two, three and five machines that 0.3.0 had filled and stopped, and 
 
 The fault checker excused an outage that began during the recovery from another fault only while that other fault was recent. It now looks at the whole history, and also
 knows that a machine that restarts without a quorum waits for the rest.
+
+## A disk from before the cluster grew
+
+A model tester showed the limit of the 0.5 s delay with a partition: the disk of `a` from when it was alone confirmed a second value, although its `--join` named `b` and `c`.
+
+| Option | Result |
+| --- | --- |
+| A longer delay | A timeout would still select the answer. Not built. |
+| Every restarted member also awaits every join address | An address cannot be matched with a member that is down (another port, a name for an IP address), so the operator would waive one machine under two names. A stopped spare in a shared `--join` would block every restart. Not built. |
+| Save which addresses have answered, and skip those | The disk may be from between that answer and the machine's admission. Not built. |
+| **Only a member whose newest list names no other store awaits them** | Chosen. With any other member in the list, that member is asked and has the newer list. |
+
+An address is awaited under a store id that is its hash, so the status frame, the notice and `cluster resume` needed no change. A decommissioned address is awaited too: the disk may be
+from before that machine joined again. The cost is one `cluster resume` per restart of a lone machine, until its `--join` is corrected. The delay still decides if `--join` names no current
+member, as on a first machine that is started without it, and if all the stores of an old list were rolled back together.
+
+## Smaller findings of the same tester
+
+- The node's 4 s timeout and `QuorumMonitor` can fire before the gateway's reason arrives. Both now append the notice from the last status.
+- A new machine gets its member list from a leader, so `cluster resume` there counted 0 of 0 voters. While members wait, a store that is no member reports the newest list of its peers.
+- Two drops of one record wrote equal tombstones, so a repeated drop took the other's for its own. Reporting `unknown` whenever the repetition finds no record would be right, but would fail
+  every drop whose reply was lost with its catalog host. The tombstone has 8 random bytes instead.
+- In a split of two machines a put tried one holder after another, for 10 to 16 s. It now stops at the first failure if the status shows the second machine as unreachable.

@@ -148,7 +148,15 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
   }
   const std::set<StoreId> awaited_stores = member_.list_awaited_stores();
   const bool is_member = own_status.member_list.find_member(own_status.key) != nullptr;
-  std::vector<CatalogMember> members = own_status.member_list.list_required_members();
+  // A store gets its list from a leader, so a new one has none while the members wait.
+  const MemberList* member_list = &own_status.member_list;
+  for (const auto& [store_id, peer] : peers) {
+    if (!is_member && !awaited_stores.empty() &&
+        std::tie(peer.member_list.term, peer.member_list.log_index) >
+            std::tie(member_list->term, member_list->log_index))
+      member_list = &peer.member_list;
+  }
+  std::vector<CatalogMember> members = member_list->list_required_members();
   for (const StoreId store_id : awaited_stores) {  // A peer may have a newer list.
     if (std::ranges::count(members, store_id, &CatalogMember::store_id) == 0)
       members.push_back({.store_id = store_id, .is_learner = true});
@@ -158,6 +166,7 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     entry.store_id = member.store_id;
     entry.role = member.is_learner ? Role::kLearner : Role::kVoter;
     entry.is_awaited = awaited_stores.contains(member.store_id);
+    if (entry.is_awaited) entry.machine = member_.find_awaited_address(member.store_id);
     if (own_status.records.contains(member.store_id)) {
       const PeerRecord& record = own_status.records.at(member.store_id);
       entry.machine = record.machine;

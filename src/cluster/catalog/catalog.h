@@ -124,6 +124,9 @@ class Catalog {
                               WatchCallback callback) = 0;
   /// No callback follows. Does nothing if `watch` has ended.
   virtual void cancel_watch(WatchId watch) = 0;
+
+  /// The end of a timeout's message: "; " and what restarted members wait for, if they do.
+  virtual std::string describe_outage() const { return ""; }
 };
 
 }  // namespace alate

@@ -8,7 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A disk from before the other members joined names none to wait for. They get this time to dial.
+/// A disk from before the other members joined names none to wait for. Those that are not at a join
+/// address get this time to dial.
 constexpr Duration kRecognitionDelay = 500ms;
 /// An empty store may replace a member, whose peers dial its address at least every 2 s.
 constexpr Duration kBootstrapDelay = 2500ms;
@@ -187,6 +188,14 @@ bool LocalMember::has_usable_log() const {
   return state_.member.has_log && !state_.member.is_damaged;
 }
 
+std::vector<std::string> LocalMember::list_silent_join_addresses() const {
+  std::vector<std::string> addresses = options_.join_addresses;
+  std::erase_if(addresses, [this](const std::string& address) {
+    return address == options_.address || identities_by_address_.contains(address);
+  });
+  return addresses;
+}
+
 bool LocalMember::should_read_log(Instant now) const {
   return phase_ != MemberPhase::kRunning && has_usable_log() &&
          (!is_log_read_ || (!log_ && now >= next_log_read_time_));
@@ -234,7 +243,8 @@ void LocalMember::update_state(Instant now) {
   const bool is_log_known = phase_ == MemberPhase::kRunning || is_log_read_ || !has_usable_log();
   if (should_run_etcd() && log_ && !log_repair_.entries.empty())
     log_->position = std::max(log_->position, log_repair_.entries.back().position);
-  if (is_log_known) barrier_.update_barrier(state_.member, log_, peers_);
+  if (is_log_known)
+    barrier_.update_barrier(state_.member, log_, peers_, list_silent_join_addresses());
   merge_waived_keys(barrier_.get_waived_keys());
   if (phase_ == MemberPhase::kRunning) {
     const LogRepair& repair = barrier_.get_log_repair();
@@ -421,6 +431,7 @@ SupervisorStatus LocalMember::make_status() const {
                       .commit_answers = commit_answers_,
                       .awaited_stores =
                           has_usable_log() ? barrier_.get_awaited_stores() : std::set<StoreId>{},
+                      .awaited_addresses = barrier_.get_awaited_addresses(),
                       .log_tail = select_log_tail(),
                       .waived_stores = waived_stores_},
           .is_inactive = is_inactive_};
@@ -478,6 +489,13 @@ std::set<StoreId> LocalMember::list_awaited_stores() const {
   for (const auto& [store_id, peer] : peers_)
     store_ids.insert(peer.restart.awaited_stores.begin(), peer.restart.awaited_stores.end());
   return store_ids;
+}
+
+std::string LocalMember::find_awaited_address(StoreId store_id) const {
+  std::map<StoreId, std::string> addresses = barrier_.get_awaited_addresses();
+  for (const auto& [peer_id, peer] : peers_)
+    addresses.insert(peer.restart.awaited_addresses.begin(), peer.restart.awaited_addresses.end());
+  return addresses[store_id];
 }
 
 const SupervisorStatus* LocalMember::find_leader() const {

@@ -88,6 +88,8 @@ class LocalMember {
   bool may_promote_learner(MemberKey key) const;
   /// The stores for which this one or a live peer waits. Empty if there is a quorum.
   std::set<StoreId> list_awaited_stores() const;
+  /// The join address by which alone an awaited store is known, or else an empty string.
+  std::string find_awaited_address(StoreId store_id) const;
   /// Whether the current run follows a clean stop, is the member's first, or has served.
   bool is_trusted() const { return is_trusted_; }
   /// If false, the member does not serve until handle_verification().
@@ -114,6 +116,7 @@ class LocalMember {
   void check_own_record(const MemberRun& recorded_run);
   bool may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const;
   bool has_usable_log() const;
+  std::vector<std::string> list_silent_join_addresses() const;
   RestartStatus::Sessions list_unanswered_sessions(const RestartStatus::Sessions& answers) const;
   LogTail select_log_tail() const;
   void answer_restarted_peers(Instant now);

@@ -33,8 +33,9 @@ class QuorumMonitor {
           endpoint_.cancel_timer(*timer);
           on_done(std::move(result));
         });
-    schedule_check(timer, endpoint_.get_now(), [kind, action = std::move(action), finish] {
-      finish(Failure{kind, "cannot " + action + ": the catalog has no quorum or is unreachable"});
+    schedule_check(timer, endpoint_.get_now(), [this, kind, action = std::move(action), finish] {
+      finish(Failure{kind, "cannot " + action + ": the catalog has no quorum or is unreachable" +
+                               catalog_.describe_outage()});
     });
     return finish;
   }

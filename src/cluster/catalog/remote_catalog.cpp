@@ -7,10 +7,10 @@
 namespace alate {
 namespace {
 
-CatalogResult make_unreachable_result(bool may_have_applied) {
+CatalogResult make_unreachable_result(bool may_have_applied, const std::string& reason = "") {
   using Kind = CatalogFailure::Kind;
   return {.failure = CatalogFailure{may_have_applied ? Kind::kUnknown : Kind::kNotApplied,
-                                    "the catalog is unreachable"}};
+                                    "the catalog is unreachable" + reason}};
 }
 
 }  // namespace
@@ -34,7 +34,8 @@ void RemoteCatalog::commit_transaction(CatalogTransaction transaction, Callback 
 void RemoteCatalog::submit_request(Bytes message, bool is_write, Callback callback) {
   const uint64_t serial = serial_count_;
   const TimerId timer = endpoint_.start_timer(kCatalogTimeout, [this, serial, is_write] {
-    complete_request(serial, make_unreachable_result(is_write && requests_.at(serial).is_sent));
+    complete_request(serial, make_unreachable_result(is_write && requests_.at(serial).is_sent,
+                                                     describe_outage()));
   });
   Request& request = requests_[serial] = {std::move(message), is_write, std::move(callback), timer};
   if (!is_connected_) return link_.request_connection();
@@ -135,6 +136,7 @@ void RemoteCatalog::handle_status(const CatalogStatus& status) {
     for (const auto& [id, watch] : watches_) foreign_watches.push_back(id);
   }
   cluster_id_ = status.cluster_id;
+  restart_notice_ = describe_awaited_members(status);
   on_status_(status);
   for (const WatchId id : foreign_watches) {
     send_cancellation(id);

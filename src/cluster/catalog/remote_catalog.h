@@ -32,6 +32,9 @@ class RemoteCatalog final : public Catalog {
   void commit_transaction(CatalogTransaction transaction, Callback callback) override;
   WatchId start_watch(std::string prefix, Revision after_revision, WatchCallback callback) override;
   void cancel_watch(WatchId watch) override;
+  std::string describe_outage() const override {
+    return restart_notice_.empty() ? "" : "; " + restart_notice_;
+  }
 
   // These report this node's state to the current session and to later ones.
   void set_node_phase(NodePhase phase);
@@ -84,6 +87,7 @@ class RemoteCatalog final : public Catalog {
   NodePhase node_phase_ = NodePhase::kActive;
   std::optional<StoreUsage> store_usage_;
   ClusterId cluster_id_ = 0;
+  std::string restart_notice_;  // describe_awaited_members() of the last status.
   uint64_t serial_count_ = 0;
   std::map<uint64_t, Request> requests_;
   std::map<WatchId, Watch> watches_;

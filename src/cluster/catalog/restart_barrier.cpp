@@ -25,18 +25,22 @@ const SupervisorStatus* find_successor(StoreId store_id, const PeerRecords& reco
 }  // namespace
 
 void RestartBarrier::update_barrier(const LocalMemberState& member,
-                                    const std::optional<LogState>& own_log, const Peers& peers) {
+                                    const std::optional<LogState>& own_log, const Peers& peers,
+                                    const std::vector<std::string>& silent_addresses) {
   if (is_reached_) return;
   merge_member_list(member.member_list);
   for (const auto& [store_id, peer] : peers) collect_answer(peer);
   std::erase_if(committed_logs_,
                 [this](const auto& entry) { return waived_stores_.contains(entry.first); });
   awaited_stores_.clear();
+  awaited_addresses_.clear();
+  if (committed_logs_.empty() && member_list_.list_required_members().size() == 1)
+    await_addresses(silent_addresses);
   const auto logs =
       committed_logs_.empty() ? list_member_logs(member.records, peers) : committed_logs_;
   barrier_.reset();
   may_catch_up_ = false;
-  if (!logs) return;
+  if (!logs || !awaited_addresses_.empty()) return;
 
   barrier_ = LogPosition{};
   for (const auto& [store_id, log] : *logs) {
@@ -62,6 +66,15 @@ void RestartBarrier::update_barrier(const LocalMemberState& member,
   }
 }
 
+void RestartBarrier::await_addresses(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    const StoreId store_id = std::hash<std::string>{}(address);
+    if (waived_stores_.contains(store_id)) continue;
+    awaited_stores_.insert(store_id);
+    awaited_addresses_[store_id] = address;
+  }
+}
+
 bool RestartBarrier::find_missing_entries(LogPosition position, const Peers& peers) {
   for (const auto& [store_id, peer] : peers) {
     const LogTail& tail = peer.restart.log_tail;
@@ -75,6 +88,7 @@ void RestartBarrier::remove_barrier() {
   is_reached_ = true;
   log_repair_ = {};
   awaited_stores_.clear();
+  awaited_addresses_.clear();
 }
 
 bool RestartBarrier::may_replicate_with(const SupervisorStatus& peer) const {

@@ -24,6 +24,9 @@ struct LogRepair {
 /// The barrier is the position of an entry that the others committed after that start. Without
 /// such an entry, it is the newest log of all members, each read from a stopped etcd after that
 /// start. The operator may waive some members, if the others include a majority of the voters.
+///
+/// A list with no other member may be from before the others joined. Every join address must then
+/// answer or be waived, since the store there may have a newer list.
 class RestartBarrier {
  public:
   using Peers = std::map<StoreId, SupervisorStatus>;
@@ -32,8 +35,9 @@ class RestartBarrier {
       : store_id_(store_id), session_id_(session_id) {}
 
   /// `own_log` is empty if this store's log is unreadable. `peers` are the live ones.
+  /// No store has answered at the join addresses in `silent_addresses`.
   void update_barrier(const LocalMemberState& member, const std::optional<LogState>& own_log,
-                      const Peers& peers);
+                      const Peers& peers, const std::vector<std::string>& silent_addresses);
   void waive_stores(const std::set<StoreId>& store_ids) {
     waived_stores_.insert(store_ids.begin(), store_ids.end());
   }
@@ -49,12 +53,15 @@ class RestartBarrier {
   const LogRepair& get_log_repair() const { return log_repair_; }
   /// Those that must return or be waived, unless the others have a quorum.
   const std::set<StoreId>& get_awaited_stores() const { return awaited_stores_; }
+  /// See RestartStatus::awaited_addresses.
+  const std::map<StoreId, std::string>& get_awaited_addresses() const { return awaited_addresses_; }
   /// The members whose logs the barrier omits. They must not keep their replicas.
   const std::set<MemberKey>& get_waived_keys() const { return waived_keys_; }
 
  private:
   void collect_answer(const SupervisorStatus& peer);
   void merge_member_list(const MemberList& member_list);
+  void await_addresses(const std::vector<std::string>& addresses);
   /// Returns the log of each member, or nothing while one that is required has not answered.
   std::optional<std::map<StoreId, LogState>> list_member_logs(const PeerRecords& records,
                                                               const Peers& peers);
@@ -71,6 +78,7 @@ class RestartBarrier {
   std::set<StoreId> waived_stores_;
   std::set<MemberKey> waived_keys_;
   std::set<StoreId> awaited_stores_;
+  std::map<StoreId, std::string> awaited_addresses_;
   std::optional<LogPosition> barrier_;
   LogRepair log_repair_;
   bool may_catch_up_ = false;

@@ -154,6 +154,8 @@ struct RestartStatus {
   Sessions stop_answers;    ///< Those that it has seen while its etcd was stopped.
   Sessions commit_answers;  ///< Those that it saw before it committed an entry, which `log` has.
   std::set<StoreId> awaited_stores;
+  /// Of those that are known only by a join address, from which their id is derived.
+  std::map<StoreId, std::string> awaited_addresses;
   /// For a peer that awaits this store: that peer's last entry, and the rest of this store's log.
   LogTail log_tail;
   std::set<StoreId> waived_stores;  ///< By an `alate cluster resume` that is running there.

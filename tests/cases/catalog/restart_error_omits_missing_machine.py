@@ -1,6 +1,5 @@
 # While restarted machines wait for a member, each node-down error names that member.
-# docs/operations.md promises this, but listings and groups report only that the catalog is
-# unreachable. The control uses dataset-ref.
+# This includes those of listings and groups. The control uses dataset-ref.
 # case: timeout=90 severity=3
 from harness import IS_CONTROL, Cluster, check_condition
 

@@ -1,5 +1,5 @@
 # `cluster resume` on a new machine resumes the catalog, or names a machine on which it can.
-# Two of three voters are running, but it reports "0 of 0 voters" and advises `cluster recover`.
+# Two of three voters are running, so it must not advise `cluster recover`.
 # The control runs it on a voter.
 # case: timeout=90 severity=3
 from harness import IS_CONTROL, Cluster, check_condition, run_alate

@@ -167,6 +167,31 @@ TEST_F(LocalMemberTest, RestartedMemberRunsOnlyAfterEveryMemberHasAnswered) {
   EXPECT_EQ(member_->get_log_repair().min_term, 9);
 }
 
+TEST_F(LocalMemberTest, OnlyMemberWaitsUntilEachJoinAddressHasAnsweredOrIsWaived) {
+  voter_.member.member_list = {3, {{1, kSelf, kOwnKey}}};
+  start_member(voter_, {"a:1", "b:1", "c:1"});
+  advance_time(1h);
+  EXPECT_EQ(member_->list_awaited_stores().size(), 2);
+  receive_status({{kPeer}}, "b:1");
+  EXPECT_FALSE(member_->should_run_etcd());
+  const std::set<StoreId> awaited_stores = member_->list_awaited_stores();
+  ASSERT_EQ(awaited_stores.size(), 1);
+  EXPECT_EQ(member_->find_awaited_address(*awaited_stores.begin()), "c:1");
+  member_->set_waived_stores(awaited_stores);
+  advance_time();
+  EXPECT_TRUE(member_->should_run_etcd());
+}
+
+TEST_F(LocalMemberTest, NewerListFromAJoinAddressReplacesTheOtherAddresses) {
+  voter_.member.member_list = {3, {{1, kSelf, kOwnKey}}};
+  start_member(voter_, {"b:1", "z:1"});
+  advance_time(1h);
+  receive_status(make_answer(kPeer), "b:1");
+  EXPECT_EQ(member_->list_awaited_stores(), std::set<StoreId>{3});
+  receive_status(make_answer(3));
+  EXPECT_TRUE(member_->should_run_etcd());
+}
+
 TEST_F(LocalMemberTest, RestartedMemberWaitsForTheMembersOfTheNewestList) {
   start_member(voter_);
   peer_.member_list = {4, {{1, kSelf, kOwnKey}, {2, kPeer, 22}, {5, 5, 55}}, 0, /*log_index=*/45};
