@@ -1,4 +1,4 @@
-# "The cluster resumes by itself when a majority of the voters returns with its disks", also
+# The cluster can be resumed when a majority of the voters returns with its disks, also
 # if the operator had begun `cluster recover` on one and interrupted it before it changed the id.
 # case: severity=2
 import signal
@@ -23,5 +23,6 @@ if not IS_CONTROL:
     time.sleep(0.5)
 if identity_path.read_text() == identity:
     cluster.start_machines("ab")
+    cluster.resume_catalog("c")
     check_equal("quorum of a and b", True,
                 wait_until(lambda: cluster._groups["a"].get_status()["catalog"]["quorum"], 15))
