@@ -15,7 +15,7 @@ constexpr Duration kRecognitionDelay = 500ms;
 constexpr Duration kBootstrapDelay = 2500ms;
 /// Until then, an empty store takes a cluster id only from its join addresses.
 constexpr Duration kJoinPriorityDelay = 1s;
-/// How long the start of an empty store waits for a cluster id.
+/// How long the start of a store that knows no other member waits for its join addresses.
 constexpr Duration kDiscoveryTimeout = kBootstrapDelay + 500ms;
 constexpr Duration kRestartDelay = 1s;
 /// Running voters get this time to elect a leader, before they stop etcd for a restarted peer.
@@ -442,7 +442,12 @@ bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) co
     return own_status.is_healthy() &&
            std::ranges::count(leader->settled_tokens, own_status.get_token()) != 0;
   }
-  if (state_.identity.cluster_id == 0) return now >= earliest_start_time_ + kDiscoveryTimeout;
+  const bool may_discover_peers = now < earliest_start_time_ + kDiscoveryTimeout;
+  if (state_.identity.cluster_id == 0) return !may_discover_peers;
+  // Like an empty store, the only member of its list learns of any others from its join addresses.
+  if (may_discover_peers && own_status.member_list.members.size() == 1 &&
+      !list_silent_join_addresses().empty())
+    return false;
   // Its start is not yet synced, or the answers that it needs are on their way.
   if (own_status.phase == MemberPhase::kWaiting && own_status.restart.awaited_stores.empty())
     return false;

@@ -170,7 +170,10 @@ TEST_F(LocalMemberTest, RestartedMemberRunsOnlyAfterEveryMemberHasAnswered) {
 TEST_F(LocalMemberTest, OnlyMemberWaitsUntilEachJoinAddressHasAnsweredOrIsWaived) {
   voter_.member.member_list = {3, {{1, kSelf, kOwnKey}}};
   start_member(voter_, {"a:1", "b:1", "c:1"});
+  advance_time(2s);
+  EXPECT_FALSE(member_->is_settled(member_->make_status(), now_));
   advance_time(1h);
+  EXPECT_TRUE(member_->is_settled(member_->make_status(), now_));
   EXPECT_EQ(member_->list_awaited_stores().size(), 2);
   receive_status({{kPeer}}, "b:1");
   EXPECT_FALSE(member_->should_run_etcd());
