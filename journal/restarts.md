@@ -118,3 +118,6 @@ member, as on a first machine that is started without it, and if all the stores 
 - Two drops of one record wrote equal tombstones, so a repeated drop took the other's for its own. Reporting `unknown` whenever the repetition finds no record would be right, but would fail
   every drop whose reply was lost with its catalog host. The tombstone has 8 random bytes instead.
 - In a split of two machines a put tried one holder after another, for 10 to 16 s. It now stops at the first failure if the status shows the second machine as unreachable.
+- `DiskFromBeforeGrowthDoesNotServeAlone` still found `a` a learner after a settled start in 13 of 22 runs under ThreadSanitizer, so the guess that an old disk had voted there was wrong.
+  A trace showed the supervisor's thread blocked for 3.3 s where it starts etcd. Its peers' statuses then looked expired, and a store without a quorum counts as settled. After a
+  stall of its own, a store now gives its peers 3 s before it reports that.

@@ -234,6 +234,9 @@ void LocalMember::update_state(Instant now) {
   std::erase_if(peers_, [&](const auto& entry) {
     return now - contacts_[entry.first].time > kPeerStatusTimeout;
   });
+  if (peer_quorum_time_ && now - *peer_quorum_time_ > kPeerStatusTimeout / 2)
+    reconnection_deadline_ = now + kDiscoveryTimeout;
+  peer_quorum_time_ = have_peers_quorum() ? std::optional(now) : std::nullopt;
   if (may_bootstrap(now)) bootstrap_cluster();
   if (const SupervisorStatus* leader = find_leader()) apply_member_list(leader->member_list);
   if (!has_usable_log()) log_.reset();
@@ -451,7 +454,8 @@ bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) co
   // Its start is not yet synced, or the answers that it needs are on their way.
   if (own_status.phase == MemberPhase::kWaiting && own_status.restart.awaited_stores.empty())
     return false;
-  return now >= earliest_start_time_ && !have_peers_quorum() && !can_elect_leader(own_status);
+  return now >= std::max(earliest_start_time_, reconnection_deadline_) && !have_peers_quorum() &&
+         !can_elect_leader(own_status);
 }
 
 bool LocalMember::can_elect_leader(const SupervisorStatus& own_status) const {

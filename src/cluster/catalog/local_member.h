@@ -153,6 +153,8 @@ class LocalMember {
   bool is_trusted_;
   bool is_verified_;
   Instant earliest_start_time_;
+  std::optional<Instant> peer_quorum_time_;  // Of the last update, if the peers then had a quorum.
+  Instant reconnection_deadline_;  // Until then, a stall of this store may explain silent peers.
   Instant next_progress_time_;
   std::pair<uint64_t, uint64_t> recorded_position_;  // The term and log index.
   uint64_t max_recorded_start_count_ = 0;

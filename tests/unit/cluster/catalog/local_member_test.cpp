@@ -100,6 +100,16 @@ TEST_F(LocalMemberTest, VoterWithoutAQuorumIsSettledOnlyOnceItsRunIsSaved) {
   EXPECT_TRUE(member_->is_settled(member_->make_status(), now_));
 }
 
+TEST_F(LocalMemberTest, OwnStallIsNotTakenForALossOfTheQuorum) {
+  start_member(voter_);
+  make_peer_leader();
+  receive_status(peer_);
+  advance_time(3s);
+  EXPECT_FALSE(member_->is_settled(member_->make_status(), now_));
+  advance_time(4s);
+  EXPECT_TRUE(member_->is_settled(member_->make_status(), now_));
+}
+
 TEST_F(LocalMemberTest, RemovedStoreOfTheSecondMachineIsListedUntilItRejoinsOrIsDecommissioned) {
   const MemberList only_voter{4, {{1, kSelf, kOwnKey}}};
   const MemberList with_learner{4, {{1, kSelf, kOwnKey}, {2, kPeer, 22, /*is_learner=*/true}}};
