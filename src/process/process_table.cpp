@@ -27,6 +27,7 @@ ProcessTable::ProcessTable()
 ProcessTable::~ProcessTable() {
   for (Process& process : get_records()) {
     if (!process.get_pid().is_pid()) continue;
+    process.watches.clear();  // The shares that paid for them are destroyed before this table.
     process.reset_state();
     process.fiber.clear();
   }
