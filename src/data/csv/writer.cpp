@@ -165,6 +165,7 @@ class ReadBackCheck {
 
   bool keeps_text_columns(std::string_view sample, const CsvLayout& layout) const {
     std::vector<CsvColumn> columns;
+    columns.reserve(columns_.size());
     for (size_t index = 0; index < columns_.size(); ++index)
       columns.push_back(observe_column(index, layout.header));
     resolve_column_types({sample, layout, columns, heap_.make_vector(columns.size(), kFalse)}, '.');
