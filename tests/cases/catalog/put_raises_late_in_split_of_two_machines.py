@@ -1,5 +1,6 @@
 # If two machines are partitioned and the client reaches both, a put raises node-down within 5 s.
-# The client does not try one holder after another. The control also cuts the client off from machine b.
+# The client does not try one holder after another. The control also cuts the client off from
+# machine b.
 # case: timeout=90 severity=3
 from harness import IS_CONTROL, Cluster, check_condition
 
