@@ -63,3 +63,10 @@ migrate nor have processes that a fence kills, so a simulated version would fail
 
 `SupervisorTest.DiskFromBeforeGrowthDoesNotServeAlone` failed once under ThreadSanitizer at a load of 65: the restored member was still a learner directly
 after a read that the other voters can answer. It was changed to wait for the promotion, which [a review undid](review-of-changed-tests.md). No sanitized integration test or case failed at that load.
+
+Its cause was in the product: the supervisor took its own stall for a loss of the quorum ([restarts](restarts.md)).
+
+## Whole runs
+
+From a fresh clone and without a compiler cache, on 32 cores, one run each: 32.5 minutes beside other builds, and 26.8 on an idle machine. **That misses the target of 25.**
+The integration tests under ThreadSanitizer take 11 minutes of it, and end five minutes after the other queues of their phase. More workers there were not tried.

@@ -75,3 +75,8 @@ Four further passes read the changes up to 184bf989, and those of the fix for th
 
 The reviewer first made the firewall case run `cluster resume a` and repeat the drop. The client of `a` then read the dropped dataset 15 s later. That is outside the
 promise: the manual requires that a waived machine is not running. It did not say what happens otherwise, and limits.md now does.
+
+## After that review
+
+Another model, which wrote neither change, read the last two. `interrupted_recover_damages_store` resumes without the third machine, as the restart rule
+requires, and keeps its assertion. The injector ends a drain at the instant of the kill, which closes a gap of 2 ms and excuses nothing else.

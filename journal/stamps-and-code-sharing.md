@@ -13,6 +13,18 @@ Codes, which an executor fetches, profiles and compiles separately. The benchmar
 | p99 | 4,959-5,343 | 5,569-6,031 |
 | p99 of those that read a constant | 52-62 | 77-105 |
 
+The same with the benchmark's [later shapes](main-job-benchmark-shapes.md), and that driver on both sides:
+
+| ms | 0.3.0 | 7f45e78b |
+| --- | --- | --- |
+| Desk VaR p50 | 69-77 | 89-116 |
+| Its p99 | 4,847-5,230 | 5,273-5,844 |
+| What-if p50 | 22-25 | 36-40 |
+| The slowest tick | 128-189 | 455-526 |
+
+Stamps are not shown to explain all of that, and the slowest tick was not investigated. An earlier set of three runs of 7b39beb0 had a desk p50 of 73-139 and a
+p99 of 4,742-8,908, the worst on a busy host. Its other side ran the old driver by mistake, so it is no comparison.
+
 ## Finding the cause
 
 The first guess was the [barrier for catalog reads](etcd-known-bugs.md). That was wrong: servers answer lookups from their caches.
