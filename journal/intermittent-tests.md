@@ -20,3 +20,9 @@ machine with a load of 20 to 60, and each failure was traced instead of rerun. M
 A clean AddressSanitizer build took 68 CPU-minutes on the loaded machine, and its integration tests 11 minutes with 6 workers; ThreadSanitizer's took 15.
 Random programs were a large share of that, although a sanitizer does not see generated code, so those runs now use 4 seeds in place of 24.
 The linters run beside the fuzzers, and the two sanitized suites beside each other. Compilers never run beside integration tests, which have timeouts.
+
+## Open: a node-down report during a flood, under AddressSanitizer
+
+`test_messages_in_transit_from_many_nodes_do_not_end_the_receiver` failed in one of three CI runs of that build: a sender got "node a0 is down or unreachable" in
+place of `memory-limit`. The first guess was that the test's pause of a0 had exceeded the failure timeout. In 13 instrumented runs, 12 of them at once, the pause
+took 0.48-0.55 s and none failed, so that guess has no support. A stall of a0 while it takes the backlog was not examined. The test is unchanged.
