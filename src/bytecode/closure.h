@@ -48,7 +48,9 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
   static constexpr size_t kSnapshotSlot = 2;
   /// The generation of the namespace at its latest update, if its code has a stamp. A copy has it.
   static constexpr size_t kGenerationSlot = 3;
-  static constexpr size_t kFirstGlobalSlot = 4;
+  /// A StampRef, which is #f unless its code has a stamp. A copy has it.
+  static constexpr size_t kStampSlot = 4;
+  static constexpr size_t kFirstGlobalSlot = 5;
 
   static size_t get_child_slot(const Code& code, size_t child_index) {
     return kFirstGlobalSlot + code.get_definition().global_names.size() + child_index;
@@ -62,6 +64,9 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
   std::span<const Value> get_globals() const {
     return {value_.get_address() + 1 + kFirstGlobalSlot,
             get_code().get_definition().global_names.size()};
+  }
+  std::span<const Value> get_children() const {
+    return get_slots().subspan(get_child_slot(get_code(), 0));
   }
   int64_t get_generation() const {
     const Value generation = load_slot(kGenerationSlot);
@@ -80,5 +85,13 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
     for (const Value binding : get_bindings()) initialize_slot(binding, kBindingSentSlot, kTrue);
   }
 };
+
+/// Returns #f for an environment that exists only for stamps, and otherwise `value`. Such an
+/// environment is no part of the value of a procedure.
+inline Value skip_empty_environment(Value value) {
+  return EnvironmentRef::matches(value) && !EnvironmentRef(value).get_code().names_variables()
+             ? kFalse
+             : value;
+}
 
 }  // namespace alate

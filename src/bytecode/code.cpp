@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "bytecode/builtin.h"
 #include "bytecode/procedure_stub.h"
 #include "bytecode/verifier.h"
@@ -22,7 +21,9 @@ Code::Code(CodeDefinition definition, std::vector<uint64_t> liveness)
   register_count = definition_.register_count;
   instructions = definition_.instructions.data();
   constants = definition_.constants.data();
-  needs_environment_ = !definition_.global_names.empty() ||
+  names_variables_ = !definition_.global_names.empty() ||
+                     std::ranges::any_of(definition_.children, &Code::names_variables);
+  needs_environment_ = names_variables_ || is_stamped() ||
                        std::ranges::any_of(definition_.children, &Code::needs_environment);
   is_stub_ = is_stub_definition(definition_);
   if (is_stamped() && !has_stamped_code) has_stamped_code = true;
@@ -32,12 +33,6 @@ Code::Code(CodeDefinition definition, std::vector<uint64_t> liveness)
 }
 
 const Code& Code::create(CodeDefinition definition) {
-  if (const CodeStamp& stamp = definition.stamp;
-      !stamp.namespace_id.is_false() &&
-      (!stamp.namespace_id.is_ref() || stamp.generation < 0 ||
-       stamp.generation > Value::kMaxFixnum ||
-       stamp.binding_indexes.size() != definition.global_names.size()))
-    throw DecodeError("the stamp of the code is malformed");
   std::vector<uint64_t> liveness = verify_code(definition);
   return *new Code(std::move(definition), std::move(liveness));
 }
@@ -61,9 +56,7 @@ size_t Code::get_size() const {
   const size_t word_count = liveness_.size() + definition_.instructions.size() +
                             definition_.constants.size() + definition_.global_names.size() +
                             definition_.children.size();
-  const size_t index_count = definition_.lines.size() + definition_.stamp.binding_indexes.size() +
-                             definition_.stamp.name_keys.size();
-  return sizeof(Code) + word_count * sizeof(Value) + index_count * sizeof(uint32_t) +
+  return sizeof(Code) + word_count * sizeof(Value) + definition_.lines.size() * sizeof(uint32_t) +
          definition_.library_calls.size() * sizeof(LibraryCallRange);
 }
 

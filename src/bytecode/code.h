@@ -23,16 +23,6 @@ struct LibraryCallRange {
   std::string procedure_name;  ///< Empty for the program's own instructions.
 };
 
-/// Says whose definitions a lambda uses, if they can change after a closure of it has been stored
-/// in a shared cell; see compiler/top_level/definition_view.h.
-struct CodeStamp {
-  Value namespace_id = kFalse;            ///< A ref, or #f if the code has no stamp.
-  int64_t generation = 0;                 ///< No other lambda of the namespace has the same.
-  std::vector<uint32_t> binding_indexes;  ///< One per global name.
-  /// The built-in and imported names in the lambdas of its top-level form.
-  std::vector<uint32_t> name_keys;
-};
-
 /// Everything that defines the code of one lambda. The compiler and the decoder fill it in.
 struct CodeDefinition {
   uint16_t required_count = 0;
@@ -60,8 +50,9 @@ struct CodeDefinition {
   /// In order of `start`. Empty in lib/, and omitted from the stored format.
   std::vector<LibraryCallRange> library_calls;
 
-  /// `equal?` and procedure-hash ignore it, and the stored format omits it.
-  CodeStamp stamp;
+  /// Whether its environments have a stamp (stamp.h). `equal?` and procedure-hash ignore it, and a
+  /// dataset omits it.
+  bool is_stamped = false;
 };
 
 /// Data that a higher layer derives from a Code and that is deleted with it.
@@ -106,8 +97,9 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
   }
 
   /// Whether this code or a nested lambda names a top-level variable.
+  bool names_variables() const { return names_variables_; }
+  bool is_stamped() const { return definition_.is_stamped; }
   bool needs_environment() const { return needs_environment_; }
-  bool is_stamped() const { return !definition_.stamp.namespace_id.is_false(); }
   /// See procedure_stub.h.
   bool is_stub() const { return is_stub_; }
 
@@ -140,6 +132,7 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
 
   std::vector<uint64_t> liveness_;
   CodeDefinition definition_;
+  bool names_variables_ = false;
   bool needs_environment_ = false;
   bool is_stub_ = false;
   mutable std::atomic<CodeAttachment*> attachments_[4] = {};

@@ -78,7 +78,8 @@ class GraphComparison {
   /// Returns false if the values certainly differ.
   bool defer_comparison(Value left, Value right) {
     if (left == right) return true;
-    if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
+    if (left.get_tag() != right.get_tag() || !left.is_pointer())
+      return skip_empty_environment(left) == skip_empty_environment(right);
     pending_.emplace_back(left, right);
     return true;
   }

@@ -72,7 +72,8 @@ CodeDefinition read_definition(Heap& heap, ByteView bytes) {
 }
 
 Value make_environment(Heap& heap, const Code& code) {
-  std::vector<Value> slots = {code.get_value(), kFalse, kFalse, kFalse, heap.make_vector(2, kNull)};
+  std::vector<Value> slots = {code.get_value(), kFalse, kFalse,
+                              kFalse,           kFalse, heap.make_vector(2, kNull)};
   for (const Code* child : code.get_definition().children) {
     slots.push_back(make_environment(heap, *child));
   }

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 
 import pytest
 
+from harness import wait_until
+
 SEED_COUNT = int(os.environ.get("ALATE_SEED_COUNT", "12"))
 STEP_COUNT = 60
 
@@ -232,3 +234,40 @@ def test_nested_task_uses_newest_definition_of_captured_content(alate):
         repl.evaluate(form)
     result = repl.evaluate("(await (async 'n1 (lambda () (map price-on '(n0 n1)))))")
     assert result == "(2 2)", repl.get_errors()
+
+
+def test_equal_source_of_two_clients_is_one_code_on_a_server(alate):
+    cluster = alate.start_cluster(1)
+    terms = " ".join(f"(* x {index}.5)" for index in range(200))
+    sizes = []
+    for client_index in range(3):
+        repl = cluster.start_repl()
+        # The clients differ in their binding indexes and generations, but not in line numbers.
+        definitions = [f"(define (other-{index} x) (square x))" for index in range(client_index)]
+        repl.evaluate(f"(begin 0 {' '.join(definitions)})")
+        repl.evaluate(f"(define (add-terms x) (+ {terms}))")
+        repl.evaluate("""(define (hold-code)
+          (recv (('call from _) (reply from (node-stats))))
+          (add-terms 1)
+          (hold-code))""")
+        repl.evaluate("(define holder (spawn 'n0 hold-code))")
+        sizes.append(int(repl.evaluate("(cdr (assq 'code-bytes (call holder 'get)))")))
+    assert max(sizes[1:]) < sizes[0] + 2000, sizes
+
+
+def test_replaced_builtin_leaves_equal_procedure_of_another_client(alate):
+    cluster = alate.start_cluster(1)
+    first, second = cluster.start_repl(), cluster.start_repl()
+    for repl in first, second:
+        repl.evaluate("(define (make-pricer x) (lambda () (square x)))")
+        repl.evaluate("(define own (await (async 'n0 (lambda () (make-pricer 3)))))")
+    first.evaluate("(dataset-put! 'pricer own)")
+    first.evaluate("""(spawn 'n0 (lambda ()
+      (register! 'holder (self))
+      (recv (('call from _) (reply from own)))))""")
+    wait_until(lambda: second.evaluate("(pid? (whereis 'holder 'n0))") == "#t")
+    second.evaluate("(define foreign (call (whereis 'holder 'n0) 'get))")
+    assert second.evaluate("(equal? own foreign)") == "#t"
+    assert second.evaluate("(equal? own (dataset-ref 'pricer))") == "#t"
+    second.evaluate("(define (square x) 0)")
+    assert second.evaluate("(list (own) (foreign))") == "(0 9)", second.get_errors()

@@ -308,7 +308,7 @@ Value ProcessTopLevel::prune_log(Value log) const {
   const std::set<const Code*> used_codes =
       list_closure_codes(get_bindings(), get_execution_state().programs);
   const auto is_used = [&](Value code) {
-    return !code.is_false() && contains_any_code(Code::from_value(code), used_codes);
+    return !code.is_false() && contains_any_code(FormCodeRef(code).get_code(), used_codes);
   };
   std::vector<Value> entries = get_list_elements(log);
   std::erase_if(entries, [&](Value entry) {
@@ -325,7 +325,9 @@ void ProcessTopLevel::replace_logged_codes(const CompiledForms& compiled) const 
   for (const Value entry : ListElements(load_slot(state_, kReplayLog))) {
     const VectorRef codes(load_slot(entry, kTrackedCodes));
     for (size_t index = 0; index < codes.get_length(); ++index) {
-      if (const auto found = new_codes.find(codes.load_slot(index)); found != new_codes.end())
+      const Value code = codes.load_slot(index);
+      if (code.is_false()) continue;
+      if (const auto found = new_codes.find(FormCodeRef(code).get_key()); found != new_codes.end())
         heap_.store_slot(codes, index, found->second);
     }
   }

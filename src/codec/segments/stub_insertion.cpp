@@ -45,7 +45,7 @@ Value resolve_slot(Value object, Value slot) {
 
 /// Whether a `define` in the running process updates the private `closure`.
 bool is_bound_closure(ClosureRef closure) {
-  const Value environment = closure.get_environment();
+  const Value environment = skip_empty_environment(closure.get_environment());
   if (is_in_shared_space(closure)) return false;
   return environment.is_false() ||
          (!is_in_shared_space(environment) &&

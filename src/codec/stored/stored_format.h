@@ -8,7 +8,7 @@
 
 namespace alate {
 
-/// What an encoding does with each CodeStamp. Only a decoding with SegmentKind::kTaskCapture reads
+/// What an encoding does with each StampRef. Only a decoding with SegmentKind::kTaskCapture reads
 /// them. A dataset omits them, since they differ between the clients that put an equal value.
 enum class StoredStamps : uint8_t { kOmit, kKeep };
 

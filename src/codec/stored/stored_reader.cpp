@@ -139,7 +139,7 @@ class StoredReader {
     return values;
   }
 
-  /// Returns #f for an annotation, which applies only to a job's thunk.
+  /// Returns #f for an annotation. Those that name segments apply only to a job's thunk.
   Value read_symbol() {
     const ByteView key = reader_.read_bytes();
     const bool is_thunk = default_kind_ == SegmentKind::kTaskCapture;
@@ -148,10 +148,10 @@ class StoredReader {
     } else if (key.starts_with(kDatasetAnnotation)) {
       if (is_thunk)
         annotated_id_ = ByteReader(key.substr(kDatasetAnnotation.size())).read_fixed<uint64_t>();
-    } else if (key.starts_with(kStampAnnotation)) {
-      if (is_thunk) annotated_stamp_ = read_stamp(ByteReader(key.substr(kStampAnnotation.size())));
+    } else if (key == kStampAnnotation) {
+      has_stamp_annotation_ = true;
     } else if (key.starts_with(kGenerationAnnotation)) {
-      if (is_thunk) annotated_generations_ = key.substr(kGenerationAnnotation.size());
+      annotated_stamps_ = ByteReader(key.substr(kGenerationAnnotation.size()));
     } else if (key == kSnapshotAnnotation) {
       has_snapshot_annotation_ = is_thunk;
     } else {
@@ -160,30 +160,19 @@ class StoredReader {
     return kFalse;
   }
 
-  static CodeStamp read_stamp(ByteReader fields) {
-    CodeStamp stamp;
-    stamp.namespace_id = make_ref({fields.read_fixed<NodeId>(), fields.read_varint()});
-    stamp.generation = static_cast<int64_t>(fields.read_varint());
-    for (auto* numbers : {&stamp.binding_indexes, &stamp.name_keys}) {
-      numbers->resize(fields.read_count());
-      for (uint32_t& number : *numbers) number = fields.read_varint();
-    }
-    return stamp;
-  }
-
-  /// Gives each environment of stamped code among the valid `objects` its generation.
-  void read_generations(std::span<const Value> objects) {
-    ByteReader generations(std::exchange(annotated_generations_, {}));
-    for (const Value object : objects) {
-      if (generations.is_at_end()) return;
-      if (!EnvironmentRef::matches(object) || !EnvironmentRef(object).get_code().is_stamped())
-        continue;
-      const uint64_t generation = generations.read_varint();
-      if (generation > static_cast<uint64_t>(Value::kMaxFixnum))
-        throw DecodeError("the generation of a stored environment is out of range");
-      initialize_slot(object, EnvironmentRef::kGenerationSlot,
-                      Value::from_fixnum(static_cast<int64_t>(generation)));
-    }
+  /// Gives `environment` its generation and its stamp, if it has stamped code.
+  void read_stamp(EnvironmentRef environment) {
+    if (!Code::matches(environment.load_slot(EnvironmentRef::kCodeSlot)) ||
+        !environment.get_code().is_stamped())
+      return;
+    const uint64_t generation = annotated_stamps_.read_varint();
+    if (generation > static_cast<uint64_t>(Value::kMaxFixnum))
+      throw DecodeError("the generation of a stored environment is out of range");
+    initialize_slot(environment, EnvironmentRef::kGenerationSlot,
+                    Value::from_fixnum(static_cast<int64_t>(generation)));
+    const Value stamp = intern_symbol(annotated_stamps_.read_bytes());
+    mark_if_collecting(stamp);
+    initialize_slot(environment, EnvironmentRef::kStampSlot, stamp);
   }
 
   Value read_node_object(StoredDefinition tag) {
@@ -227,7 +216,7 @@ class StoredReader {
 
   const Code& read_code() {
     CodeDefinition code;
-    code.stamp = std::exchange(annotated_stamp_, {});
+    code.is_stamped = std::exchange(has_stamp_annotation_, false);
     for (uint16_t* count : {&code.required_count, &code.register_count, &code.free_count}) {
       *count = reader_.read_varint();
     }
@@ -297,7 +286,6 @@ class StoredReader {
     }
     const std::span<const Value> objects = std::span(definitions_).subspan(first_index);
     for (const Value object : objects) check_contents(object.get_address(), base);
-    read_generations(objects);
     bool has_hash_table = false;
     for (const Value object : objects) {
       if (!has_type(object, ObjectType::kHashTable)) continue;
@@ -365,6 +353,7 @@ class StoredReader {
       case StoredContents::kEnvironment:
         std::fill_n(contents, EnvironmentRef::kFirstGlobalSlot, kFalse);
         initialize_slot(object, EnvironmentRef::kCodeSlot, read_reference());
+        read_stamp(EnvironmentRef(object));
         return read_references({contents + EnvironmentRef::kFirstGlobalSlot, shape.length});
       case StoredContents::kCondition: {
         const ErrorKind kind = get_element(kStoredErrorKinds, reader_.read_byte());
@@ -400,12 +389,12 @@ class StoredReader {
   const std::string_view dataset_name_;
   bool omits_type_qualifiers_;
   std::vector<Value> definitions_;
-  std::optional<uint64_t> annotated_id_;  ///< From a kDatasetAnnotation, for the next graph.
-  ByteView annotated_names_;              ///< Likewise from a kExcerptAnnotation.
-  ByteView annotated_generations_;        ///< Likewise from a kGenerationAnnotation.
-  bool has_snapshot_annotation_ = false;  ///< Likewise.
-  CodeStamp annotated_stamp_;             ///< From a kStampAnnotation, for the next code.
-  size_t next_index_ = 0;                 ///< What StoredReference::kNextObject names.
+  std::optional<uint64_t> annotated_id_;     ///< From a kDatasetAnnotation, for the next graph.
+  ByteView annotated_names_;                 ///< Likewise from a kExcerptAnnotation.
+  ByteReader annotated_stamps_{ByteView()};  ///< Likewise from a kGenerationAnnotation.
+  bool has_snapshot_annotation_ = false;     ///< Likewise.
+  bool has_stamp_annotation_ = false;        ///< From a kStampAnnotation, for the next code.
+  size_t next_index_ = 0;                    ///< What StoredReference::kNextObject names.
 };
 
 }  // namespace

@@ -36,11 +36,11 @@ inline constexpr std::string_view kDatasetAnnotation = "\xFF-dataset";
 /// ObjectName of each: a little-endian segment id and a unit index. A name that no longer matches
 /// is harmless.
 inline constexpr std::string_view kExcerptAnnotation = "\xFF-excerpt";
-/// In a job's thunk, it precedes a kCode with a CodeStamp. The key continues with the node and the
-/// serial of the namespace, the generation, and counted lists of binding indexes and name keys.
+/// In a job's thunk, it precedes a kCode whose environments have a stamp. Its closures have one
+/// even if it names no variable.
 inline constexpr std::string_view kStampAnnotation = "\xFF-stamp";
 /// In a job's thunk, it precedes a kGraph with environments of stamped code. The key continues with
-/// the generation of each of those.
+/// the generation of each of those, and the key of its StampRef as a text.
 inline constexpr std::string_view kGenerationAnnotation = "\xFF-generations";
 /// In a job's thunk, it precedes a frozen kGraph with stamped code that is no result of `freeze`,
 /// and so follows later definitions once it is in a shared cell.

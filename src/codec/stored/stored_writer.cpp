@@ -41,7 +41,7 @@ uint8_t find_type_index(Value object) {
 }
 
 /// Calls `visit` on each Value in the stored contents of an object in a segment, or of a Code.
-void visit_references(Value object, const auto& visit) {
+void visit_references(Value object, StoredStamps stamps, const auto& visit) {
   if (Code::matches(object)) {
     const CodeDefinition& code = Code::from_value(object).get_definition();
     for (const auto* values : {&code.constants, &code.global_names, &code.free_names}) {
@@ -58,8 +58,11 @@ void visit_references(Value object, const auto& visit) {
       visit(key);
       visit(value);
     });
+  } else if (object.is_closure() || EnvironmentRef::matches(object)) {
+    if (!object.is_closure()) visit(load_slot(object, EnvironmentRef::kCodeSlot));
+    for (const Value slot : get_sent_slots(object))
+      visit(stamps == StoredStamps::kKeep ? slot : skip_empty_environment(slot));
   } else {
-    if (EnvironmentRef::matches(object)) visit(load_slot(object, EnvironmentRef::kCodeSlot));
     std::ranges::for_each(get_sent_slots(object), visit);
   }
 }
@@ -82,12 +85,15 @@ class DefinitionSet {
     }
   };
 
+  explicit DefinitionSet(StoredStamps stamps) : stamps_(stamps) {}
+
   /// Adds what `root` reaches, in breadth-first order.
   void add_root(Value root) {
     add_value(root, top_);
     for (; !pending_objects_.empty(); pending_objects_.pop_front()) {
       Definition& referrer = obtain_definition(pending_objects_.front(), top_);
-      visit_references(pending_objects_.front(), [&](Value value) { add_value(value, referrer); });
+      visit_references(pending_objects_.front(), stamps_,
+                       [&](Value value) { add_value(value, referrer); });
     }
   }
 
@@ -177,6 +183,7 @@ class DefinitionSet {
     pending_objects_.push_back(value);
   }
 
+  const StoredStamps stamps_;
   boost::unordered_flat_map<const NodeObject*, std::unique_ptr<Definition>> definitions_;
   Definition top_;
   std::vector<const Definition*> datasets_;
@@ -192,8 +199,9 @@ class StoredWriter {
                std::span<const SegmentInstance* const> whole_datasets, Bytes& output)
       : root_(root),
         is_thunk_(is_thunk),
-        keeps_stamps_(stamps == StoredStamps::kKeep),
+        stamps_(stamps),
         whole_datasets_(whole_datasets),
+        definitions_(stamps),
         output_(output) {
     for (const SegmentInstance* segment : whole_datasets)
       definitions_.add_root(segment->get_first_object());
@@ -214,7 +222,7 @@ class StoredWriter {
                    is_divisible(*definition->segment)) {
           write_excerpt_annotation(*definition);
         }
-        if (keeps_stamps_) write_stamped_graph_annotations(*definition);
+        if (stamps_ == StoredStamps::kKeep) write_stamped_graph_annotations(*definition);
         definition->first_index = std::exchange(count_, count_ + definition->objects.size());
         write_graph(*definition);
       } else {
@@ -300,26 +308,15 @@ class StoredWriter {
     write_annotation(key);
   }
 
-  void write_stamp_annotation(const CodeStamp& stamp) {
-    Bytes key(kStampAnnotation);
-    ByteWriter fields(key);
-    const GlobalId namespace_id = get_global_id(stamp.namespace_id);
-    fields.write_fixed(namespace_id.node);
-    fields.write_varint(namespace_id.serial);
-    fields.write_varint(stamp.generation);
-    for (const auto* numbers : {&stamp.binding_indexes, &stamp.name_keys}) {
-      fields.write_varint(numbers->size());
-      for (const uint32_t number : *numbers) fields.write_varint(number);
-    }
-    write_annotation(key);
-  }
-
   void write_stamped_graph_annotations(const Definition& graph) {
     Bytes key(kGenerationAnnotation);
-    ByteWriter generations(key);
+    ByteWriter fields(key);
     for (const Value object : graph.objects) {
-      if (EnvironmentRef::matches(object) && EnvironmentRef(object).get_code().is_stamped())
-        generations.write_varint(EnvironmentRef(object).get_generation());
+      if (!EnvironmentRef::matches(object) || !EnvironmentRef(object).get_code().is_stamped())
+        continue;
+      fields.write_varint(EnvironmentRef(object).get_generation());
+      fields.write_bytes(
+          Symbol::from_value(load_slot(object, EnvironmentRef::kStampSlot)).get_key());
     }
     const bool has_stamped_environment = key.size() > kGenerationAnnotation.size();
     if (has_stamped_environment) write_annotation(key);
@@ -357,7 +354,7 @@ class StoredWriter {
       write_text_definition(StoredDefinition::kSymbol, get_opcode_info(opcode).name);
       ++count_;
     }
-    if (keeps_stamps_ && !code.stamp.namespace_id.is_false()) write_stamp_annotation(code.stamp);
+    if (stamps_ == StoredStamps::kKeep && code.is_stamped) write_annotation(kStampAnnotation);
     writer_.write_fixed(StoredDefinition::kCode);
     for (const uint16_t count : {code.required_count, code.register_count, code.free_count}) {
       writer_.write_varint(count);
@@ -444,7 +441,7 @@ class StoredWriter {
         return;
       }
       default:
-        visit_references(object, [this](Value value) { write_reference(value); });
+        visit_references(object, stamps_, [this](Value value) { write_reference(value); });
     }
   }
 
@@ -474,7 +471,7 @@ class StoredWriter {
 
   const Value root_;
   const bool is_thunk_;
-  const bool keeps_stamps_;
+  const StoredStamps stamps_;
   const std::span<const SegmentInstance* const> whole_datasets_;
   DefinitionSet definitions_;
   Bytes& output_;
@@ -486,7 +483,7 @@ class StoredWriter {
 };
 
 std::vector<const SegmentInstance*> select_whole_datasets(Value root) {
-  DefinitionSet definitions;
+  DefinitionSet definitions(StoredStamps::kOmit);
   definitions.add_root(root);
   return definitions.select_whole_datasets();
 }

@@ -70,9 +70,7 @@ void encode_code_blob(const Code& code) {
     writer.write_varint(range.start);
     writer.write_bytes(range.procedure_name);
   }
-  writer.write_varint(definition.stamp.generation);
-  write_array(writer, definition.stamp.binding_indexes);
-  write_array(writer, definition.stamp.name_keys);
+  writer.write_byte(definition.is_stamped);
 
   GraphWriter values(content.manifest.head, content.dependencies);
   values.write_external_values(definition.constants);
@@ -80,7 +78,6 @@ void encode_code_blob(const Code& code) {
   values.write_external_values(definition.free_names);
   values.write_external_value(definition.name);
   values.write_external_value(definition.file);
-  values.write_external_value(definition.stamp.namespace_id);
   writer.write_varint(definition.children.size());
   for (const Code* child : definition.children) values.write_external_value(child->get_value());
   content.compute_hashes();
@@ -103,9 +100,7 @@ const NodeBlob& decode_code_blob(NodeBlob::Content content) {
     range.start = reader.read_varint();
     range.procedure_name = reader.read_bytes();
   }
-  definition.stamp.generation = static_cast<int64_t>(reader.read_varint());
-  definition.stamp.binding_indexes = read_array<uint32_t>(reader);
-  definition.stamp.name_keys = read_array<uint32_t>(reader);
+  definition.is_stamped = reader.read_byte() != 0;
 
   GraphReader values(reader, content.dependencies);
   definition.constants = values.read_external_values();
@@ -113,7 +108,6 @@ const NodeBlob& decode_code_blob(NodeBlob::Content content) {
   definition.free_names = values.read_external_values();
   definition.name = values.read_external_value();
   definition.file = values.read_external_value();
-  definition.stamp.namespace_id = values.read_external_value();
   const Code& code = create_decoded_code(std::move(definition), values.read_external_values());
   return attach_blob(code, std::move(content));
 }

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "bytecode/stamp.h"
 #include "codec/flat_graph.h"
 #include "codec/wire/code_blob.h"
 #include "data/bignum.h"
@@ -115,6 +116,7 @@ class ContentChecker {
     const Code& code = EnvironmentRef(environment).get_code();
     if (get_header(environment).get_length() != EnvironmentRef::get_slot_count(code) ||
         !get_slot(environment, EnvironmentRef::kSnapshotSlot).is_false() ||
+        !StampRef::is_valid_for(get_slot(environment, EnvironmentRef::kStampSlot), code) ||
         !are_valid_bindings(get_slot(environment, EnvironmentRef::kBindingsSlot))) {
       return false;
     }

@@ -74,8 +74,8 @@ class LambdaGenerator {
  public:
   /// `self` is the variable that the lambda is recursively bound to, or null.
   LambdaGenerator(CodeOrigin origin, const Variable* self, std::deque<Value>& reused_literals,
-                  const StampFactory& make_stamp)
-      : origin_(origin), reused_literals_(reused_literals), make_stamp_(make_stamp) {
+                  bool is_stamped)
+      : origin_(origin), reused_literals_(reused_literals), is_stamped_(is_stamped) {
     registers_[self] = allocate_register();
   }
 
@@ -97,7 +97,7 @@ class LambdaGenerator {
     code_.free_count = result_.free_variables.size();
     if (origin_ == CodeOrigin::kProgram) assembler_.record_origins();
     assembler_.finish_code(reused_literals_);
-    if (make_stamp_) code_.stamp = make_stamp_(result_.globals);
+    code_.is_stamped = is_stamped_;
     result_.code = &Code::create(std::move(code_));
     return std::move(result_);
   }
@@ -306,7 +306,7 @@ class LambdaGenerator {
 
   size_t add_lambda(const Expression& lambda, const Variable* self) {
     return add_child(
-        LambdaGenerator(origin_, self, reused_literals_, make_stamp_).generate_lambda(lambda));
+        LambdaGenerator(origin_, self, reused_literals_, is_stamped_).generate_lambda(lambda));
   }
 
   /// The slots for `uninitialized` variables get #f.
@@ -481,7 +481,7 @@ class LambdaGenerator {
 
   CodeOrigin origin_;
   std::deque<Value>& reused_literals_;
-  const StampFactory& make_stamp_;
+  bool is_stamped_;
   CompiledLambda result_;
   CodeDefinition code_;
   Assembler assembler_{code_};
@@ -503,10 +503,10 @@ void append_literals(const Code& code, std::deque<Value>& literals) {
 }  // namespace
 
 CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin, const Code* previous_code,
-                             const StampFactory& make_stamp) {
+                             bool is_stamped) {
   std::deque<Value> reused_literals;
   if (previous_code != nullptr) append_literals(*previous_code, reused_literals);
-  return LambdaGenerator(origin, nullptr, reused_literals, make_stamp).generate_lambda(lambda);
+  return LambdaGenerator(origin, nullptr, reused_literals, is_stamped).generate_lambda(lambda);
 }
 
 const Code& make_dispatcher_code(std::string_view name, size_t clause_count) {

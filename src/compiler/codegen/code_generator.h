@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "bytecode/code.h"
@@ -16,14 +15,10 @@ struct CompiledLambda {
   std::vector<CompiledLambda> children;
 };
 
-/// Returns the stamp of a lambda, given its CompiledLambda::globals.
-using StampFactory = std::function<CodeStamp(const std::vector<GlobalVariable*>& globals)>;
-
 /// Compiles an optimized kLambda that has no kGlobalDefinition. The Code is not pinned. If it
 /// replaces `previous_code`, it has the same literal objects.
 CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin,
-                             const Code* previous_code = nullptr,
-                             const StampFactory& make_stamp = nullptr);
+                             const Code* previous_code = nullptr, bool is_stamped = false);
 
 /// Returns the code of a case-lambda, whose free variables are its clauses.
 const Code& make_dispatcher_code(std::string_view name, size_t clause_count);

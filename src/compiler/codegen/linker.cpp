@@ -7,6 +7,7 @@
 #include "compiler/syntax/datum.h"
 #include "compiler/syntax/large_stack.h"
 #include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/form_code.h"
 #include "compiler/top_level/namespace.h"
 #include "compiler/top_level/top_level_context.h"
 #include "data/equality.h"
@@ -139,10 +140,11 @@ class Namespace::Linker {
     std::vector<FormSource> sources;
     for (Expression* form : forms) {
       auto source = RedefinitionTracker::describe_form(context, *form);
-      const Code& code = ClosureRef(thunks.emplace_back(link_form(form))).get_code();
+      const FormCodeRef code = FormCodeRef::create(heap_, thunks.emplace_back(link_form(form)));
       const Value migrated_code = get_migrated_code(tracked_codes.size());
-      source.code = Pinned(migrated_code.is_false() ? code.get_value() : migrated_code);
-      const bool has_procedure = source.expand_form && !code.get_definition().children.empty();
+      source.set_code(migrated_code.is_false() ? code : FormCodeRef(migrated_code));
+      const bool has_procedure =
+          source.expand_form && !code.get_code().get_definition().children.empty();
       tracked_codes.push_back(has_procedure ? code.get_value() : kFalse);
       sources.push_back(std::move(source));
     }
@@ -199,7 +201,7 @@ class Namespace::Linker {
     }
   }
 
-  /// Returns CodeStamp::name_keys.
+  /// Returns the name keys of a stamp.
   std::vector<uint32_t> list_name_keys(Expression& form) {
     std::set<uint32_t> keys;
     for (std::vector<Expression*> pending = {&form}; !pending.empty();) {
@@ -226,7 +228,7 @@ class Namespace::Linker {
     return variable.binding_index && get_binding(variable).get_content() != kUnbound;
   }
 
-  /// In a replay, returns the code that the existing closures of a form have. Otherwise #f.
+  /// In a replay, returns the FormCodeRef that the existing closures of a form have. Otherwise #f.
   Value get_migrated_code(size_t form_index) const {
     const std::optional<Replay>& replay = names_.replay_;
     return replay && form_index < replay->tracked_codes.size() ? replay->tracked_codes[form_index]
@@ -254,7 +256,8 @@ class Namespace::Linker {
              bindings_, programs, reexpanded, names_.pending_summaries_,
              !replaced_names_.empty())) {
       FormSource* source = &updated_sources_.emplace_back(original, *original).second;
-      const Value old_code = source->code.get_value();
+      const FormCodeRef old_code = FormCodeRef::create(
+          heap_, Code::from_value(source->code.get_value()), source->generation);
       Value thunk = kFalse;
       const bool is_optional = !has_closure || !source->uses_any(replaced);
       if (!source->expand_form && is_optional) continue;
@@ -272,12 +275,14 @@ class Namespace::Linker {
         analyze_expression(*form, true);
         Linker linker(names_, heap_, bindings_, has_replaced_name ? arena_ : scratch_arena);
         linker.assigned_variables_ = assigned_variables_;
-        thunk = linker.link_form(form, &Code::from_value(old_code));
+        thunk = linker.link_form(form, &old_code.get_code());
         // The new summaries guard none of its stores, so its closures keep their identity.
-        if (!has_replaced_name && is_equal(ClosureRef(thunk).get_code().get_value(), old_code))
+        const FormCodeRef new_code = FormCodeRef::create(heap_, thunk);
+        if (!has_replaced_name &&
+            is_equal(new_code.get_code().get_value(), old_code.get_code().get_value()))
           continue;
-        source->code = Pinned(ClosureRef(thunk).get_code());
-        replaced_codes_.emplace_back(old_code, source->code.get_value());
+        source->set_code(new_code);
+        replaced_codes_.emplace_back(old_code.get_key(), new_code);
       }
       replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
     }
@@ -438,19 +443,16 @@ class Namespace::Linker {
     return indexes;
   }
 
-  /// Returns null if nothing that `form` uses can change.
-  StampFactory make_stamp_factory(Expression& form) {
-    if (stamped_forms_ && !stamped_forms_->contains(&form)) return nullptr;
+  /// Returns the name keys of the stamps of `form`, or nothing if nothing that it uses can change.
+  std::optional<std::vector<uint32_t>> plan_stamps(Expression& form) {
+    if (stamped_forms_ && !stamped_forms_->contains(&form)) return std::nullopt;
     std::vector<uint32_t> name_keys =
         stamped_forms_ ? std::vector<uint32_t>() : list_name_keys(form);
     const bool has_global = contains_expression(form, [](const Expression& part) {
       return part.global != nullptr && part.kind != kGlobalDefinition;
     });
-    if (name_keys.empty() && !has_global) return nullptr;
-    return [this, name_keys = std::move(name_keys)](const std::vector<GlobalVariable*>& globals) {
-      return CodeStamp{names_.id_, bindings_.advance_generation(heap_),
-                       list_binding_indexes(globals), name_keys};
-    };
+    if (names_.id_.is_false() || (name_keys.empty() && !has_global)) return std::nullopt;
+    return name_keys;
   }
 
   /// The race checks nest the code after each escaping test, which takes up to 5 KB of stack.
@@ -464,7 +466,7 @@ class Namespace::Linker {
 
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
-    const StampFactory make_stamp = make_stamp_factory(*form);
+    const std::optional<std::vector<uint32_t>> name_keys = plan_stamps(*form);
     if (stamped_forms_) record_unstamped_uses(*form);
     lower_expression(*form);
     if (form->position.file) {
@@ -477,27 +479,35 @@ class Namespace::Linker {
       const Expression* lambda =
           optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
                               names_.pending_summaries_.setter_values);
-      compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code, make_stamp);
+      compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code, name_keys.has_value());
     };
     has_many_tests(*form) ? run_on_large_stack(compile_form) : compile_form();
-    std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
+    std::vector<Value> slots{
+        compiled.code->get_value(),
+        make_environment(compiled, name_keys.value_or(std::vector<uint32_t>()))};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
     }
     return heap_.make_object(ObjectType::kClosure, slots);
   }
 
-  Value make_environment(const CompiledLambda& lambda) {
+  Value make_environment(const CompiledLambda& lambda, const std::vector<uint32_t>& name_keys) {
     const Code& code = *lambda.code;
     if (!code.needs_environment()) return kFalse;
     const EnvironmentRef environment(
         heap_.allocate_object(ObjectType::kEnvironment, EnvironmentRef::get_slot_count(code)));
     std::fill_n(environment.get_value().get_address() + 1, environment.get_length(), kFalse);
     initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
-    bindings_.bind_environment(heap_, environment, list_binding_indexes(lambda.globals));
+    const std::vector<uint32_t> indexes = list_binding_indexes(lambda.globals);
+    if (code.is_stamped()) {
+      initialize_slot(
+          environment, EnvironmentRef::kStampSlot,
+          StampRef::create({names_.id_, bindings_.advance_generation(heap_), indexes, name_keys}));
+    }
+    bindings_.bind_environment(heap_, environment, indexes);
     for (size_t index = 0; index < lambda.children.size(); ++index) {
       initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
-                      make_environment(lambda.children[index]));
+                      make_environment(lambda.children[index], name_keys));
     }
     return environment;
   }

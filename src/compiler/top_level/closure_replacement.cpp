@@ -6,6 +6,7 @@
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "codec/wire/code_blob.h"
+#include "compiler/top_level/form_code.h"
 #include "compiler/top_level/relinking.h"
 #include "data/hash_table.h"
 #include "data/lists.h"
@@ -96,18 +97,27 @@ class ClosureReplacer {
     Value environment = kFalse;
   };
 
-  void match_form(const Code& old_code, Lambda thunk) {
-    form_codes_.insert(&old_code);
-    match_lambdas(old_code, thunk);
+  void match_form(FormCodeRef old_form, Lambda thunk) {
+    form_keys_.insert(old_form.get_key());
+    match_lambdas(old_form.get_code(), old_form.get_generation(), thunk);
   }
 
-  void match_lambdas(const Code& old_code, Lambda new_lambda) {
-    new_lambdas_[&old_code] = new_lambda;
-    const Code* copy = has_migrated_ ? find_older_copy(old_code) : nullptr;
-    if (copy && !new_lambdas_.contains(copy)) match_lambdas(*copy, new_lambda);
+  /// Returns the generation after those of `old_code` and its nested lambdas, which took theirs in
+  /// preorder from `generation` on.
+  int64_t match_lambdas(const Code& old_code, int64_t generation, Lambda new_lambda) {
+    new_lambdas_[make_lambda_key(old_code, generation)] = new_lambda;
+    if (old_code.is_stamped()) {
+      ++generation;
+    } else if (const Code* copy = has_migrated_ ? find_older_copy(old_code) : nullptr;
+               copy && !new_lambdas_.contains(copy->get_value())) {
+      match_lambdas(*copy, generation, new_lambda);
+    }
     const std::vector<const Code*>& children = old_code.get_definition().children;
-    for (size_t index = 0; index < children.size(); ++index)
-      match_lambdas(*children[index], find_new_child(children, index, new_lambda));
+    for (size_t index = 0; index < children.size(); ++index) {
+      generation =
+          match_lambdas(*children[index], generation, find_new_child(children, index, new_lambda));
+    }
+    return generation;
   }
 
   Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
@@ -175,17 +185,17 @@ class ClosureReplacer {
     const ClosureRef closure = slot.closure;
     if (new_closures_.contains(closure)) return;
     const Code& code = closure.get_code();
-    const auto found = new_lambdas_.find(&code);
+    const StampRef stamp = StampRef::from_closure(closure);
+    if (code.is_stamped() && stamp.get_namespace_id() != view.get_namespace_id()) return;
+    const auto found = new_lambdas_.find(make_lambda_key(code, stamp.get_generation()));
     if (found != new_lambdas_.end() && found->second.code != nullptr) {
       new_closures_[closure] = make_closure(found->second);
       return;
     }
-    const CodeStamp& stamp = code.get_definition().stamp;
-    const auto name =
-        stamp.namespace_id == view.get_namespace_id() && is_writable(closure) &&
-                (closure.get_environment().is_false() || is_writable(closure.get_environment()))
-            ? find_replaced_name(heap_, view, code)
-            : std::nullopt;
+    const Value environment = skip_empty_environment(closure.get_environment());
+    const auto name = is_writable(closure) && (environment.is_false() || is_writable(environment))
+                          ? find_replaced_name(heap_, view, stamp)
+                          : std::nullopt;
     if (!name && found == new_lambdas_.end()) return;
     if (name) new_closures_[closure] = make_stale_procedure(heap_, code, name);
     if (slot.is_in_program && found == new_lambdas_.end()) return;
@@ -195,12 +205,9 @@ class ClosureReplacer {
 
   /// For the closures in shared cells.
   void record_new_lambdas(BindingTable bindings) {
-    for (const auto& [code, lambda] : new_lambdas_) {
-      const CodeStamp& stamp = code->get_definition().stamp;
-      if (lambda.code == nullptr || stamp.namespace_id != bindings.get_view().get_namespace_id() ||
-          form_codes_.contains(code))
-        continue;
-      bindings.get_view().record_new_lambda(heap_, stamp.generation, make_closure(lambda),
+    for (const auto& [key, lambda] : new_lambdas_) {
+      if (lambda.code == nullptr || !key.is_fixnum() || form_keys_.contains(key)) continue;
+      bindings.get_view().record_new_lambda(heap_, key.get_fixnum(), make_closure(lambda),
                                             bindings.advance_generation(heap_));
     }
   }
@@ -228,9 +235,9 @@ class ClosureReplacer {
 
   Heap& heap_;
   bool has_migrated_;
-  boost::unordered_flat_map<const Code*, Lambda> new_lambdas_;
+  boost::unordered_flat_map<Value, Lambda> new_lambdas_;  ///< By make_lambda_key.
   boost::unordered_flat_map<Value, Value> new_closures_;
-  std::set<const Code*> form_codes_;
+  boost::unordered_flat_set<Value> form_keys_;
   std::vector<Value> stale_names_;
 };
 
@@ -256,7 +263,7 @@ Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value 
     ClosureReplacer::Lambda lambda;
     if (const Value thunk = get_cdr(replacement); thunk.is_closure())
       lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
-    replacer.match_form(Code::from_value(get_car(replacement)), lambda);
+    replacer.match_form(FormCodeRef(get_car(replacement)), lambda);
   }
   return replacer.replace_closures(bindings, programs, weak_entries);
 }

@@ -2,13 +2,13 @@
 
 #include "data/hash_table.h"
 
-// A namespace numbers its lambdas and its definitions with one increasing *generation*. Code has
-// that of its compilation (CodeStamp), and an environment that of its latest update. A *view* has
-// the generation of each change that a copy of an environment or of code may have missed.
+// A namespace numbers its lambdas and its definitions with one increasing *generation*. An
+// environment has that of its lambda's compilation (StampRef), and that of its latest update. A
+// *view* has the generation of each change that a copy of an environment may have missed.
 
 namespace alate {
 
-/// Identifies something that a namespace can change. CodeStamp::name_keys has the first two kinds.
+/// Identifies something that a namespace can change. A stamp has keys of the first two kinds.
 class DefinitionKey {
  public:
   /// The meaning of the name of a built-in. Names with one hash only cause needless errors.

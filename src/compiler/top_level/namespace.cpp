@@ -61,16 +61,17 @@ bool restore_names(TopLevelScope& scope, const LibraryRegistry& registry,
   return has_name;
 }
 
-bool have_same_variables(const Code& left, const Code& right) {
-  const CodeDefinition& first = left.get_definition();
-  const CodeDefinition& second = right.get_definition();
-  const auto get_variables = [](const CodeStamp& stamp) {
-    return std::tie(stamp.namespace_id, stamp.binding_indexes, stamp.name_keys);
+/// `left` and `right` are each #f or an environment, of equal code.
+bool have_same_variables(Value left, Value right) {
+  if (left.is_false() || right.is_false()) return left == right;
+  const auto get_variables = [](Value environment) {
+    const StampRef stamp = StampRef::from_environment(environment);
+    return std::tuple(stamp.get_namespace_id(), stamp.list_binding_indexes(),
+                      stamp.list_name_keys());
   };
-  return get_variables(first.stamp) == get_variables(second.stamp) &&
-         std::ranges::equal(first.children, second.children, [](const Code* a, const Code* b) {
-           return have_same_variables(*a, *b);
-         });
+  return get_variables(left) == get_variables(right) &&
+         std::ranges::equal(EnvironmentRef(left).get_children(),
+                            EnvironmentRef(right).get_children(), have_same_variables);
 }
 
 /// Whether a relinked copy of `previous` behaves like `current`, also after later definitions.
@@ -78,7 +79,7 @@ bool is_equivalent_definition(Heap& heap, Value previous, Value current) {
   if (!current.is_closure())
     return is_frozen(previous) && is_frozen(current) && is_equal(heap, previous, current);
   const ClosureRef new_closure(current);
-  const Value environment = new_closure.get_environment();
+  const Value environment = skip_empty_environment(new_closure.get_environment());
   const Value old_closure = skip_stub(previous);
   if (is_in_shared_space(current) || !old_closure.is_closure() ||
       new_closure.get_free_count() != 0 ||
@@ -87,9 +88,9 @@ bool is_equivalent_definition(Heap& heap, Value previous, Value current) {
   const bool is_bound =
       environment.is_false() || (new_closure.get_code().is_stamped() &&
                                  !load_slot(environment, EnvironmentRef::kBindingsSlot).is_false());
-  const Code& old_code = ClosureRef(old_closure).get_code();
-  return is_bound && have_same_variables(old_code, new_closure.get_code()) &&
-         is_equal(old_code.get_value(), new_closure.get_code().get_value());
+  const ClosureRef old(old_closure);
+  return is_bound && have_same_variables(old.get_environment(), new_closure.get_environment()) &&
+         is_equal(old.get_code().get_value(), new_closure.get_code().get_value());
 }
 
 }  // namespace

@@ -15,9 +15,9 @@ struct CompiledForms {
   bool has_library = false;  ///< Whether they defined or loaded one.
   /// Whether `replay_index` is set only so that a redefinition can compile their procedures again.
   bool has_only_procedures = false;
-  /// For each form, its code if a redefinition may compile it again, or else #f.
+  /// For each form, its FormCodeRef if a redefinition may compile it again, or else #f.
   std::vector<Value> tracked_codes;
-  /// The old and the new code of each earlier form that has been compiled again.
+  /// The old key and the new FormCodeRef of each earlier form that has been compiled again.
   std::vector<std::pair<Value, Value>> replaced_codes;
   /// The argument of `%replace-closures!` in one of the first thunks, or else #f.
   Value replacements = kFalse;
@@ -103,7 +103,7 @@ class Namespace {
   bool is_program_complete_ = false;
   /// Its code can compile more code, or repeat a definition by calling a continuation.
   bool has_dynamic_definitions_ = false;
-  /// The CodeStamp::name_keys of all that it has compiled on this node.
+  /// The name keys in the stamps of all that it has compiled on this node.
   std::set<uint32_t> used_name_keys_;
   /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
   /// of later compilations.

@@ -9,6 +9,7 @@
 #include "compiler/expander/definition_context.h"
 #include "compiler/race_checks/pending_summaries.h"
 #include "compiler/top_level/binding_table.h"
+#include "compiler/top_level/form_code.h"
 
 namespace alate {
 
@@ -37,11 +38,16 @@ class RedefinitionTracker {
     /// A copy of its latest expansion, which later macro definitions must not change. Null unless
     /// it has `expand_form`, and is a definition, has a lambda or stores to a cell.
     const Expression* expansion = nullptr;
-    Pinned code;  ///< Of its thunk.
+    Pinned code;             ///< Of its thunk.
+    int64_t generation = 0;  ///< See FormCodeRef.
     size_t arena_bytes = 0;
     bool has_lambda = false;
     bool has_store = false;
 
+    void set_code(FormCodeRef form_code) {
+      code = Pinned(form_code.get_code());
+      generation = form_code.get_generation();
+    }
     bool uses_any(const std::vector<Denotation>& variables) const {
       return std::ranges::any_of(
           variables, [&](Denotation variable) { return references.contains(variable); });
@@ -51,7 +57,7 @@ class RedefinitionTracker {
     void record_expansion(const Expression& form);
   };
 
-  /// Describes the expanded `form`. The caller sets FormSource::code.
+  /// Describes the expanded `form`. The caller calls FormSource::set_code.
   static FormSource describe_form(const TopLevelContext& context, Expression& form);
   static void add_references(Expression& expression, std::set<Denotation>& references);
 

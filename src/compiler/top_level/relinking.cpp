@@ -12,7 +12,8 @@
 namespace alate {
 namespace {
 
-const CodeStamp& get_stamp(const Code& code) { return code.get_definition().stamp; }
+StampRef get_stamp(ClosureRef closure) { return StampRef::from_closure(closure); }
+StampRef get_stamp(EnvironmentRef environment) { return StampRef::from_environment(environment); }
 
 /// The entry of a shared `object` in the cache is (object . result). Its key is a fixnum, so that a
 /// lookup never rehashes the table.
@@ -39,9 +40,7 @@ void visit_environments(Value environment, const auto& visit) {
     if (next.is_false()) continue;
     const EnvironmentRef current(next);
     visit(current);
-    std::ranges::copy(
-        current.get_slots().subspan(EnvironmentRef::get_child_slot(current.get_code(), 0)),
-        std::back_inserter(pending));
+    std::ranges::copy(current.get_children(), std::back_inserter(pending));
   }
 }
 
@@ -57,38 +56,39 @@ class ChangeFinder {
   ChangeFinder(Heap& heap, KnownDefinitions known, Value message_views)
       : heap_(heap), known_(known), message_views_(message_views) {}
 
-  std::optional<ViewRef> find_view(const Code& code) const {
-    if (!code.is_stamped()) return std::nullopt;
-    return known_.find_view(get_stamp(code).namespace_id, message_views_);
+  std::optional<ViewRef> find_view(StampRef stamp) const {
+    if (stamp.get_value().is_false()) return std::nullopt;
+    return known_.find_view(stamp.get_namespace_id(), message_views_);
   }
 
   /// The definition is a closure of the newest code of the lambda, unless there is none.
-  std::optional<Change> find_code_change(const Code& code) const {
-    const std::optional<ViewRef> view = find_view(code);
+  std::optional<Change> find_code_change(ClosureRef closure) const {
+    StampRef newest_stamp = get_stamp(closure);
+    const std::optional<ViewRef> view = find_view(newest_stamp);
     if (!view || view->get_generation() == 0) return std::nullopt;
-    const DefinitionKey key = DefinitionKey::from_lambda(get_stamp(code).generation);
+    const DefinitionKey key = DefinitionKey::from_lambda(newest_stamp.get_generation());
     Value definition = kAbsent;
-    const Code* newest_code = &code;
     for (;;) {
-      const int64_t generation = get_stamp(*newest_code).generation;
+      const int64_t generation = newest_stamp.get_generation();
       const Value next =
           known_.find_definition(heap_, *view, DefinitionKey::from_lambda(generation));
       if (next == kAbsent) break;
-      if (!next.is_closure() || !has_same_free_variables(code, ClosureRef(next).get_code()))
+      if (!next.is_closure() ||
+          !has_same_free_variables(closure.get_code(), ClosureRef(next).get_code()))
         return Change{*view, key, kAbsent};
       definition = next;
-      newest_code = &ClosureRef(next).get_code();
-      if (get_stamp(*newest_code).generation <= generation) break;
+      newest_stamp = get_stamp(ClosureRef(next));
+      if (newest_stamp.get_generation() <= generation) break;
     }
-    if (find_replaced_name(heap_, *view, *newest_code)) return Change{*view, key, kAbsent};
+    if (find_replaced_name(heap_, *view, newest_stamp)) return Change{*view, key, kAbsent};
     return definition == kAbsent ? std::nullopt : std::optional(Change{*view, key, definition});
   }
 
   std::optional<Change> find_variable_change(EnvironmentRef environment, size_t index) const {
-    const Code& code = environment.get_code();
-    const std::optional<ViewRef> view = find_view(code);
+    const StampRef stamp = get_stamp(environment);
+    const std::optional<ViewRef> view = find_view(stamp);
     if (!view) return std::nullopt;
-    const DefinitionKey key = DefinitionKey::from_binding(get_stamp(code).binding_indexes[index]);
+    const DefinitionKey key = DefinitionKey::from_binding(stamp.get_binding_index(index));
     if (!view->has_changed(heap_, key, environment.get_generation())) return std::nullopt;
     const Value definition = known_.find_definition(heap_, *view, key);
     // The use of a variable that stays unbound raises, and a call need not use it.
@@ -118,8 +118,8 @@ class Relinker {
   Value relink_target(StubRef stub) {
     const ClosureRef target(stub.get_target());
     if (!follows_definitions(target)) return target;
-    if (stub.has_replaced_original() && is_own_code(target.get_code()) &&
-        !finder_.find_code_change(target.get_code()))
+    if (stub.has_replaced_original() && is_own_stamp(get_stamp(target)) &&
+        !finder_.find_code_change(target))
       return bind_original(stub);
     const Value result = relink_closure(target);
     while (!incomplete_environments_.empty()) {
@@ -135,8 +135,8 @@ class Relinker {
   }
 
  private:
-  bool is_own_code(const Code& code) const {
-    return code.is_stamped() && known_.is_own_namespace(get_stamp(code).namespace_id);
+  bool is_own_stamp(StampRef stamp) const {
+    return !stamp.get_value().is_false() && known_.is_own_namespace(stamp.get_namespace_id());
   }
 
   /// Returns kAbsent if `original` has not been relinked.
@@ -172,12 +172,12 @@ class Relinker {
 
   /// Returns an environment like the own `original` with the present contents of its bindings.
   Value bind_environment(Value original) {
-    if (original.is_false()) return kFalse;
+    if (skip_empty_environment(original).is_false()) return original;
     const Code& code = EnvironmentRef(original).get_code();
     const EnvironmentRef copy = copy_environment(EnvironmentRef(original));
-    if (is_own_code(code)) {
+    if (is_own_stamp(get_stamp(copy))) {
       const BindingTable bindings = known_.find_own_bindings().value();
-      const std::vector<uint32_t>& indexes = get_stamp(code).binding_indexes;
+      const std::vector<uint32_t> indexes = get_stamp(copy).list_binding_indexes();
       for (size_t index = 0; index < indexes.size(); ++index) {
         if (const std::optional<BindingRef> binding = bindings.find_binding(indexes[index]))
           initialize_slot(copy, EnvironmentRef::kFirstGlobalSlot + index, binding->get_content());
@@ -192,12 +192,11 @@ class Relinker {
     const EnvironmentRef copy(heap_.make_object(ObjectType::kEnvironment, original.get_slots()));
     initialize_slot(copy, EnvironmentRef::kBindingsSlot, kFalse);
     initialize_slot(copy, EnvironmentRef::kSnapshotSlot, kFalse);
-    const Code& code = original.get_code();
-    if (is_own_code(code)) {
+    const StampRef stamp = get_stamp(original);
+    if (is_own_stamp(stamp)) {
       has_change_ = true;
-      known_.find_own_bindings().value().add_dependent(heap_, copy,
-                                                       get_stamp(code).binding_indexes);
-    } else if (const std::optional<ViewRef> view = finder_.find_view(code)) {
+      known_.find_own_bindings().value().add_dependent(heap_, copy, stamp.list_binding_indexes());
+    } else if (const std::optional<ViewRef> view = finder_.find_view(stamp)) {
       initialize_slot(
           copy, EnvironmentRef::kGenerationSlot,
           Value::from_fixnum(std::max(view->get_generation(), original.get_generation())));
@@ -222,11 +221,12 @@ class Relinker {
     if (const Value copy = find_copy(closure); copy != kAbsent) return copy;
     const Code& code = closure.get_code();
     Value copy;
-    if (const auto change = finder_.find_code_change(code)) {
+    if (const auto change = finder_.find_code_change(closure)) {
       has_change_ = true;
       const ClosureRef newest(change->definition);
       copy = change->definition == kAbsent
-                 ? make_stale_procedure(heap_, code, find_replaced_name(heap_, change->view, code))
+                 ? make_stale_procedure(heap_, code,
+                                        find_replaced_name(heap_, change->view, get_stamp(closure)))
                  : copy_closure(closure, newest.get_code(), newest.get_environment());
     } else if (const Value name = find_missing_variable(closure); !name.is_false()) {
       has_change_ = true;
@@ -238,7 +238,7 @@ class Relinker {
   }
 
   Value relink_environment(Value environment) {
-    if (environment.is_false()) return kFalse;
+    if (skip_empty_environment(environment).is_false()) return environment;
     if (const Value copy = find_copy(environment); copy != kAbsent) return copy;
     const EnvironmentRef copy = copy_environment(EnvironmentRef(environment));
     incomplete_environments_.emplace_back(EnvironmentRef(environment), copy);
@@ -287,7 +287,7 @@ Value relink_stub(Heap& heap, KnownDefinitions known, StubRef stub) {
 
 bool is_outdated_original(Heap& heap, KnownDefinitions known, StubRef stub) {
   if (!known.has_changes() ||
-      !known.is_own_namespace(get_stamp(ClosureRef(stub.get_target()).get_code()).namespace_id))
+      !known.is_own_namespace(get_stamp(ClosureRef(stub.get_target())).get_namespace_id()))
     return false;
   bool has_change = false;
   std::vector<Value> pending = {stub.get_target()};
@@ -327,7 +327,7 @@ void DefinitionSearch::search_closure(Value closure, Value message_views) {
     pending.pop_back();
     for (size_t index = 0; index < next.get_free_count(); ++index)
       visitors_.visit_data(next.get_free_variable(index));
-    if (const auto change = finder.find_code_change(next.get_code())) {
+    if (const auto change = finder.find_code_change(next)) {
       visitors_.visit_change(change->view, change->key, change->definition);
     } else if (visited_.insert(next.get_environment()).second) {
       visit_environments(next.get_environment(), search_variables);
@@ -335,10 +335,10 @@ void DefinitionSearch::search_closure(Value closure, Value message_views) {
   }
 }
 
-std::optional<DefinitionKey> find_replaced_name(Heap& heap, ViewRef view, const Code& code) {
-  for (const uint32_t name_key : get_stamp(code).name_keys) {
+std::optional<DefinitionKey> find_replaced_name(Heap& heap, ViewRef view, StampRef stamp) {
+  for (const uint32_t name_key : stamp.list_name_keys()) {
     const DefinitionKey key(name_key);
-    if (view.has_changed(heap, key, get_stamp(code).generation)) return key;
+    if (view.has_changed(heap, key, stamp.get_generation())) return key;
   }
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "bytecode/procedure_stub.h"
+#include "bytecode/stamp.h"
 #include "compiler/top_level/known_definitions.h"
 
 // *Relinking* gives the target of a stub the newest definitions that a process knows. It copies the
@@ -46,8 +47,8 @@ class DefinitionSearch {
   boost::unordered_flat_set<Value> visited_;
 };
 
-/// Returns the key of a name that the stamped `code` uses and whose meaning has changed since.
-std::optional<DefinitionKey> find_replaced_name(Heap& heap, ViewRef view, const Code& code);
+/// Returns the key of a name that the lambda of `stamp` uses and whose meaning has changed since.
+std::optional<DefinitionKey> find_replaced_name(Heap& heap, ViewRef view, StampRef stamp);
 
 /// Returns a procedure in place of a closure of `code` that has no new code, whose calls raise.
 Value make_stale_procedure(Heap& heap, const Code& code, std::optional<DefinitionKey> name);

@@ -27,7 +27,7 @@ inline const Code& create_global_reader(uint16_t free_count) {
 
 inline Value make_environment(Heap& heap, const Code& code, Value global) {
   return heap.make_object(ObjectType::kEnvironment,
-                          {code.get_value(), kFalse, kFalse, kFalse, global});
+                          {code.get_value(), kFalse, kFalse, kFalse, kFalse, global});
 }
 
 /// Returns a vector of `value_count` values of many types, with sharing and cycles among them.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "bytecode/stamp.h"
 #include "codec/segments/freeze.h"
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/wire.h"
@@ -28,10 +29,12 @@ class StoredFormatTest : public testing::Test {
   /// Returns a closure of stamped code whose environment has the generation 9.
   Value make_stamped_closure() {
     CodeDefinition definition = create_global_reader(0).get_definition();
-    definition.stamp = {make_ref(generate_global_id()), 7, {300}, {4, 70000}};
+    definition.is_stamped = true;
     const Code& code = Code::create(std::move(definition));
     const Value environment = make_environment(process_.heap, code, kTrue);
     initialize_slot(environment, EnvironmentRef::kGenerationSlot, Value::from_fixnum(9));
+    initialize_slot(environment, EnvironmentRef::kStampSlot,
+                    StampRef::create({make_ref(generate_global_id()), 7, {300}, {4, 70000}}));
     return process_.heap.make_object(ObjectType::kClosure, {code.get_value(), environment});
   }
   Bytes store_thunk(Value procedure) {
@@ -101,11 +104,11 @@ TEST_F(StoredFormatTest, StoresNumericArraysRawAndAligned) {
 TEST_F(StoredFormatTest, KeepsStampsOnlyInAThunk) {
   const ClosureRef original(make_stamped_closure());
   const ClosureRef loaded = load_thunk(store_thunk(original));
-  const CodeStamp& stamp = loaded.get_code().get_definition().stamp;
-  EXPECT_EQ(stamp.namespace_id, original.get_code().get_definition().stamp.namespace_id);
-  EXPECT_EQ(stamp.generation, 7);
-  EXPECT_THAT(stamp.binding_indexes, testing::ElementsAre(300));
-  EXPECT_THAT(stamp.name_keys, testing::ElementsAre(4, 70000));
+  const StampRef stamp = StampRef::from_closure(loaded);
+  EXPECT_EQ(stamp.get_namespace_id(), StampRef::from_closure(original).get_namespace_id());
+  EXPECT_EQ(stamp.get_generation(), 7);
+  EXPECT_THAT(stamp.list_binding_indexes(), testing::ElementsAre(300));
+  EXPECT_THAT(stamp.list_name_keys(), testing::ElementsAre(4, 70000));
   EXPECT_EQ(EnvironmentRef(loaded.get_environment()).get_generation(), 9);
   EXPECT_FALSE(ClosureRef(load_dataset(store_dataset(original))).get_code().is_stamped());
 }
