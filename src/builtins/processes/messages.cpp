@@ -212,6 +212,7 @@ Value get_process_info(CallContext& call, PidRef target) {
 
 Value register_name(CallContext& call, Symbol& name, PidRef pid) {
   if (!acquire_effect_permission()) return call.suspend();
+  if (wait_for_heap_collection(get_worker(call))) return call.yield_and_retry();
   if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
   Runtime& runtime = get_runtime();
   Value owner = runtime.names.find_reservation(name.get_value());

@@ -61,6 +61,7 @@ Value join_group(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   if (!acquire_effect_permission()) return call.suspend();
   if (!has_started_request()) {
+    if (wait_for_heap_collection(get_worker(call))) return call.yield_and_retry();
     if (!check_memory_quota(get_worker(call)))
       return call.collect_and_retry(CollectionKind::kMajor);
     check_client_group_limit();

@@ -67,14 +67,17 @@ void collect_heaps(const std::vector<Value>& pids, const std::function<void()>& 
   }
 }
 
+size_t get_significant_bytes(const MemoryShare& share) { return share.get_limit() / 16; }
+
+bool is_heap_collection_due(const MemoryShare& share) {
+  return Clock::now() >= share.next_heap_collection.load() ||
+         share.get_used_bytes() >= share.bytes_after_heap_collection + get_significant_bytes(share);
+}
+
 /// The processes whose heaps try_start_heap_collection would collect, or none.
 std::vector<Value> select_uncollected_heaps(Runtime& runtime, MemoryShare& share,
                                             Value running_pid) {
-  const size_t significant_bytes = share.get_limit() / 16;
-  if (Clock::now() < share.next_heap_collection.load() &&
-      share.get_used_bytes() < share.bytes_after_heap_collection + significant_bytes) {
-    return {};
-  }
+  if (!is_heap_collection_due(share)) return {};
   std::vector<Value> pids;
   size_t total_bytes = 0;
   for (const auto& [byte_count, pid] : list_process_sizes(runtime, share)) {
@@ -82,7 +85,7 @@ std::vector<Value> select_uncollected_heaps(Runtime& runtime, MemoryShare& share
     pids.push_back(pid);
     total_bytes += byte_count;
   }
-  if (total_bytes >= significant_bytes) return pids;
+  if (total_bytes >= get_significant_bytes(share)) return pids;
   record_heap_collection(share, Clock::now());
   return {};
 }
@@ -102,14 +105,21 @@ bool try_start_heap_collection(Runtime& runtime, MemoryShare& share, Value runni
                                std::function<void()> on_done) {
   if (share.is_under_review) return true;
   const Instant start_time = Clock::now();
-  const std::vector<Value> pids = select_uncollected_heaps(runtime, share, running_pid);
+  // The last census also counted what has been dropped since, and what only garbage referred to.
+  const bool needs_census = runtime.request_census && is_heap_collection_due(share) &&
+                            share.get_retained_bytes() > share.get_limit() / 8;
+  std::vector<Value> pids = select_uncollected_heaps(runtime, share, running_pid);
+  if (needs_census) pids.push_back(running_pid);
   if (pids.empty()) return false;
   if (share.is_under_review.exchange(true)) return true;
-  collect_heaps(pids, [&runtime, start_time, collected = share.shared_from_this(),
-                       on_done = std::move(on_done)] {
+  const auto finish_collection = [&runtime, start_time, collected = share.shared_from_this(),
+                                  on_done = std::move(on_done)] {
     record_heap_collection(*collected, start_time);
     on_done();
     resume_processes(runtime, *collected);
+  };
+  collect_heaps(pids, [&runtime, needs_census, finish_collection] {
+    needs_census ? runtime.request_census(finish_collection) : finish_collection();
   });
   return true;
 }

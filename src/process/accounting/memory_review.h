@@ -21,10 +21,10 @@ void charge_shared_allocation(Runtime& runtime, MemoryShare& share, Value pid, s
 void start_memory_review(Runtime& runtime, MemoryShare& share);
 
 /// An idle process never collects, so a share may be full of garbage. Suspends the processes of
-/// `share` as for a review, collects their heaps, and calls `on_done` before they resume. Returns
-/// false instead if the heaps other than that of `running_pid` are small, or if they were collected
-/// recently and the share has hardly grown. Does nothing if `share` is under review, and returns
-/// true.
+/// `share` as for a review, collects their heaps, repeats the census if the last one found much,
+/// and calls `on_done` before they resume. Returns false instead if that census and the heaps other
+/// than that of `running_pid` are small, or if they were collected recently and the share has
+/// hardly grown. Does nothing if `share` is under review, and returns true.
 bool try_start_heap_collection(Runtime& runtime, MemoryShare& share, Value running_pid,
                                std::function<void()> on_done);
 
