@@ -120,6 +120,30 @@ Three alternating runs with two servers, at a load average of about 45 on 32 cor
 | A local store of a small list | 1.1 to 1.5 µs | 1.3 to 1.4 µs |
 | A task that captures a row of 1 million, then loads the dataset | 97 to 115 ms | 688 to 804 ms |
 
+## Jobs
+
+A job's capture copied a small part of a content, so a job that deleted a captured row with `eq?` deleted nothing with 3 or 100 rows, and one with 5,000. A job now captures as a task does.
+That settles the first run, which uses the submitted payload. A rerun decodes the stored thunk, in which nothing said which object a part was.
+
+| Option | Result |
+| --- | --- |
+| Names in the stored thunk, as for datasets | Not coded. A row that a task has stored stays in its capture's segment, and a literal in its code's. Those have no names: their identity is the hash of the whole blob. |
+| The holders of a job's references keep the whole payload | Not coded. Both holders can be on one machine, while the cell's home is on another. The rerun would then get copies, and could not tell that from a restart of the whole cluster. |
+| The rerun asks every server for those blobs | Not coded. An unreachable server would select the answer. |
+| **The stored thunk also has the payload and its blobs in the wire encoding**, with the wire version | Chosen. A rerun decodes the same bytes as the first run. A release with another wire version uses the portable form, which is right because no cell survives such an upgrade. |
+
+The archive was the format of the codec's tests and fuzzer, so it needed only node-bound objects and the reuse of blobs that the node has. Only a thunk that reaches a content or a marked segment has one.
+
+- The portable form marks the parts of contents. Without that their stubs would be inactive after an upgrade, and call the old definitions, where the former copy had the new ones.
+- A marked capture often holds a client's cell that the job does not reach. If the payload has one, `job-submit` decides by a copy of the thunk, as `spawn-daemon` does.
+
+From `job-submit` to the result with one server, in three alternating runs at a load average of 42 on 32 cores. Other jobs are unchanged.
+
+| The job captures a content of | Before | After |
+| --- | --- | --- |
+| 100 rows | 0.41, 0.43, 0.86 ms | 0.99, 1.22, 0.81 ms |
+| 50,000 rows | 13.5, 12.0, 13.8 ms | 24.2, 24.5, 24.1 ms |
+
 ## Continuations that a cell still holds
 
 Dropping the oldest of 256 records broke a shared stack of escape continuations, which had worked by resuming a copy: after 1,000 pushes and pops, the outer one raised.
@@ -164,8 +188,6 @@ The last two rows presumably differ because such a value is no longer moved. Sto
 
 ## Not done
 
-- A job's capture of a small part of a content is a copy, and that of a large part is the object in its first run (`job_capture_copies_part_of_content`). The stored thunk has no names
-  for contents and no active stubs, and a capture segment that a content reaches often holds a client's cell, for which the job would be refused.
 - A node that loads a dataset while it holds a row copies the rest, again after each collection that frees that copy (0.8 s for 1 million rows). Registering the objects that reach no known one in place would remove it.
 - Reading a list of over 2,000 stores after each `cons` is still quadratic. An excerpt could refer to earlier ones.
 - Resolving a segment that arrives holds the node's lock for time linear in its size.

@@ -37,3 +37,26 @@ def test_identity_matches_model(alate, seed):
         run_steps([node for node in NODES if node != drained])
         cluster.run_client("undrain", drained)
     run_steps(NODES)
+
+
+def test_rerun_of_job_captures_the_objects_of_a_cell(alate):
+    """The rows are in a content, a literal, and the capture of a task that has a client's box."""
+    cluster = alate.start_cluster(len(NODES))
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define cell (await (async 'n0 (lambda () (box (list (vector 'stored)))))))
+        (box-update! cell (lambda (old) (cons '(literal) old)))
+        (let ((row (vector 'captured)) (client-box (box 0)))
+          (await (async 'n1 (lambda ()
+                              (box-add! client-box 1)
+                              (set-box! cell (cons row (unbox cell)))))))
+        (define (submit-comparison rows)
+          (job-submit 'compare
+                      (idempotent (lambda ()
+                                    (do () ((member 'moved (datasets))) (sleep 0.05))
+                                    (map eq? rows (unbox cell))))))
+        (submit-comparison (map values (unbox cell)))""")
+    cluster.run_client("drain", repl.evaluate("(cdr (assq 'node (job-status 'compare)))"))
+    repl.evaluate("(dataset-put! 'moved #t)")
+    assert repl.evaluate("(job-result 'compare)") == "(#t #t #t)", repl.get_errors()
+    assert repl.evaluate("(cdr (assq 'run-count (job-status 'compare)))") == "2"

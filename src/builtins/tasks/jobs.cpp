@@ -16,8 +16,11 @@ namespace {
 /// reported.
 constexpr double kMaxPollSeconds = 0.5;
 
-void check_independent_of_clients(const Payload& thunk) {
-  if (const std::optional<Value> object = find_client_object(thunk)) {
+void check_independent_of_clients(Heap& heap, const Payload& thunk) {
+  if (!find_client_object(thunk)) return;
+  // A captured part of a content may bring its whole segment. A copy has only what it reaches.
+  const Payload copy = encode_value(heap, decode_value(heap, thunk), kSpawnOptions);
+  if (const std::optional<Value> object = find_client_object(copy)) {
     throw SchemeError(
         "job-submit: a job outlives its client, so the thunk and the parameter bindings may not "
         "reach a cell or port whose home is a client; create it inside the thunk instead:",
@@ -57,7 +60,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   Payload payload;
   if (!has_started_request()) {
     payload = encode_task_procedure(call, thunk, list_detached_bindings(call), /*is_stored=*/true);
-    check_independent_of_clients(payload);
+    check_independent_of_clients(call.get_heap(), payload);
     if (!kAreCellsChecked && !list_bound_objects(payload.dependencies).empty()) {
       Heap& heap = call.get_heap();
       return heap.make_pair(thunk, heap.make_pair(name, Value::from_boolean(is_idempotent)));

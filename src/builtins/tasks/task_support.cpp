@@ -90,8 +90,7 @@ Payload encode_task_procedure(CallContext& call, Value procedure, Value paramete
       export_start_views(call, heap.make_pair(procedure, parameters),
                          is_stored ? ViewReceiver::kDetachedProcess : ViewReceiver::kProcess);
   switch_receipts_for_send(heap, parameters);
-  const Value frozen =
-      is_stored ? freeze_job_procedure(heap, procedure) : freeze_task_procedure(heap, procedure);
+  const Value frozen = freeze_task_procedure(heap, procedure);
   return encode_value(heap,
                       views.is_null() ? heap.make_list({frozen, parameters})
                                       : heap.make_list({frozen, parameters, get_views_tag(),

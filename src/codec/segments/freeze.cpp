@@ -147,20 +147,6 @@ Value freeze_distinct_capture(Heap& heap, GraphCopy& copy, Value value) {
   return frozen;
 }
 
-/// The capture refers to the objects in the segments that satisfy `keeps_identity`.
-Value freeze_procedure(Heap& heap, Value procedure, const SegmentFilter& keeps_identity) {
-  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
-  copy.set_reference_filter(&keeps_identity);
-  const Value frozen = freeze_distinct_capture(heap, copy, procedure);
-  if (frozen == procedure || !copy.get_referenced_kinds().intersects(kDivisibleKinds))
-    return frozen;
-  auto& capture = *const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen));
-  if (capture.get_kind() == SegmentKind::kTaskCapture && &capture.get_primary() == &capture &&
-      capture.get_attached_blob() == nullptr)
-    encode_capture_with_excerpts(capture);
-  return frozen;
-}
-
 /// The request of a remote `box-update!` keeps the identity of all read-only data, which the cell
 /// may hold, and of the procedures in the segments that satisfy `is_in_reply`.
 Value freeze_request(Heap& heap, Value request, const SegmentFilter& is_in_reply) {
@@ -249,20 +235,23 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 Value freeze_task_procedure(Heap& heap, Value procedure) {
   // Another thread may add a mark at any time, but no object may be both copied and referenced.
   boost::unordered_flat_map<const SegmentInstance*, bool> marks;
-  const Value frozen = freeze_procedure(heap, procedure, [&](const SegmentInstance& segment) {
+  const SegmentFilter keeps_identity = [&](const SegmentInstance& segment) {
     return is_divisible(segment) ||
            marks.try_emplace(&segment, has_content_mark(segment)).first->second;
-  });
+  };
+  GraphCopy copy(make_freeze_policy(SegmentKind::kTaskCapture));
+  copy.set_reference_filter(&keeps_identity);
+  const Value frozen = freeze_distinct_capture(heap, copy, procedure);
+  if (frozen != procedure && copy.get_referenced_kinds().intersects(kDivisibleKinds)) {
+    auto& capture = *const_cast<SegmentInstance*>(SegmentInstance::find_containing(frozen));
+    if (capture.get_kind() == SegmentKind::kTaskCapture && &capture.get_primary() == &capture &&
+        capture.get_attached_blob() == nullptr)
+      encode_capture_with_excerpts(capture);
+  }
   // The executor derives the marks of the parts from that of the capture.
   if (std::ranges::any_of(marks, [](const auto& entry) { return entry.second; }))
     add_content_marks(frozen);
   return frozen;
-}
-
-Value freeze_job_procedure(Heap& heap, Value procedure) {
-  return freeze_procedure(heap, procedure, [](const SegmentInstance& segment) {
-    return segment.get_kind() == SegmentKind::kDataset;
-  });
 }
 
 bool contains_frames(Value frozen) {

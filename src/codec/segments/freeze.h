@@ -29,9 +29,6 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 /// identity.
 Value freeze_task_procedure(Heap& heap, Value procedure);
 
-/// As freeze_task_procedure, but small parts of cell contents are copied.
-Value freeze_job_procedure(Heap& heap, Value procedure);
-
 /// Whether the segment of `frozen` holds a continuation.
 bool contains_frames(Value frozen);
 

@@ -15,7 +15,9 @@ enum class StoredStamps : uint8_t { kOmit, kKeep };
 /// The result includes the code and segments of `payload`. It names a node-bound value by its id,
 /// and does not keep it alive. `equal?` values may have different encodings. The dataset objects
 /// that a job's thunk refers to keep their identity in a decoding with SegmentKind::kTaskCapture.
-Bytes encode_stored_value(const Payload& payload, StoredStamps stamps = StoredStamps::kOmit);
+/// So do the parts of cell contents, if that decoding has the same nonzero `wire_version`.
+Bytes encode_stored_value(const Payload& payload, StoredStamps stamps = StoredStamps::kOmit,
+                          uint32_t wire_version = 0);
 
 /// The SegmentInstance::get_subject of the dataset `name`, from which its identity is derived.
 inline std::string format_dataset_subject(std::string_view name) {
@@ -25,7 +27,8 @@ inline std::string format_dataset_subject(std::string_view name) {
 /// With SegmentKind::kCopyOnWrite the result is as from encode_value. With a read-only `kind` it is
 /// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version. The
 /// values of two datasets are distinct objects if their `dataset_name` differs.
-Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name = {});
+Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name = {},
+                            uint32_t wire_version = 0);
 /// As decode_stored_value with SegmentKind::kDataset, but each record type is unqualified.
 Payload decode_unqualified_dataset(ByteView bytes, std::string_view dataset_name);
 

@@ -7,6 +7,7 @@
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/object_validation.h"
+#include "codec/wire/payload_archive.h"
 #include "codec/wire/segment_blob.h"
 #include "codec/wire/wire.h"
 #include "codec/zigzag.h"
@@ -154,7 +155,9 @@ class StoredReader {
       annotated_stamps_ = ByteReader(key.substr(kGenerationAnnotation.size()));
     } else if (key == kSnapshotAnnotation) {
       has_snapshot_annotation_ = is_thunk;
-    } else {
+    } else if (key == kContentAnnotation) {
+      has_content_annotation_ = is_thunk;
+    } else if (!key.starts_with(kArchiveAnnotation)) {
       return intern_symbol(key);
     }
     return kFalse;
@@ -246,6 +249,7 @@ class StoredReader {
     const std::optional<uint64_t> dataset_id = std::exchange(annotated_id_, std::nullopt);
     const ByteView encoded_names = std::exchange(annotated_names_, {});
     if (dataset_id || !encoded_names.empty()) kind = SegmentKind::kDataset;
+    if (std::exchange(has_content_annotation_, false)) kind = SegmentKind::kCellContent;
     const size_t object_count = reader_.read_count();
     const ByteReader shapes = reader_;
     const auto visit_shapes = [&](Value* words, const auto& visit) {
@@ -262,7 +266,8 @@ class StoredReader {
     if (names) word_count += names->get_word_count();
     SegmentInstance& segment = SegmentInstance::allocate(word_count, kind);
     segment.is_in_traversal_order = false;
-    segment.has_identity = stays_read_only_when_sent(kind) || kind == SegmentKind::kTaskCapture;
+    segment.has_identity = stays_read_only_when_sent(kind) || kind == SegmentKind::kTaskCapture ||
+                           kind == SegmentKind::kCellContent;
     // The id is the same at each read.
     if (stays_read_only_when_sent(kind)) segment.id = definitions_.size();
     if (kind == SegmentKind::kDataset && !dataset_name_.empty()) {
@@ -393,14 +398,34 @@ class StoredReader {
   ByteView annotated_names_;                 ///< Likewise from a kExcerptAnnotation.
   ByteReader annotated_stamps_{ByteView()};  ///< Likewise from a kGenerationAnnotation.
   bool has_snapshot_annotation_ = false;     ///< Likewise.
+  bool has_content_annotation_ = false;      ///< Likewise.
   bool has_stamp_annotation_ = false;        ///< From a kStampAnnotation, for the next code.
   size_t next_index_ = 0;                    ///< What StoredReference::kNextObject names.
 };
 
+/// Returns the archive in the file `bytes`, if it has one for `wire_version`.
+std::optional<ByteView> find_archive(ByteView bytes, uint32_t wire_version) {
+  ByteReader reader(bytes);
+  if (reader.read_raw(kStoredMagic.size()) != kStoredMagic ||
+      reader.read_varint() != kStoredVersion ||
+      reader.read_fixed<StoredDefinition>() != StoredDefinition::kSymbol)
+    return std::nullopt;
+  const ByteView key = reader.read_bytes();
+  if (!key.starts_with(kArchiveAnnotation)) return std::nullopt;
+  ByteReader fields(key.substr(kArchiveAnnotation.size()));
+  if (fields.read_varint() != wire_version) return std::nullopt;
+  return fields.get_remaining();
+}
+
 }  // namespace
 
-Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name) {
+Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name,
+                            uint32_t wire_version) {
   const MutatorScope scope;
+  if (kind == SegmentKind::kTaskCapture) {
+    if (const std::optional<ByteView> archive = find_archive(bytes, wire_version))
+      return read_archive(*archive, ArchivedBlobs::kReuse);
+  }
   if (kind != SegmentKind::kCopyOnWrite)
     return encode_frozen(StoredReader(bytes, kind, dataset_name).read_file());
   static thread_local Heap scratch_heap;

@@ -45,6 +45,13 @@ inline constexpr std::string_view kGenerationAnnotation = "\xFF-generations";
 /// In a job's thunk, it precedes a frozen kGraph with stamped code that is no result of `freeze`,
 /// and so follows later definitions once it is in a shared cell.
 inline constexpr std::string_view kSnapshotAnnotation = "\xFF-snapshot";
+/// In a job's thunk, it precedes a kGraph with parts of a cell's content, whose stubs stay active.
+inline constexpr std::string_view kContentAnnotation = "\xFF-content";
+/// The first definition of a job's thunk that reaches a part of a cell's content. The key continues
+/// with a wire version and an archive of the thunk (codec/wire/payload_archive.h), in which those
+/// parts keep their identity. A release with that wire version reads only the archive. Any other
+/// ignores it, since no cell of the writer's cluster can exist in its own.
+inline constexpr std::string_view kArchiveAnnotation = "\xFF-archive";
 
 enum class StoredDefinition : uint8_t {
   kRoot = 0,

@@ -7,11 +7,13 @@
 #include "bytecode/procedure_stub.h"
 #include "codec/flat_graph.h"
 #include "codec/graph_copy.h"
+#include "codec/segments/content_marks.h"
 #include "codec/segments/excerpt.h"
 #include "codec/stored/stored_format.h"
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/buffered_writer.h"
 #include "codec/wire/node_blob.h"
+#include "codec/wire/payload_archive.h"
 #include "codec/wire/wire.h"
 #include "codec/zigzag.h"
 #include "data/hash_table.h"
@@ -133,6 +135,8 @@ class DefinitionSet {
           std::calloc(definition->segment->get_words().size() / 2, sizeof(uint32_t))));
       if (!definition->positions) throw std::bad_alloc();
       total_segment_size_ += definition->segment->get_size();
+      has_content_part_ |= definition->segment->get_kind() == SegmentKind::kCellContent ||
+                           has_content_mark(*definition->segment);
       if (definition->segment->get_kind() == SegmentKind::kDataset)
         datasets_.push_back(definition.get());
     } else if (Code::matches(pointer)) {
@@ -168,6 +172,8 @@ class DefinitionSet {
   }
 
   size_t get_total_segment_size() const { return total_segment_size_; }
+  /// Whether a cell may hold one of the objects.
+  bool has_content_part() const { return has_content_part_; }
 
  private:
   void add_value(Value value, Definition& referrer) {
@@ -189,6 +195,7 @@ class DefinitionSet {
   std::vector<const Definition*> datasets_;
   std::deque<Value> pending_objects_;
   size_t total_segment_size_ = 0;
+  bool has_content_part_ = false;
 };
 
 class StoredWriter {
@@ -208,10 +215,13 @@ class StoredWriter {
     definitions_.add_root(root);
   }
 
-  void write_file() {
+  /// `payload` is the encoding of the root in `wire_version`, unless that is zero.
+  void write_file(const Payload& payload, uint32_t wire_version) {
     output_.reserve(definitions_.get_total_segment_size() * 9 / 8);
     writer_.write_raw(kStoredMagic);
     writer_.write_varint(kStoredVersion);
+    if (is_thunk_ && wire_version != 0 && definitions_.has_content_part())
+      write_archive_annotation(payload, wire_version);
     for (Definition* definition : definitions_.take_order()) {
       current_ = definition;
       next_position_ = 1;
@@ -221,6 +231,8 @@ class StoredWriter {
         } else if (is_thunk_ && definition->segment->get_kind() == SegmentKind::kDataset &&
                    is_divisible(*definition->segment)) {
           write_excerpt_annotation(*definition);
+        } else if (is_thunk_ && definition->segment->get_kind() == SegmentKind::kCellContent) {
+          write_annotation(kContentAnnotation);
         }
         if (stamps_ == StoredStamps::kKeep) write_stamped_graph_annotations(*definition);
         definition->first_index = std::exchange(count_, count_ + definition->objects.size());
@@ -289,6 +301,12 @@ class StoredWriter {
   void write_annotation(ByteView key) {
     write_text_definition(StoredDefinition::kSymbol, key);
     ++count_;
+  }
+
+  void write_archive_annotation(const Payload& payload, uint32_t wire_version) {
+    Bytes key(kArchiveAnnotation);
+    ByteWriter(key).write_varint(wire_version);
+    write_annotation(key += write_archive(payload));
   }
 
   void write_dataset_annotation(const SegmentInstance& segment) {
@@ -497,7 +515,7 @@ bool is_task_procedure(Value root) {
 
 }  // namespace
 
-Bytes encode_stored_value(const Payload& payload, StoredStamps stamps) {
+Bytes encode_stored_value(const Payload& payload, StoredStamps stamps, uint32_t wire_version) {
   const MutatorScope scope;
   Value root = decode_for_storage(payload, SegmentKind::kDataset);
   std::vector<const SegmentInstance*> whole_datasets;
@@ -508,7 +526,7 @@ Bytes encode_stored_value(const Payload& payload, StoredStamps stamps) {
     whole_datasets = select_whole_datasets(root);
   }
   Bytes output;
-  StoredWriter(root, is_thunk, stamps, whole_datasets, output).write_file();
+  StoredWriter(root, is_thunk, stamps, whole_datasets, output).write_file(payload, wire_version);
   return output;
 }
 

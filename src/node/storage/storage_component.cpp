@@ -2,6 +2,7 @@
 
 #include "base/machine_memory.h"
 #include "codec/stored/stored_format.h"
+#include "net/routed_frame.h"
 #include "node/components/statistics_component.h"
 #include "node/components/transfer_component.h"
 #include "node/storage/background_call.h"
@@ -59,15 +60,17 @@ void convert_in_background(Convert convert, std::function<void(const Result&)> o
 }  // namespace
 
 void encode_in_background(Payload value, StoredStamps stamps, StorageHost::EncodeCallback on_done) {
-  convert_in_background([value = std::move(value),
-                         stamps] { return share_bytes(encode_stored_value(value, stamps)); },
-                        std::move(on_done));
+  convert_in_background(
+      [value = std::move(value), stamps] {
+        return share_bytes(encode_stored_value(value, stamps, kWireVersion));
+      },
+      std::move(on_done));
 }
 
 void decode_in_background(SharedBytes content, SegmentKind kind, ValueCallback on_done) {
-  convert_in_background(
-      [content = std::move(content), kind] { return decode_stored_value(*content, kind); },
-      std::move(on_done));
+  convert_in_background([content = std::move(content),
+                         kind] { return decode_stored_value(*content, kind, {}, kWireVersion); },
+                        std::move(on_done));
 }
 
 StorageComponent::StorageComponent(Node& node)

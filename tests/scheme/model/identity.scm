@@ -1,4 +1,4 @@
-;; A model test of identity in shared cells: stores, reads, updates, tasks, captures and migrations
+;; A model test of identity in shared cells: stores, reads, updates, tasks, jobs and migrations
 ;; of daemons on every node, and of the client. Each cell holds a list of entries. An entry and its
 ;; payload have a label each, and the model says that two of them are `eq?` exactly if their labels
 ;; are equal. tests/integration/test_identity.py loads this file, and drains nodes between steps.
@@ -83,7 +83,15 @@
      (let ((slots (make-vector 140000 #f)))
        (vector-set! slots 0 entries)
        (await (async node (lambda () (action (vector-ref slots 0)) #t)))))
-    ((map) (parallel-map (lambda (index) (action entries) #t) (iota 3)))))
+    ((map) (parallel-map (lambda (index) (action entries) #t) (iota 3)))
+    ((job) (job-result (job-submit (format "~a" (make-ref)) (lambda () (action entries) #t))))))
+
+;; As `run-captured`, but also in a job unless the home of `cell` is the client.
+(define (compare-captured method node cell entries)
+  (for-each (lambda (method)
+              (run-captured method node entries
+                            (lambda (captured) (check-identities (append captured (unbox cell))))))
+            (if (memq (node-of cell) (nodes)) (list method 'job) (list method))))
 
 (define (select-entry held index) (and (pair? held) (list-ref held (modulo index (length held)))))
 
@@ -126,9 +134,7 @@
                          (box-update! cell (lambda (old) (delete (car entries) old eq?))))))
        (if entry (list (entry-label entry)) '())))
     (('compare-in-task method node)
-     (for-each (lambda (entries)
-                 (run-captured method node entries
-                               (lambda (captured) (check-identities (append captured (unbox cell))))))
+     (for-each (lambda (entries) (compare-captured method node cell entries))
                (list held (unbox cell)))
      '())
     (('truncate count)

@@ -29,13 +29,14 @@ class ExcerptTest : public testing::Test {
     return decode_value(process_.heap, read_archive(archive));
   }
   /// A job's thunk whose only data is `part`, as a stored file.
-  Bytes encode_thunk(Value part) {
+  Bytes encode_thunk(Value part, uint32_t wire_version = 0) {
     Heap& heap = process_.heap;
     const std::vector<Value> words = {part, kNull};
     const Value capture =
         SegmentInstance::create(words, SegmentKind::kTaskCapture).get_first_object();
     return encode_stored_value(
-        encode_value(heap, heap.make_list({capture, kNull}), {.keeps_read_only = true}));
+        encode_value(heap, heap.make_list({capture, kNull}), {.keeps_read_only = true}),
+        StoredStamps::kOmit, wire_version);
   }
 
   TestProcess process_;
@@ -93,6 +94,24 @@ TEST_F(ExcerptTest, AStoredThunkKeepsTheNamesOfItsPartOfADataset) {
   };
   EXPECT_LT(file.size(), 200);
   EXPECT_EQ(get_car(get_car(decode_thunk(file))), get_car(dataset));
+  EXPECT_GT(count_rejected_mutations(file, 5000, decode_thunk), 0);
+}
+
+TEST_F(ExcerptTest, AStoredThunkKeepsItsPartOfAContentInTheSameWireVersion) {
+  Heap& heap = process_.heap;
+  const Value row = get_car(freeze_value(
+      heap, heap.make_list({heap.make_vector(3, kTrue), heap.make_string("row")}), kContent));
+  const Bytes file = encode_thunk(row, /*wire_version=*/5);
+  const auto decode_thunk = [&](const Bytes& bytes, uint32_t wire_version = 5) {
+    return decode_value(heap,
+                        decode_stored_value(bytes, SegmentKind::kTaskCapture, {}, wire_version));
+  };
+  EXPECT_EQ(get_car(get_car(decode_thunk(file))), row);
+  // Its stubs stay active in a later version.
+  const Value copy = get_car(get_car(decode_thunk(file, 6)));
+  EXPECT_NE(copy, row);
+  EXPECT_TRUE(are_isomorphic(row, copy));
+  EXPECT_EQ(SegmentInstance::find_containing(copy)->get_kind(), kContent);
   EXPECT_GT(count_rejected_mutations(file, 5000, decode_thunk), 0);
 }
 
