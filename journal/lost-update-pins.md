@@ -78,7 +78,7 @@ own writes are forgotten too. The log's eviction already did that to `(for-each 
 The log takes 46 MB for 100,000 boxes, in place of 3 MB, and three passes over them take 0.27, 0.27 and 0.31 s in place of 0.28, 0.33 and 0.30 s. A loop through
 3 million short-lived boxes peaks at 22 MB, because the node collects them late. A compact second tier would take a twelfth of that, for about 60 lines; it was not built.
 
-Two residues are expected failures:
+Two residues were expected failures. [The second is closed](lost-update-snapshots.md).
 
 - `lost_update_of_collected_proxy`. A node cannot tell a remote cell that has died from one that will be sent again. Remembering all is a leak in every server.
   A Bloom filter saturates, and then rejects each computed store into a new box that its creator has written, hours into a correct program.
@@ -162,9 +162,9 @@ A last pass over these four cases changed no code:
 | --- | --- | --- | --- |
 | `lost_update_of_collected_proxy` | It reads a remote box, uses 24,000 others, and stores that content plus 1, while the owner adds | The same, but the first read is of another box, so the store is a plain write | Only a record of every cell that was ever read. After the eviction the two logs are equal. |
 | `lost_update_in_code_that_is_not_recompiled` | `(get-amount)` is redefined to return the total that it read | It is redefined to display the total and return 1, which gives 101 | Not the log: both read the cell in the operand. The old code would have to consult the new summary at run time, with clock loads in each such update, shared or not. |
-| `lost_update_of_read_before_first_send` | See the table above | See the table above | A time for each unshared read, which slows code without shared cells. Its loop and thunk paths have no pair, and were not attempted. |
+| `lost_update_of_read_before_first_send` | See the table above | See the table above | A time for each unshared read, which slows code without shared cells. For its loop and thunk paths, see [the next pass](lost-update-snapshots.md). |
 
-`lost_update_after_repeated_reply` has no such pair: it is open because time ran out. Three designs were considered, and none was built.
+`lost_update_after_repeated_reply` has no such pair: it was left open because time ran out. Three designs were considered, and the third was [built later](lost-update-snapshots.md).
 
 - Every reply carries the reads, and the caller defers the import of equal bytes until it next uses its log. That is exact, but a loop of one call and one store imports 4,000 reads each time.
 - The reply carries a read of a pseudo-cell for the snapshot, which each entry names. That takes constant time, but an entry names one snapshot, so a cell in two is missed.

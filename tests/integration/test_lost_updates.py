@@ -116,8 +116,9 @@ def generate_program(rng, index, is_repl):
     update = f"(let ((old {read_source})) {body})"
     report = """(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
                                         (update@) 'stored) READ)"""
-    # A loop variable does not keep a read from before the first send; see docs/shared-cells.md.
-    share_count = 1 if "(let loop" in body else rng.randrange(2)
+    # A tested loop variable pins no read from before the first send; see docs/limits.md.
+    is_pinned = any(call in body for call, _ in PINNED_LITERAL_STORES)
+    share_count = 1 if is_pinned and "(let loop" in body else rng.randrange(2)
     sharing = ["(await (async (lambda () (procedure? update@))))"] * share_count
     if rng.random() < 0.3:
         # A local procedure with one call would be part of its caller.

@@ -173,7 +173,7 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
     if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
     if (reply == kSignal) return kSignal;
     install_message_views(call, reply);
-    return detach_reads(call, reply);
+    return detach_reads(call, detach_reads(call, reply));  // See attach_reply_reads.
   }
   const bool has_timeout = timeout && !timeout->is_false();
   const Value result =
@@ -194,11 +194,10 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .target = get_car(from),
                       .ref = get_cdr(from),
                       .may_block = true};
-  const Value carrier = is_carrier(value) ? std::exchange(value, get_carried_value(value)) : kFalse;
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  TaskReads reads = CellAccessLog::export_reply_reads(call, value);
-  if (!carrier.is_false()) merge_carried_reads(carrier, reads);
-  const Value payload = attach_views(call, attach_reads(call.get_heap(), value, reads));
+  TaskReads reads = CellAccessLog::export_reply_reads(call, remove_carrier(value));
+  const Value payload =
+      attach_views(call, attach_reply_reads(call.get_heap(), value, std::move(reads)));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

@@ -13,6 +13,7 @@
 #include "heap/unlimited_allocation.h"
 #include "node/race_checks/carried_reads.h"
 #include "node/race_checks/cell_access_log.h"
+#include "objects/shared_cell.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -111,11 +112,20 @@ size_t measure_source(Value source) {
   return VectorRef::matches(source) ? VectorRef(source).get_slots().size() : 1;
 }
 
-/// If the sources are many, the smallest become one of encoded reads and one vector of cells. Each
-/// joins only others of a comparable total size, so accumulating n reads takes O(n log n) joins.
-ValueBuffer list_sources(Heap& heap, RestArguments parts) {
+/// A shared cell among `parts` is replaced by its last read, so each cell in the result was
+/// unshared. If the sources are many, the smallest become one of encoded reads and one vector of
+/// cells. Each joins only others of a comparable total size, so accumulating n reads takes O(n log
+/// n) joins.
+ValueBuffer list_sources(CallContext& call, RestArguments parts) {
+  Heap& heap = call.get_heap();
   ValueBuffer sources;
-  for (const Value part : parts) append_source(part, sources);
+  TaskReads last_reads;
+  for (const Value part : parts) {
+    is_shared_cell(part)
+        ? CellAccessLog::export_last_read(call, BoundObject::from_value(part), last_reads)
+        : append_source(part, sources);
+  }
+  append_source(encode_reads(heap, last_reads), sources);
   remove_duplicates(sources);
   if (sources.size() <= kMaxForwardedCount) return sources;
   std::ranges::sort(sources, std::greater(), measure_source);
@@ -150,9 +160,8 @@ void put_entry(CallContext& call, Value procedure_name, Value index, const Value
 void put_argument_reads(CallContext& call, Value procedure_name, size_t index,
                         RestArguments parts) {
   const bool is_for_store = static_cast<ArgumentReadKind>(index % 2) == ArgumentReadKind::kForStore;
-  put_entry(
-      call, procedure_name, Value::from_fixnum(static_cast<int64_t>(index)),
-      is_for_store ? list_chains(call.get_heap(), parts) : list_sources(call.get_heap(), parts));
+  put_entry(call, procedure_name, Value::from_fixnum(static_cast<int64_t>(index)),
+            is_for_store ? list_chains(call.get_heap(), parts) : list_sources(call, parts));
 }
 
 /// Calls `visit` with the `index` operand of each `%take-argument-reads` in `code`.
@@ -226,9 +235,9 @@ void put_callee_reads(CallContext& call, Value callee, size_t argument_index, Va
   }
 }
 
-Value merge_sources(Heap& heap, RestArguments sources) {
-  const ValueBuffer merged = list_sources(heap, sources);
-  return heap.make_object(ObjectType::kVector, std::span(merged.data(), merged.size()));
+Value merge_sources(CallContext& call, RestArguments sources) {
+  const ValueBuffer merged = list_sources(call, sources);
+  return call.get_heap().make_object(ObjectType::kVector, std::span(merged.data(), merged.size()));
 }
 
 constexpr Builtin kArgumentReadBuiltins[] = {

@@ -1,11 +1,13 @@
 // The built-ins that make a message, a procedure or a result carry reads of shared cells; see
 // compiler/race_checks/message_reads.h. A *source* is #f, a result of %encode-reads, a cell, which
 // stands for its last read, #t for the reads that the process has inherited, or a vector of those.
+// A cell in a vector stands for a read from before its first send.
 
 #include "bytecode/closure.h"
 #include "codec/flatten.h"
+#include "codec/path_limits.h"
+#include "codec/segments/freeze.h"
 #include "data/lists.h"
-#include "heap/unlimited_allocation.h"
 #include "node/race_checks/carried_reads.h"
 #include "node/race_checks/cell_access_log.h"
 #include "objects/shared_cell.h"
@@ -15,10 +17,8 @@
 namespace alate {
 namespace {
 
-/// The reads of sources with a larger encoding are exported once for a series of processes.
+/// The reads of sources with a larger encoding are exported once for a series of sends.
 constexpr size_t kMaxSmallSourceBytes = 1024;
-/// A server remembers so many callers that have received those reads.
-constexpr size_t kMaxCallerCount = 256;
 
 Value encode_interval_reads(CallContext& call, Value start, Value end) {
   return encode_reads(call.get_heap(), CellAccessLog::list_last_reads(call, start, end));
@@ -36,11 +36,15 @@ Value omit_reads(Heap& heap, BytevectorRef encoded_reads, RestArguments cells) {
   return encode_reads(heap, reads);
 }
 
+Value encode_unshared_read(Heap& heap, Value shared_cell) {
+  return encode_reads(heap, {{hash_cell(BoundObject::from_value(shared_cell)), 0}});
+}
+
 Value find_unshared_read(CallContext& call, Value cell, Value end) {
   if (!is_shared_cell(cell)) return cell;
-  const BoundObject& object = BoundObject::from_value(cell);
-  if (!CellAccessLog::has_only_unshared_reads(call, object, end)) return kFalse;
-  return encode_reads(call.get_heap(), {{hash_cell(object), 0}});
+  return CellAccessLog::has_only_unshared_reads(call, BoundObject::from_value(cell), end)
+             ? encode_unshared_read(call.get_heap(), cell)
+             : kFalse;
 }
 
 Value find_earlier_read(CallContext& call, Value cell, Value end) {
@@ -81,12 +85,14 @@ void share_reached_cells(Heap& heap, Value value) {
 }
 
 /// Appends the sources other than #f in `parts` and in their vectors.
-void flatten_sources(std::span<const Value> parts, std::vector<Value>& sources) {
+void flatten_sources(Heap& heap, std::span<const Value> parts, std::vector<Value>& sources,
+                     bool is_vector = false) {
   for (const Value part : parts) {
     if (VectorRef::matches(part)) {
-      flatten_sources(VectorRef(part).get_slots(), sources);
+      flatten_sources(heap, VectorRef(part).get_slots(), sources, /*is_vector=*/true);
     } else if (!part.is_false()) {
-      sources.push_back(part);
+      sources.push_back(is_vector && is_shared_cell(part) ? encode_unshared_read(heap, part)
+                                                          : part);
     }
   }
 }
@@ -95,59 +101,44 @@ Value encode_source_reads(CallContext& call, Value value, std::span<const Value>
   if (std::ranges::any_of(sources, has_read_flag)) share_reached_cells(call.get_heap(), value);
   TaskReads reads;
   for (const Value source : sources) reads = decode_reads(source, {}, std::move(reads));
-  CellAccessLog::add_own_writes(call, reads);
   for (const Value source : sources) {
     if (is_shared_cell(source))
-      CellAccessLog(call, BoundObject::from_value(source)).export_last_read(reads);
+      CellAccessLog::export_last_read(call, BoundObject::from_value(source), reads);
   }
-  if (std::ranges::count(sources, kTrue) > 0) {
-    TaskReads inherited_reads = CellAccessLog::list_inherited_reads(call);
-    CellAccessLog::add_own_writes(call, inherited_reads);
-    for (const auto& [cell_hash, version] : inherited_reads) reads.try_emplace(cell_hash, version);
-  }
+  if (std::ranges::count(sources, kTrue) > 0)
+    reads.merge(CellAccessLog::list_inherited_reads(call));
+  CellAccessLog::add_own_writes(call, reads);
   return encode_reads(call.get_heap(), reads);
 }
 
-/// Returns the encoded reads of `parts`, which `value` depends on. Returns #f for a large snapshot
-/// whose reads the pid `caller` has just received.
-Value export_source_reads(CallContext& call, Value value, RestArguments parts,
-                          Value caller = kFalse) {
+/// Returns the encoded reads of `parts`, which `value` depends on. Repeated exports of many reads
+/// return one snapshot; see CellAccessLog::import_encoded_reads.
+Value export_source_reads(CallContext& call, Value value, RestArguments parts) {
+  Heap& heap = call.get_heap();
   std::vector<Value> sources;
-  flatten_sources(parts, sources);
+  flatten_sources(heap, parts, sources);
   if (!std::ranges::all_of(sources, BytevectorRef::matches) ||
       std::ranges::none_of(sources, [](Value source) {
-        return get_raw_bytes(source).size() > kMaxSmallSourceBytes;
+        return get_raw_bytes(source).size() > select_path_limit(kMaxSmallSourceBytes);
       }))
     return encode_source_reads(call, value, sources);
-  // The latest export: a vector of the reads, the callers, the count of writes and the sources.
+  // The latest export: a list of the reads, the count of writes and the sources.
   static const Value key = intern_permanent_symbol("%exported-reads");
   const Value previous = call.get_process_local(key);
-  std::vector fields{kFalse, kNull, Value::from_fixnum(CellAccessLog::count_own_writes(call))};
-  fields.insert(fields.end(), sources.begin(), sources.end());
-  const bool is_repeated =
-      !previous.is_false() &&
-      std::ranges::equal(VectorRef(previous).get_slots().subspan(2), std::span(fields).subspan(2));
-  fields[0] = is_repeated ? load_slot(previous, 0) : encode_source_reads(call, value, sources);
-  const std::vector<Value> callers =
-      get_list_elements(is_repeated ? load_slot(previous, 1) : kNull);
-  if (std::ranges::count(callers, caller) > 0) return caller.is_false() ? fields[0] : kFalse;
-  fields[1] = call.get_heap().make_pair(
-      caller, is_repeated && callers.size() < kMaxCallerCount ? load_slot(previous, 1) : kNull);
-  call.set_process_local(key, call.get_heap().make_object(ObjectType::kVector, fields));
-  return fields[0];
+  sources.insert(sources.begin(), Value::from_fixnum(CellAccessLog::count_own_writes(call)));
+  const bool is_repeated = previous.is_pair() && get_list_elements(get_cdr(previous)) == sources;
+  if (is_repeated && is_frozen(get_car(previous))) return get_car(previous);
+  const Value reads = is_repeated ? freeze_value(heap, get_car(previous), SegmentKind::kFrozen)
+                                  : encode_source_reads(call, value, sources);
+  call.set_process_local(key, heap.make_pair(reads, heap.make_list(sources)));
+  return reads;
 }
 
-/// For a reply, the first of `sources` may be its `from`.
 Value attach_last_reads(CallContext& call, Value message, RestArguments sources) {
-  const Value caller = !sources.empty() && sources[0].is_pair() ? get_car(sources[0]) : kFalse;
-  const Value reads =
-      export_source_reads(call, message, sources.subspan(caller.is_false() ? 0 : 1), caller);
-  const UnlimitedAllocation allocation(call.get_heap());  // A retry would find `caller`.
+  // For a reply, stored code may pass its `from` first.
+  const size_t first_index = !sources.empty() && sources[0].is_pair() ? 1 : 0;
+  const Value reads = export_source_reads(call, message, sources.subspan(first_index));
   return reads.is_false() ? message : make_carrier(call.get_heap(), reads, message);
-}
-
-Value encode_captured_reads(CallContext& call, Value procedure, RestArguments sources) {
-  return export_source_reads(call, procedure, sources);
 }
 
 void inherit_reads(CallContext& call, BytevectorRef reads) {
@@ -173,7 +164,7 @@ void inherit_pins(CallContext& call, Value reads) {
 /// of the unshared cells.
 Value capture_reads(CallContext& call, RestArguments parts) {
   std::vector<Value> sources;
-  flatten_sources(parts, sources);
+  flatten_sources(call.get_heap(), parts, sources);
   TaskReads reads;
   Value cells = kNull;
   for (const Value source : sources) {
@@ -229,7 +220,7 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<attach_last_reads>},
     {"(%encode-captured-reads procedure source ...)",
      "Returns the argument of `%inherit-reads!` for a process that runs `procedure`, or #f.",
-     invoke_builtin<encode_captured_reads>},
+     invoke_builtin<export_source_reads>},
     {"(%inherit-reads! reads)", "Makes `reads` the last reads of the cells that are not used yet.",
      invoke_builtin<inherit_reads>},
     {"(%get-pins)", "Returns the pinned reads.", invoke_builtin<get_pins>},

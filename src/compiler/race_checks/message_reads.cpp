@@ -1006,11 +1006,6 @@ class MessageRewriter {
     if (sources.empty()) return;
     Variable* variable = builder.make_variable("message");
     Expression* call = builder.make_call_on("%attach-last-reads", {variable});
-    if (Variable* from = send.operands[1]->variable;
-        is_reply && from && !from->is_assigned && send.operands[1]->kind == kLocalReference) {
-      ++from->reference_count;
-      call->operands.push_back(builder.make_reference(from));
-    }
     operand =
         builder.make_let({variable}, {operand},
                          make_attachment(builder, call, sources, builder.make_reference(variable)));

@@ -8,8 +8,13 @@ Value replace_carried_value(Heap& heap, Value carrier, Value value) {
   return make_carrier(heap, get_carried_reads(carrier), value);
 }
 
-void merge_carried_reads(Value carrier, TaskReads& reads) {
-  parse_read_trailer(get_raw_bytes(get_carried_reads(carrier)), reads);
+Value attach_reply_reads(Heap& heap, Value reply, TaskReads reads) {
+  if (!is_carrier(reply)) return attach_reads(heap, reply, reads);
+  std::erase_if(reads, [&](const auto& read) {
+    const TaskReads carried_reads = decode_reads(get_carried_reads(reply), read.first);
+    return !carried_reads.empty() && carried_reads.begin()->second <= read.second;
+  });
+  return replace_carried_value(heap, reply, attach_reads(heap, get_carried_value(reply), reads));
 }
 
 Value encode_reads(Heap& heap, const TaskReads& reads) {
@@ -35,7 +40,7 @@ Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
 
 Value detach_reads(CallContext& call, Value carrier) {
   if (!is_carrier(carrier)) return carrier;
-  CellAccessLog::import_reads(call, decode_reads(get_carried_reads(carrier)));
+  CellAccessLog::import_encoded_reads(call, get_carried_reads(carrier));
   return get_carried_value(carrier);
 }
 

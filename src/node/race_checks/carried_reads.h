@@ -20,7 +20,9 @@ Value attach_reads(Heap& heap, Value value, const TaskReads& reads);
 
 /// Returns `value` with the reads of `carrier`, which satisfies is_carrier.
 Value replace_carried_value(Heap& heap, Value carrier, Value value);
-void merge_carried_reads(Value carrier, TaskReads& reads);
+/// As attach_reads. If `reply` is a carrier, its reads stay as they are, since they may be those of
+/// a snapshot, and a carrier inside it gets the `reads` that they do not cover.
+Value attach_reply_reads(Heap& heap, Value reply, TaskReads reads);
 
 /// Imports the reads of a result of attach_reads, and returns its value. It throws no request to
 /// retry after CellAccessLog::prepare_import.

@@ -2,8 +2,11 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "codec/path_limits.h"
+#include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "data/lists.h"
+#include "heap/unlimited_allocation.h"
 #include "node/race_checks/carried_reads.h"
 #include "objects/shared_cell.h"
 #include "process/symbols.h"
@@ -65,27 +68,53 @@ class CellAccessLog::Table {
     kSharingTime,
     kReplyTime,
     kRecentHashes,
-    kWriteCount
+    kWriteCount,
+    /// A list of (reads time ...), with the times of the last repetitions. Both are newest first.
+    kSnapshots
   };
 
   explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
     state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
                                {allocate_array<Entry>(2), Value{}, Value{}, Value{}, Value{},
-                                allocate_array<uint64_t>(2), Value{}});
+                                allocate_array<uint64_t>(2), Value{}, kNull});
     });
   }
 
   Entry& ensure_entry(uint64_t cell_hash, int64_t time) {
-    if (Entry& entry = find_slot(cell_hash); entry.cell_hash != 0) return entry;
-    if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
-    return insert_entry({.cell_hash = cell_hash, .creation_time = time});
+    Entry* entry = &find_slot(cell_hash);
+    if (entry->cell_hash == 0) {
+      if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
+      entry = &insert_entry({.cell_hash = cell_hash, .creation_time = time});
+    }
+    if (!get_snapshots(state_).is_null()) apply_snapshots(state_, *entry);
+    return *entry;
+  }
+
+  static Value get_snapshots(Value state) { return load_slot(state, kSnapshots); }
+
+  /// Imports into `entry` the repetitions of snapshots that follow its latest read.
+  static void apply_snapshots(Value state, Entry& entry) {
+    const auto is_new = [&](Value time) { return time.get_fixnum() > entry.read_times[0]; };
+    boost::container::small_vector<std::pair<int64_t, int64_t>, 8> imports;
+    for (const Value snapshot : ListElements(get_snapshots(state))) {
+      if (!is_new(get_car(get_cdr(snapshot)))) continue;
+      for (const auto& [cell_hash, version] : decode_reads(get_car(snapshot), entry.cell_hash)) {
+        for (const Value time : ListElements(get_cdr(snapshot))) {
+          if (is_new(time)) imports.emplace_back(time.get_fixnum(), version);
+        }
+      }
+    }
+    std::ranges::sort(imports);
+    for (const auto& [time, version] : imports) entry.import_read(version, time);
   }
 
   static TaskReads export_reads(Value state) {
     TaskReads reads;
     if (load_slot(state, kEvictionTime).get_fixnum() > 0) reads[kAnyCellHash] = 0;
-    for (const Entry& entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
+    for (Entry entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
+      if (entry.cell_hash == 0) continue;
+      apply_snapshots(state, entry);
       if (entry.own_write_count > 0 || entry.release_time >= 0)
         reads[entry.cell_hash ^ kReadKeyBit] = 0;
       if (entry.exported_read_time == 0) continue;
@@ -109,11 +138,14 @@ class CellAccessLog::Table {
     }
   }
 
-  /// Returns an empty entry if the running process has none for `cell_hash`.
+  /// Returns an unused entry if the running process has none for `cell_hash`.
   static Entry get_entry(const CallContext& call, uint64_t cell_hash) {
     const Value state = call.get_process_local(get_table_key());
     if (state.is_false()) return {};
-    return find_slot(EntriesRef(load_slot(state, kEntries)).get_elements(), cell_hash);
+    Entry entry = find_slot(EntriesRef(load_slot(state, kEntries)).get_elements(), cell_hash);
+    entry.cell_hash = cell_hash;
+    apply_snapshots(state, entry);
+    return entry;
   }
 
   /// Adds the reads that preceded the sharing of cells in `value`, since the time `start`.
@@ -246,7 +278,9 @@ class CellAccessLog::Table {
 };
 
 int64_t CellAccessLog::Entry::find_read_after(int64_t time) const {
-  if (time < read_times.back()) return std::max(time, creation_time) + 1;
+  // The repetitions of a snapshot may precede the creation of an entry that was evicted.
+  if (time < read_times.back())
+    return (creation_time < read_times.back() ? std::max(time, creation_time) : time) + 1;
   const auto read = std::upper_bound(read_times.rbegin(), read_times.rend(), time);
   return read == read_times.rend() ? INT64_MAX : *read;
 }
@@ -296,13 +330,13 @@ CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call
 
 void CellAccessLog::record_read(int64_t version) {
   record_result(version);
-  export_latest_read();
+  entry_->export_latest_read();
   set_last_read();
 }
 
 void CellAccessLog::record_result(int64_t version) {
   entry_->observe_version(version);
-  append_read(version - entry_->own_write_count);
+  entry_->append_read(version - entry_->own_write_count, advance_read_clock(call_));
 }
 
 void CellAccessLog::record_write(int64_t version) {
@@ -320,25 +354,26 @@ void CellAccessLog::record_literal_store() {
 }
 
 void CellAccessLog::set_last_read() {
-  entry_->is_last_read_imported = false;
-  entry_->last_read_time = entry_->read_times[0];
+  entry_->set_last_read();
   get_recent_hash(recent_hashes_, entry_->last_read_time) = entry_->cell_hash;
-  entry_->last_read_foreign_write_count = entry_->foreign_write_count;
-  if (entry_->first_read_time == 0) entry_->first_read_time = entry_->last_read_time;
 }
 
-void CellAccessLog::export_latest_read() {
-  if (entry_->exported_read_time != 0) return;
-  entry_->exported_read_time = entry_->read_times[0];
-  entry_->exported_foreign_write_count = entry_->foreign_write_count;
+void CellAccessLog::Entry::set_last_read() {
+  is_last_read_imported = false;
+  last_read_time = read_times[0];
+  last_read_foreign_write_count = foreign_write_count;
+  if (first_read_time == 0) first_read_time = last_read_time;
 }
 
-void CellAccessLog::append_read(int64_t foreign_write_count) {
-  const int64_t time = advance_read_clock(call_);
-  if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
-    entry_->stale_read_time = entry_->read_times[0];
-  int64_t shifted_time = time;
-  for (int64_t& read_time : entry_->read_times) std::swap(read_time, shifted_time);
+void CellAccessLog::Entry::export_latest_read() {
+  if (exported_read_time != 0) return;
+  exported_read_time = read_times[0];
+  exported_foreign_write_count = foreign_write_count;
+}
+
+void CellAccessLog::Entry::append_read(int64_t count, int64_t time) {
+  if (std::exchange(foreign_write_count, count) != count) stale_read_time = read_times[0];
+  for (int64_t& read_time : read_times) std::swap(read_time, time);
 }
 
 void CellAccessLog::consume_reads(Value reads) {
@@ -366,9 +401,12 @@ Value CellAccessLog::omit_superseded_reads(Value reads) const {
   return result;
 }
 
-void CellAccessLog::Entry::export_last_read(TaskReads& reads) const {
-  const std::optional<int64_t> version = find_last_read_version();
-  if (version && !is_last_read_imported) reads.try_emplace(cell_hash, *version);
+void CellAccessLog::export_last_read(const CallContext& call, const BoundObject& cell,
+                                     TaskReads& reads) {
+  const Entry entry = Table::get_entry(call, hash_cell(cell));
+  if (!entry.has_own_access && was_read_before_sharing(cell)) reads.try_emplace(hash_cell(cell), 0);
+  if (entry.first_read_time != 0 && !entry.is_last_read_imported)
+    reads.try_emplace(hash_cell(cell), entry.last_read_foreign_write_count);
 }
 
 TaskReads CellAccessLog::list_last_reads(CallContext& call, Value start, Value end) {
@@ -476,9 +514,16 @@ TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
   table.ensure_writable();  // For record_reply.
   TaskReads reads;
   const int64_t reply_time = table.get_integer(Table::kReplyTime);
-  table.visit_last_reads(reply_time, time, [&](const Entry& entry) {
-    reads[entry.cell_hash] = entry.find_last_read_version().value_or(-1);
-  });
+  const auto add_read = [&](uint64_t cell_hash) {
+    const Entry entry = Table::get_entry(call, cell_hash);
+    if (entry.first_read_time != 0 && entry.last_read_time > reply_time)
+      reads[cell_hash] = entry.find_last_read_version().value_or(-1);
+  };
+  table.visit_last_reads(reply_time, time, [&](const Entry& entry) { add_read(entry.cell_hash); });
+  for (const Value snapshot : ListElements(Table::get_snapshots(table.get_state()))) {
+    if (get_car(get_cdr(snapshot)).get_fixnum() <= reply_time) continue;
+    for (const auto& [cell_hash, version] : decode_reads(get_car(snapshot))) add_read(cell_hash);
+  }
   Table::add_unshared_reads(call, reply, reply_time, reads);
   return reads;
 }
@@ -504,23 +549,55 @@ void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
   Table(call).set_eviction_time(advance_read_clock(call));
 }
 
+void CellAccessLog::import_encoded_reads(CallContext& call, Value reads) {
+  constexpr size_t kMaxSnapshotCount = 8;
+  const SegmentInstance* segment = SegmentInstance::find_containing(reads);
+  if (segment == nullptr || segment->get_kind() != SegmentKind::kFrozen)
+    return import_reads(call, decode_reads(reads));
+  prepare_import(call);
+  Heap& heap = call.get_heap();
+  const UnlimitedAllocation allocation(heap);
+  const Value state = Table(call).get_state();
+  std::vector<Value> snapshots = get_list_elements(Table::get_snapshots(state));
+  std::vector<Value> fields = {reads, Value::from_fixnum(0)};
+  if (const auto known = std::ranges::find(snapshots, reads, get_car); known != snapshots.end()) {
+    fields = get_list_elements(*known);
+    fields.insert(fields.begin() + 1, Value::from_fixnum(advance_read_clock(call)));
+    fields.resize(std::min(fields.size(), 1 + Entry().read_times.size()));
+    snapshots.erase(known);
+  } else {
+    import_reads(call, decode_reads(reads));
+  }
+  snapshots.insert(snapshots.begin(), heap.make_list(fields));
+  for (; snapshots.size() > select_path_limit(kMaxSnapshotCount); snapshots.pop_back()) {
+    for (const auto& [cell_hash, version] : decode_reads(get_car(snapshots.back())))
+      Table(call).ensure_entry(cell_hash, get_read_clock(call));
+  }
+  heap.store_slot(state, Table::kSnapshots, heap.make_list(snapshots));
+}
+
 void CellAccessLog::import_read(int64_t version) {
+  const int64_t time = advance_read_clock(call_);
+  entry_->import_read(version, time);
+  get_recent_hash(recent_hashes_, time) = entry_->cell_hash;
+}
+
+void CellAccessLog::Entry::import_read(int64_t version, int64_t time) {
   // The process may have written the cell since the task read it. Those writes have observed
   // whether another process wrote in between.
-  entry_->observe_version(version);
-  const bool is_current = version >= entry_->foreign_write_version;
-  append_read(is_current ? entry_->min_foreign_write_count : entry_->foreign_write_count);
+  observe_version(version);
+  const bool is_current = version >= foreign_write_version;
+  append_read(is_current ? min_foreign_write_count : foreign_write_count, time);
   export_latest_read();
   // The process's own read stays the last, and a stale import replaces no other.
-  if (entry_->first_read_time == 0 || (is_current && entry_->is_last_read_imported)) {
+  if (first_read_time == 0 || (is_current && is_last_read_imported)) {
     set_last_read();
-    entry_->is_last_read_imported = true;
-    if (!is_current) entry_->last_read_foreign_write_count = -1;
+    is_last_read_imported = true;
+    if (!is_current) last_read_foreign_write_count = -1;
   }
   if (is_current) return;
-  entry_->exported_foreign_write_count = -1;
-  entry_->stale_read_time = std::max(
-      entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));
+  exported_foreign_write_count = -1;
+  stale_read_time = std::max(stale_read_time, std::exchange(stale_import_time, time));
 }
 
 std::optional<int64_t> CellAccessLog::find_expected_version(Value reads,

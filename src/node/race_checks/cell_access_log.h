@@ -69,8 +69,8 @@ class CellAccessLog {
   void consume_reads(Value reads);
   /// Returns the part of the read set `reads` that follows the process's last store of a literal.
   Value omit_superseded_reads(Value reads) const;
-  /// Adds the last read to `reads`, if the process made it itself.
-  void export_last_read(TaskReads& reads) const { entry_->export_last_read(reads); }
+  /// Adds the last read of `cell` to `reads` as list_last_reads would, unless they have one.
+  static void export_last_read(const CallContext& call, const BoundObject& cell, TaskReads& reads);
   /// Returns the last reads that the process made itself, of the cells that it read after the clock
   /// value `start` and up to `end`. The versions omit its own writes; see add_own_writes.
   static TaskReads list_last_reads(CallContext& call, Value start, Value end);
@@ -109,6 +109,10 @@ class CellAccessLog {
   static void prepare_import(CallContext& call);
   /// May throw a request to retry, and is idempotent.
   static void import_reads(CallContext& call, const TaskReads& reads);
+  /// The same for a result of encode_reads. A frozen one is a *snapshot*, which a sender repeats. A
+  /// repetition takes constant time, and is applied to the entry of each cell when that is next
+  /// used.
+  static void import_encoded_reads(CallContext& call, Value reads);
   /// The process's own write has given the cell `version`.
   void record_write(int64_t version);
 
@@ -145,8 +149,12 @@ class CellAccessLog {
     /// Whether it records only a write by a task.
     bool is_unused() const { return !has_own_access && first_read_time == 0; }
     std::optional<int64_t> find_last_read_version() const;
-    void export_last_read(TaskReads& reads) const;
     void observe_version(int64_t version);
+    void append_read(int64_t count, int64_t time);
+    void set_last_read();
+    /// Makes the latest read count for the receiver of the task's outcome.
+    void export_latest_read();
+    void import_read(int64_t version, int64_t time);
     int64_t get_last_use_time() const { return std::max(creation_time, read_times[0]); }
     /// A lower bound on the time of the first read after `time`, or INT64_MAX.
     int64_t find_read_after(int64_t time) const;
@@ -157,9 +165,6 @@ class CellAccessLog {
   /// Sets the last read of a cell that the process uses for the first time.
   void find_initial_read(const BoundObject& cell);
   void set_inherited_read(int64_t version);
-  void append_read(int64_t foreign_write_count);
-  /// Makes the latest read count for the receiver of the task's outcome.
-  void export_latest_read();
   void import_read(int64_t version);
 
   CallContext& call_;

@@ -1,5 +1,5 @@
-;; A store of a reply is checked against the server's reads. Those of a large snapshot go to each
-;; caller only once, so they are gone after the caller reads the cell itself. The control has 10 boxes.
+;; A store of a reply is checked against the server's reads, also if they are those of a large
+;; snapshot that it has sent before, and the caller has read the cell since. The control has 10 boxes.
 ;; case: severity=1
 (define prices (map box (iota (if (get-environment-variable "CASE_CONTROL") 10 4000))))
 (define server

@@ -1,6 +1,6 @@
 ;; A store is checked against the reads that it depends on. A read from before the first send of the
-;; box is missed if a callee, or a loop whose variable a task captures, then reads the box again,
-;; or if a procedure value under the test first sends it. The control sends the box first.
+;; box is missed if a callee then reads the box again, or if a procedure value under the test first
+;; sends it. A loop variable keeps it. The control sends the box first.
 ;; case: severity=1
 (define (add-and-read! total)
   (spawn-monitor (lambda () (box-add! total 100)))
