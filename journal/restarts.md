@@ -111,6 +111,28 @@ An address is awaited under a store id that is its hash, so the status frame, th
 from before that machine joined again. The cost is one `cluster resume` per restart of a lone machine, until its `--join` is corrected. The delay still decides if `--join` names no current
 member, as on a first machine that is started without it, and if all the stores of an old list were rolled back together.
 
+### Without `--join`, no rule exists
+
+`disk_from_before_growth_without_join` shows the second value. In both histories below, `a` is started with no `--join`, runs alone and stops, and its disk is then D.
+
+1. Nothing else happens. `a` starts again with the same command, and a client puts the unused name `rate`. This is every restart of a cluster of one machine, which must confirm the put with no operator.
+2. `a` starts again, `b` and `c` join, and the three confirm a put of `rate`. `a` is rolled back to D, and starts with the same command while `b` and `c` are down or cut off. The client's put must be refused.
+
+At the last start, `a` has the same disk, options and clock in both, and gets the same messages: the client's. So it acts alike, and breaks one of the two promises. No protocol can make them differ.
+D was written before anyone knew that `b` would exist, and all that is written later is either rolled back or on a machine that `a` does not hear. The restart rule itself holds: `a` has heard from every member that it can know of.
+
+| Option | Why it does not close the case |
+| --- | --- |
+| Wait longer than 0.5 s | A partition lasts longer. The delay only makes the likely case, in which the others are running, safe. |
+| Require `cluster resume` at each restart of a lone machine | Safe, but it fails history 1: a single server would stay down after every reboot, where 0.3.0 returns. |
+| Require that only if it listens on an outside address | That is every single server with remote clients. And D may be from before the address was changed. |
+| Refuse to restart without `--join` once the list has other members | D has no other members. It would teach the operator the option, but stop every first machine that follows the manual of 0.3.0. |
+| A record outside `DIR` | A snapshot of the machine rolls it back too. |
+
+Only the operator's `--join` tells the histories apart, so the manual says to add it, and the case stays an expected failure.
+
+`reset_machines_start_before_recovered_one` was examined again too. [Its pair](bug-reset-machines-ignore-restored-cluster.md) holds: a fresh start and a restore in the wrong order run the same commands on the same files.
+
 ## Smaller findings of the same tester
 
 - The node's 4 s timeout and `QuorumMonitor` can fire before the gateway's reason arrives. Both now append the notice from the last status.
