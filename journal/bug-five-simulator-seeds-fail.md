@@ -20,3 +20,8 @@ So the report repeats a true one, late. The checker allows that for a process th
 **Not fixed.** A node cannot tell a repeated notice from that of a later outage, and dropping the latter would leave a `recv` waiting for ever. A fix needs an
 identifier of the outage in each notice, and the last one in the process's migrated state. Forwarding without the delay would only narrow the interval.
 The checker was left as it is. `MissedMessage.IsReportedOnceIfBothProcessesMigrate` is the expected failure, and replaces the test named above.
+
+A later attempt stopped at the design. A notice is redundant if its send failed before the process was last told, and every notice passes through the client, so the client could compare the notice's
+age with the arrival time of the last one, on one clock. But that clock stops while the client sleeps: a failure during the sleep would seem to precede an earlier report, and its `recv` would never end.
+Remembering reports only at the node that made them has the same flaw, and a notice can bypass that node. A sound rule needs a causal order, such as one round in which the client collects the notices
+of all servers before it tells anyone. That is a new protocol, whose failure would be a hang, against an explicit and true error that comes late in 1 of 140,000 seeds.
