@@ -44,7 +44,8 @@ def test_rerun_of_job_captures_the_objects_of_a_cell(alate):
     cluster = alate.start_cluster(len(NODES))
     repl = cluster.start_repl()
     repl.evaluate("""
-        (define cell (await (async 'n0 (lambda () (box (list (vector 'stored)))))))
+        (define (serve-cell) (recv (('call from _) (reply from (box (list (vector 'stored)))))))
+        (define cell (call (spawn-daemon 'n0 serve-cell) 'get))  ; A drain moves a daemon's cell.
         (box-update! cell (lambda (old) (cons '(literal) old)))
         (let ((row (vector 'captured)) (client-box (box 0)))
           (await (async 'n1 (lambda ()
