@@ -15,7 +15,7 @@ BASE ?= main
 LOCK = mkdir -p $(BUILD) && flock --close $(BUILD)
 
 .PHONY: all configure build-tests check test test-unit test-integration test-cases test-address \
-  test-thread demo reference known-issues package lint lint-changed clean
+  test-dataframes test-thread demo reference known-issues package wheel lint lint-changed clean
 
 .NOTPARALLEL:
 
@@ -51,6 +51,15 @@ test-integration: all
 	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $(INTEGRATION_JOBS) \
 	  --dist loadgroup --junitxml=$(REPORT_DIRECTORY)/integration.xml $(PYTEST_FLAGS)
 
+# Debian has neither Polars nor pyarrow. This environment also has the newest NumPy and pandas.
+# Its Python lacks os.pidfd_open, with which two tests watch a client.
+test-dataframes: all
+	test -x $(BUILD)/conda/bin/pytest || micromamba create -q -y -p $(abspath $(BUILD))/conda \
+	  -c conda-forge python=3.12 pandas=3 polars=1 pyarrow=25 pytest pytest-timeout
+	ALATE=$(abspath $(BUILD))/alate $(BUILD)/conda/bin/pytest -q -o 'pythonpath=python tools/testbed' \
+	  --junitxml=$(REPORT_DIRECTORY)/dataframes.xml -k 'not client' \
+	  tests/dataframes tests/integration/test_python.py
+
 test-cases: all
 	@scripts/install_packages.sh test
 	ALATE=$(BUILD)/alate /usr/bin/python3 tests/cases/run_cases.py --jobs $(CASE_JOBS) \
@@ -85,6 +94,10 @@ known-issues:
 
 package: all
 	cd $(BUILD) && cpack
+
+wheel: all
+	@scripts/install_packages.sh wheel
+	scripts/build_wheel.sh $(BUILD) $(BUILD)
 
 lint:
 	@scripts/install_packages.sh build test lint

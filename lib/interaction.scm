@@ -20,7 +20,12 @@
     (('notebook . (? string?))
      (where (string-prefix? "<svg" results))
      (%report-evaluation-results (values) results))
+    (('python . _) (%report-python-result results (%make-table '() '())))
     (_ (%report-evaluation-results results))))
+
+(define (%get-python-arguments) (%read-python-arguments (%make-table '() '())))
+
+(define (%apply-first arguments) (apply (car arguments) (cdr arguments)))
 
 ;;; The row count, then the header and the first rows as lists of strings.
 (define (%list-table-cells table)

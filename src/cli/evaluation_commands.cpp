@@ -1,9 +1,12 @@
 // alate repl, run, eval and reference.
 
+#include <fcntl.h>
+
 #include <iostream>
 
 #include "cli/commands.h"
 #include "cli/notebook_server.h"
+#include "cli/python_server.h"
 #include "cli/repl.h"
 #include "compiler/syntax/source_files.h"
 #include "compiler/top_level/builtin_library.h"
@@ -19,6 +22,8 @@ struct EvaluationOptions {
   std::string source;  ///< The path for `run`, and the text for `eval`.
   std::vector<std::string> arguments;
   std::string job_name;
+  int socket_descriptor = -1;
+  int buffer_descriptor = -1;
 };
 
 /// Returns the exit status.
@@ -97,6 +102,18 @@ void add_evaluation_commands(Command root) {
   notebook.set_action([options] {
     Evaluator evaluator(options->client, {"alate"});
     return serve_notebook(evaluator);
+  });
+
+  Command python = root.add_subcommand("serve-python", "");
+  python.add_option("SOCKET", options->socket_descriptor, "A descriptor").set_required();
+  python.add_option("BUFFER", options->buffer_descriptor, "A descriptor").set_required();
+  add_client_options(python, options->client);
+  python.set_action([options] {
+    // Temporary servers must not keep them open.
+    for (const int descriptor : {options->socket_descriptor, options->buffer_descriptor})
+      fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+    Evaluator evaluator(options->client, {"alate"});
+    return serve_python(evaluator, options->socket_descriptor, options->buffer_descriptor);
   });
 
   root.add_subcommand("reference", "Print the reference manual as Markdown").set_action([] {

@@ -11,6 +11,7 @@
 #include "node/components/output_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -62,7 +63,8 @@ void Evaluator::start_evaluation(EvaluationRequest request, uint64_t scope) {
   node_.get_scheduler().wake_process(main_pid_);
 }
 
-EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
+EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request,
+                                           const std::function<bool()>& poll_interrupt) {
   const InterruptHandler interrupt_handler;
   start_evaluation(std::move(request), ++last_scope_);
   for (ProgressBar progress_bar;;) {
@@ -75,10 +77,17 @@ EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
       if (was_interrupted_) result->message = "interrupted";
       return std::move(*result);
     }
-    if (interrupt_handler.take_interrupt() && accept_interrupt())
+    if (wait_for_result(kPollInterval)) continue;
+    if ((interrupt_handler.take_interrupt() || (poll_interrupt && poll_interrupt())) &&
+        accept_interrupt())
       node_.get_component<AdminComponent>().kill_scope(last_scope_);
-    if (!wait_for_result(kPollInterval)) progress_bar.update_bar();
+    progress_bar.update_bar();
   }
+}
+
+std::string Evaluator::get_node_name() const {
+  const NodeLock lock;
+  return std::string(get_symbol_name(get_local_node_name()));
 }
 
 bool Evaluator::accept_interrupt() {

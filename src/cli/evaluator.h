@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 
 #include "base/time.h"
@@ -25,8 +26,11 @@ class Evaluator final : private EvaluationChannel {
   void start_evaluation(EvaluationRequest request, uint64_t scope);
 
   /// Blocks until the evaluation ends. Meanwhile SIGINT kills every process that it has started,
-  /// on every node, and makes it fail. Prints the failures from before it began.
-  EvaluationResult evaluate_forms(EvaluationRequest request);
+  /// on every node, and makes it fail. So does a true result of `poll_interrupt`, if that is given.
+  /// Prints the failures from before it began.
+  EvaluationResult evaluate_forms(EvaluationRequest request,
+                                  const std::function<bool()>& poll_interrupt = nullptr);
+  std::string get_node_name() const;
   bool was_interrupted() const { return was_interrupted_; }
 
   /// Returns a failure or exit that happened between two evaluations.

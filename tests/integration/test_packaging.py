@@ -1,7 +1,10 @@
 """The installed product, run outside the checkout."""
 
+import re
+import shutil
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -38,6 +41,45 @@ def test_installed_product_runs_the_risk_example(alate, install_product):
         [prefix / "bin/alate", "run", "--nodes=2", prefix / "share/alate/examples/risk/main.scm"],
         cwd=alate.directory, env=alate.environment, text=True)
     assert "99% value at risk" in output
+
+
+def install_wheel(alate, options):
+    subprocess.run([REPOSITORY_ROOT / "scripts/build_wheel.sh", BUILD_DIRECTORY, alate.directory],
+                   check=True)
+    [wheel] = alate.directory.glob("*-manylinux_*.whl")
+    subprocess.run([*options, wheel], check=True)
+    alate.environment["PATH"] = "/nonexistent"
+
+
+def install_from_git_url(alate, options):
+    repository = alate.directory / "repository"
+    shutil.copytree(REPOSITORY_ROOT / "python", repository / "python")
+    shutil.copy(REPOSITORY_ROOT / "pyproject.toml", repository, follow_symlinks=False)
+    for command in ["init", "add .", "-c user.name=a -c user.email=a@localhost commit -m package"]:
+        subprocess.check_call(["git", *command.split()], cwd=repository, env=alate.environment)
+    subprocess.run([*options, f"git+{repository.as_uri()}"], check=True)
+    alate.environment["PATH"] = str(BUILD_DIRECTORY)
+
+
+@pytest.mark.skipif(not PACKAGE_CONFIGURATION.exists(), reason="$ALATE is not in a build directory")
+@pytest.mark.parametrize("install_package", [install_wheel, install_from_git_url])
+def test_installed_python_package_runs_the_risk_example(alate, install_package):
+    site_directory = alate.directory / "site"
+    install_package(alate, [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps",
+                            "--no-build-isolation", "--target", site_directory])
+    alate.environment["PYTHONPATH"] = str(site_directory)
+    shutil.copytree(REPOSITORY_ROOT / "examples/risk", alate.directory / "risk")
+
+    def run_python(*arguments):
+        return subprocess.check_output([sys.executable, *arguments], cwd=alate.directory,
+                                       env=alate.environment, text=True)
+
+    value_at_risk = re.search(r"99% value at risk +(\S+)", run_python("risk/main.py"))[1]
+    scheme_output = run_python("-m", "alate", "run", "--threads=2", "risk/main.scm")
+    assert value_at_risk == re.search(r"99% value at risk +(\S+)", scheme_output)[1]
+    version = run_python("-c", "import alate; print(alate.__version__)").strip()
+    assert version in run_python("-m", "alate", "--version").split()
+    assert (site_directory / "alate/py.typed").exists()
 
 
 def test_node_reports_ready_to_systemd_only_after_it_has_joined(alate):

@@ -5,6 +5,7 @@
 #include "builtins/language/top_level.h"
 #include "compiler/expander/name_suggestions.h"
 #include "data/lists.h"
+#include "data/python/exchange.h"
 #include "heap/condition.h"
 #include "node/components/signal_conversion.h"
 #include "node/race_checks/cell_access_log.h"
@@ -72,7 +73,7 @@ Value await_evaluation(CallContext& call) {
   const auto request = get_main_request();
   if (!request) return call.suspend();
   enter_owner_scope(request->scope);
-  constexpr std::string_view kStyleNames[] = {"plain", "terminal", "notebook"};
+  constexpr std::string_view kStyleNames[] = {"plain", "terminal", "notebook", "python"};
   return intern_symbol(kStyleNames[static_cast<size_t>(request->style)]);
 }
 
@@ -89,7 +90,11 @@ Value compile_evaluation(CallContext& call) {
   top_level.get_namespace().restore_failed_exports(call.get_heap(), top_level.get_bindings());
   const size_t name_count = scope.get_binding_count();
   if (request->is_program) top_level.get_namespace().mark_program_complete();
-  const Value program = top_level.compile_forms(*request->arena, request->forms);
+  const std::string& call_key = request->python.call_key;
+  const Value program = call_key.empty()
+                            ? top_level.compile_forms(*request->arena, request->forms)
+                            : top_level.compile_call(*request->arena, request->forms,
+                                                     call.get_heap().make_string(call_key));
   if (scope.get_binding_count() != name_count) {
     get_main_channel()->set_defined_names(scope.list_bound_names());
   }
@@ -123,6 +128,33 @@ Value report_results(CallContext& call, Value results, std::optional<Value> rend
   return finish_evaluation(call, std::move(result));
 }
 
+/// `table` is any table.
+PythonContext make_python_context(CallContext& call, RecordRef table) {
+  static const Value key = intern_permanent_symbol("%python-handles");
+  const Value handles = call.ensure_process_local(
+      key, [&] { return HashTableRef::create(call.get_heap(), KeyEquivalence::kEqv); });
+  return {call.get_heap(), table.load_slot(0), HashTableRef(handles)};
+}
+
+Value read_python_arguments(CallContext& call, RecordRef table) {
+  const auto request = get_main_request();
+  if (!request) return call.finish(kUnspecified);
+  return read_python_values(make_python_context(call, table), request->python.arguments);
+}
+
+Value report_python_result(CallContext& call, Value results, RecordRef table) {
+  static uint64_t next_handle = 0;  // Only the main process gets to it.
+  EvaluationResult result{Status::kReturned};
+  if (const auto request = get_main_request()) {
+    const PythonContext context = make_python_context(call, table);
+    for (const uint64_t number : request->python.released_handles)
+      context.handles.delete_key(context.heap, convert_result(context.heap, number));
+    result.python_value_size =
+        write_python_value(context, results, request->python.buffer, next_handle);
+  }
+  return finish_evaluation(call, std::move(result));
+}
+
 std::vector<std::string> make_error_notes(CallContext& call, ConditionRef error) {
   std::vector<std::string> notes;
   const Value irritants = error.load_slot(ConditionRef::kIrritants);
@@ -149,6 +181,8 @@ Value report_error(CallContext& call, Value raised, Value backtrace) {
   EvaluationResult result{.status = Status::kFailed, .message = format_raised_object(raised)};
   if (ConditionRef::matches(raised)) {
     result.notes = make_error_notes(call, ConditionRef(raised));
+    if (const Value node = load_slot(raised, ConditionRef::kNode); is_symbol(node))
+      result.node = get_symbol_name(node);
     if (backtrace.is_false()) result.notes.emplace_back("in a linked process");
     result.backtrace = list_backtrace_frames(load_slot(raised, ConditionRef::kBacktrace));
   } else {
@@ -205,6 +239,8 @@ constexpr Builtin kProgramBuiltins[] = {
     {"(%await-evaluation)", "", invoke_builtin<await_evaluation>},
     {"(%compile-evaluation)", "", invoke_builtin<compile_evaluation>},
     {"(%report-evaluation-results values [rendering])", "", invoke_builtin<report_results>},
+    {"(%read-python-arguments table)", "", invoke_builtin<read_python_arguments>},
+    {"(%report-python-result values table)", "", invoke_builtin<report_python_result>},
     {"(%report-evaluation-error object backtrace)", "", invoke_builtin<report_error>},
 };
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,8 +12,16 @@
 
 namespace alate {
 
-/// How a result that is a table or a plot is shown.
-enum class PresentationStyle : uint8_t { kPlain, kTerminal, kNotebook };
+/// How a result is delivered, and how one that is a table or a plot is shown.
+enum class PresentationStyle : uint8_t { kPlain, kTerminal, kNotebook, kPython };
+
+/// The data of a request in PresentationStyle::kPython; see data/python/exchange.h.
+struct PythonRequest {
+  std::span<char> buffer;      ///< Receives the result.
+  std::string_view arguments;  ///< Within `buffer`.
+  std::vector<uint64_t> released_handles;
+  std::string call_key;  ///< Unless empty, it is equal for requests with the same form.
+};
 
 /// Top-level forms for the main process, which are expanded together.
 struct EvaluationRequest {
@@ -23,6 +32,7 @@ struct EvaluationRequest {
   /// How to write the results, if they are needed.
   std::optional<PrintOptions> print_options;
   PresentationStyle style = PresentationStyle::kPlain;
+  PythonRequest python;
   /// The OwnerId::scope of the processes that the evaluation starts.
   uint64_t scope = 0;
 };
@@ -36,9 +46,11 @@ struct EvaluationResult {
   /// For a table in PresentationStyle::kNotebook: the header and the first rows.
   std::vector<std::vector<std::string>> table_rows;
   size_t table_row_count = 0;
-  std::string svg;  ///< For a plot in PresentationStyle::kNotebook.
+  std::string svg;               ///< For a plot in PresentationStyle::kNotebook.
+  size_t python_value_size = 0;  ///< In PythonRequest::buffer. Zero if there is no value.
   // For kFailed.
   std::string message;
+  std::string node;  ///< Where an error object was raised.
   std::vector<std::string> notes;
   std::vector<BacktraceFrame> backtrace;
   bool is_unsolicited = false;  ///< It happened between two evaluations.

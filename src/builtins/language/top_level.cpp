@@ -18,6 +18,7 @@
 #include "compiler/top_level/closure_replacement.h"
 #include "compiler/top_level/relinking.h"
 #include "data/equality.h"
+#include "data/hash_table.h"
 #include "data/lists.h"
 #include "heap/unlimited_allocation.h"
 #include "node/components/startup_component.h"
@@ -140,6 +141,7 @@ bool are_interchangeable(Heap& heap, Value previous, Value current) {
 Value define_variable(CallContext& call, Value id, size_t index, Value value, bool is_assigned) {
   const ProcessTopLevel top_level(call);
   if (id != top_level.get_id()) return kUnspecified;
+  top_level.forget_compiled_calls();
   Heap& heap = call.get_heap();
   const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
   binding.ensure_dependents_writable();
@@ -217,19 +219,34 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : call_(call), heap_(call.ge
     const Value id = make_ref(generate_global_id());
     const BindingTable bindings = BindingTable::create(heap_, id);
     obtain_known_definitions(call).set_own_bindings(heap_, bindings);
-    return heap_.make_object(ObjectType::kVector,
-                             {id, bindings, kNull, kFalse, kFalse, kNull, Value::from_fixnum(0)});
+    return heap_.make_object(ObjectType::kVector, {id, bindings, kNull, kFalse, kFalse, kNull,
+                                                   Value::from_fixnum(0), kFalse});
   });
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
 
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
+  forget_compiled_calls();
   replay_compilations();
   return make_program(
       namespace_->compile_forms(heap_, get_bindings(), arena, forms, get_execution_state()));
 }
 
+Value ProcessTopLevel::compile_call(Arena& arena, SyntaxSpan forms, Value key) const {
+  const Value calls = load_slot(state_, kCompiledCalls);
+  const HashTableRef thunks =
+      calls.is_false() ? HashTableRef::create(heap_, KeyEquivalence::kEqual) : HashTableRef(calls);
+  if (const Value thunk = thunks.find_value(heap_, key); thunk != kAbsent) return thunk;
+  const Value program = compile_forms(arena, forms);
+  if (is_procedure(program)) {
+    thunks.store_value(heap_, key, program);
+    heap_.store_slot(state_, kCompiledCalls, thunks);
+  }
+  return program;
+}
+
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
+  forget_compiled_calls();
   replay_compilations();
   const SourceRecorder recorder;
   const CompiledForms compiled = run_compiler(source, std::nullopt);

@@ -32,6 +32,9 @@ class ProcessTopLevel {
 
   /// For the main process, which does not migrate.
   Value compile_forms(Arena& arena, SyntaxSpan forms) const;
+  /// As compile_forms, for one call that `key` identifies. Reuses its thunk until anything else is
+  /// compiled or defined.
+  Value compile_call(Arena& arena, SyntaxSpan forms, Value key) const;
   Value compile_source(ProgramSource source) const;
 
   /// Keeps the forms of `program` until the next call with the same `origin`, so that a copy of a
@@ -40,6 +43,7 @@ class ProcessTopLevel {
   /// Returns #f if `index` is past the end, or if another process compiled `program`.
   Value get_program_form(Value program, size_t index) const;
   ExecutionState get_execution_state() const;
+  void forget_compiled_calls() const { heap_.store_slot(state_, kCompiledCalls, kFalse); }
 
  private:
   enum Slot : uint8_t {
@@ -50,6 +54,7 @@ class ProcessTopLevel {
     kLatestLoadedFile,
     kReplayLog,  ///< The compilations that rebuild the namespace after a migration, newest first.
     kUnprunedBytes,  ///< Added to the replay log since prune_log last ran.
+    kCompiledCalls,  ///< A hash table of the results of compile_call, or #f.
   };
 
   /// The slots of an entry of the replay log.
