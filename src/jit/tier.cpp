@@ -251,6 +251,7 @@ void install_native_tier() {
   if (const std::optional<Trampoline> trampoline = Trampoline::create()) {
     tier = new Tier(*trampoline, mode == "eager" ? 0 : kHotThreshold, cache_size);
     Machine::set_native_tier(tier);
+    loops::LoopSite::set_arming_listener([](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); });
   }
 }
 
@@ -274,8 +275,7 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
   const auto position = std::pair(stack.frame, stack.pc);
   const bool is_due = stub.loop == nullptr || machine.get_heap().registers.fuel < 0;
-  const auto patch_heads = [](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); };
-  if (is_due) loops::sample_loops(machine, patch_heads);
+  if (is_due) loops::sample_loops(machine);
   if (is_due && machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
@@ -292,7 +292,7 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
     if (progress == Progress::kPaused) return {nullptr, NativeTier::Exit::kResume};
     if (progress == Progress::kNeedsScalar) {
       // The interpreter's poll takes no sample.
-      if (machine.get_heap().registers.fuel < 0) loops::sample_loops(machine, patch_heads);
+      if (machine.get_heap().registers.fuel < 0) loops::sample_loops(machine);
       return {nullptr, NativeTier::Exit::kInterpret};
     }
   }

@@ -29,9 +29,6 @@ class CompiledLoop final : public NodeObject {
   /// A loop without a setup program needs no `profile`, and supports only run_iterations.
   static const CompiledLoop& create(Profile profile, LoweredLoop loop);
 
-  bool matches_frame(CallContext& call, const Value* frame) const {
-    return run_setup(call, frame) != nullptr;
-  }
   /// Runs iterations from the loop head at which `frame` stands, and leaves it at the same head.
   Batch run_batch(CallContext& call, Value* frame) const;
   /// Runs the stages after the setup, whose results are in `words`. Returns how many of the

@@ -3,7 +3,8 @@
 //   lose time, by the cost model or against timed scalar iterations (`scalar_trial.h`), is
 //   disarmed.
 // - Profile (`profile.h`): Interprets one iteration, records its paths, types and callees, and
-//   undoes its stores.
+//   undoes its stores. `profile_budget.h` bounds this. The steps up to execution then run on
+//   another thread (`compiler_thread.h`).
 // - Translation (`translator.h`, `path_translator.h`): Inlines the calls, and turns branches and
 //   inner loops into predicated SSA (`graph.h`), which hoists invariant nodes.
 // - Objects (`object_model.h`): New objects are SSA values, or lie in a lane's private memory. Only
@@ -53,12 +54,10 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 constexpr std::chrono::milliseconds kMaxUnpolledDuration(1);
 
-constexpr int64_t kMaxWaitingSampleCount = 12;
+constexpr int64_t kMaxWaitingSampleCount = 4;
 
-// A profiled iteration costs as much as about 20 native ones, so a loop must first show that it
-// runs long enough: the more so if its iterations are long.
-constexpr int64_t kShortWarmUpCount = 4;
-constexpr int64_t kLongWarmUpCount = 32;
+/// A loop is profiled once it has shown that it repeats.
+constexpr int64_t kWarmUpCount = 4;
 constexpr int64_t kMaxSamplesPerIteration = 40;
 
 constexpr int64_t kMinBackoffSampleCount = 16;
@@ -88,6 +87,8 @@ constexpr int64_t kGainFactor = 2;
 constexpr int64_t kRepaymentPerSample = 1'000;
 /// So attempts to compile an unsupported loop take at most 0.2% of its time.
 constexpr int64_t kRetryCostPerSample = 100;
+
+void (*arming_listener)(const LoopSite&) = nullptr;
 
 /// Without a locked instruction: a lost update only shifts a heuristic.
 int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
@@ -125,8 +126,16 @@ LoopSite::LoopSite(const Code& code, int head)
       head_(head),
       members_(find_loop_members(code, head)) {}
 
-bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&)) {
-  if (nest_site_.record_time(kSampleInterval.count())) on_armed(*this);
+void LoopSite::set_arming_listener(void (*listener)(const LoopSite&)) { arming_listener = listener; }
+
+void LoopSite::notify_if_armed() const {
+  if (is_armed()) arming_listener(*this);
+}
+
+bool LoopSite::record_sample(Sample sample, bool is_waiting) {
+  budget_.record_time(sample.elapsed_time, sample.saved_time);
+  if (is_compiling_) return true;
+  if (nest_site_.record_time(kSampleInterval.count())) notify_if_armed();
   if (nest_site_.replaces_batches()) return false;
   const int64_t sample_count = add_approximately(sample_count_, 1);
   if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
@@ -136,12 +145,13 @@ bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&))
   if (is_waiting || armed_sample_count < 0) return false;
   arming_sample_count_.store(sample_count, kRelaxed);
   warm_up_count_.store(0, kRelaxed);
+  warm_up_start_.store(budget_.get_scalar_time(), kRelaxed);
   slow_count_.store(1, kRelaxed);
   failure_count_.store(0, kRelaxed);
   credit_.store(kInitialCredit, kRelaxed);
   trial_delay_.store(0, kRelaxed);
   is_armed_.store(true, kRelaxed);
-  on_armed(*this);
+  notify_if_armed();
   return true;
 }
 
@@ -152,9 +162,10 @@ Progress LoopSite::run_batches(Machine& machine) {
                                    uses_batches() || is_profitable_.load(kRelaxed));
     if (progress != Progress::kNone) return progress;
   }
-  const LoopCountdown& countdown = machine.get_loop_countdown();
+  LoopCountdown& countdown = machine.get_loop_countdown();
+  if (countdown.site == this) end_pause(countdown);
   if (countdown.site == this && !finish_trial(machine)) return progress;
-  while (uses_batches()) {
+  while (can_run_batches()) {
     CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
     const CompiledLoop* variant = nullptr;
     for (const auto& slot : variants_) {
@@ -166,10 +177,18 @@ Progress LoopSite::run_batches(Machine& machine) {
       break;
     }
     if (variant == nullptr && is_warming_up()) break;
+    if (variant != nullptr && variant == unconfirmed_variant_.load(kRelaxed)) confirm_variant(variant);
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
-    if (has_failed && adapt_variants(machine, variant, batch.offered_count)) continue;
+    const Adaptation adaptation = has_failed ? adapt_variants(machine, variant, batch.offered_count) : Adaptation::kNone;
+    if (adaptation == Adaptation::kSubmitted && !is_compiling_) continue;
+    if (adaptation != Adaptation::kNone && batch.gain < 0) {
+      // Until the next variant exists, more attempts would only lose time.
+      pause_batches(countdown, this);
+      break;
+    }
+    if (batch.gain > 0) unsampled_saved_time += static_cast<int64_t>(batch.gain);
     // Polls sample a long batch only once.
     if (batch.scalar_time > kLongBatchTime)
       nest_site_.record_time(static_cast<int64_t>(batch.scalar_time - batch.gain));
@@ -236,21 +255,24 @@ bool LoopSite::is_warming_up() {
   if (get_settings().is_eager || variants_[0].load(kRelaxed) != nullptr) return false;
   const int64_t iteration_count = add_approximately(warm_up_count_, 1);
   const int64_t sample_count = sample_count_.load(kRelaxed) - arming_sample_count_.load(kRelaxed);
-  if (iteration_count < (sample_count <= iteration_count ? kShortWarmUpCount : kLongWarmUpCount))
+  if (iteration_count < kWarmUpCount) return true;
+  if (sample_count > kMaxSamplesPerIteration * iteration_count) {
+    const std::lock_guard lock(mutex_);
+    disarm_loop(describe_loss(Outcome::kAbandoned));
     return true;
-  if (sample_count <= kMaxSamplesPerIteration * iteration_count) return false;
-  const std::lock_guard lock(mutex_);
-  disarm_loop(describe_loss(Outcome::kAbandoned));
-  return true;
+  }
+  // The first attempt is within the grant, and finds most obstacles.
+  if (iteration_count == kWarmUpCount + 1)
+    budget_.expect_iteration_time((budget_.get_scalar_time() - warm_up_start_.load(kRelaxed)) / iteration_count);
+  return false;
 }
 
-bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
+LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
                               int64_t offered_count) {
   // Most failures, such as a loop's early exits, show nothing new.
   constexpr int64_t kAlwaysProfiledCount = 4;
-  constexpr int64_t kRejectedFailureCount = 32;
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return false;
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || is_compiling_) return Adaptation::kDeferred;
   if (failed_variant != nullptr) {
     is_short_ =
         offered_count < kMinLongIterationCount &&
@@ -261,55 +283,111 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
       (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
-    return false;
+    return Adaptation::kNone;
   }
-  // On an overloaded machine, elapsed time would be mostly that of other threads.
+  if (!budget_.request_profile()) {
+    add_approximately(failure_count_, -1);
+    return Adaptation::kDeferred;
+  }
   const Duration start = get_thread_cpu_time();
-  bool has_compiled = false;
+  Adaptation adaptation = Adaptation::kNone;
+  const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
+  Profile profile;
   try {
-    const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
-    has_compiled = (base != nullptr && compile_variant(machine, base, failed_variant == nullptr)) ||
-                   (failed_variant == nullptr && compile_variant(machine, nullptr, false));
+    if (base != nullptr) adaptation = extend_profile(machine, base, failed_variant == nullptr, profile);
+    if (adaptation == Adaptation::kNone && failed_variant == nullptr) {
+      base = nullptr;
+      adaptation = extend_profile(machine, nullptr, false, profile);
+    }
   } catch (Unsupported& unsupported) {
-    obstacle_ = std::move(unsupported.reason);
-    failure_count_.store(std::max(failure_count, kRejectedFailureCount), kRelaxed);
-    if (variants_[0].load() == nullptr) disarm_loop(obstacle_);
-  } catch (const SchemeError&) {
-    disarm_loop("could not be compiled for lack of memory");
+    reject_profile(std::move(unsupported.reason));
   }
-  ++compilation_count_;
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
-  add_debt(duration.count());
-  if (!uses_batches())
-    add_approximately(arming_sample_count_, duration.count() / kRetryCostPerSample);
-  if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
+  charge_attempt(duration.count());
   if (duration > kMaxUnpolledDuration) machine.request_poll();
-  return has_compiled;
+  if (adaptation == Adaptation::kDeferred) add_approximately(failure_count_, -1);
+  else ++compilation_count_;
+  if (adaptation != Adaptation::kSubmitted) return adaptation;
+  is_compiling_ = true;
+  lock.unlock();
+  submit_compilation(
+      Stack::get_code(machine.get_stack().frame),
+      {std::move(profile),
+       [this](Profile copy) -> const NodeObject& { return CompiledLoop::create(std::move(copy), head_); },
+       [this, base](CompilationResult result) { finish_compilation(std::move(result), base); }});
+  return adaptation;
 }
 
-bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch) {
-  Profile profile = base ? base->get_profile() : Profile{};
-  // Another callee at a call that is the same in all iterations gets a variant of its own.
-  ProfileResult result =
-      profile_iteration(machine, machine.get_stack().frame, head_, profile, !is_mismatch);
-  if (!result.obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result.obstacle)};
-  if (!result.is_complete || !result.has_grown) return false;
-  const CompiledLoop* variant = &CompiledLoop::create(std::move(profile), head_);
-  if (!variant->matches_frame(machine, machine.get_stack().frame)) {
-    if (base != nullptr) return false;
-    throw Unsupported{
-        "has overlapping vectors, or invariant operands outside the supported ranges"};
+LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch, Profile& profile) {
+  std::optional<ProfileResult> result = budget_.run_profile(kMaxProfiledInstructionCount, [&](int64_t limit) {
+    profile = base ? base->get_profile() : Profile{};
+    // Another callee at a call that is the same in all iterations gets a variant of its own.
+    return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile, !is_mismatch);
+  });
+  if (!result) return Adaptation::kDeferred;
+  if (!result->obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result->obstacle)};
+  if (!result->is_complete) return Adaptation::kNone;
+  if (result->has_grown) return Adaptation::kSubmitted;
+  if (is_mismatch && base == unconfirmed_variant_ && superseded_variant_ == nullptr) {
+    // It was compiled for just such an iteration, so another compilation would not match either.
+    remove_variant(base);
+    throw Unsupported{"has overlapping vectors, or invariant operands outside the supported ranges"};
   }
-  if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
+  return Adaptation::kNone;
+}
+
+void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* base) {
+  std::unique_lock lock(mutex_);
+  if (const auto* variant = static_cast<const CompiledLoop*>(result.object)) {
+    if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
+    log_decision(fmt::format("compiled in {} us", result.nanoseconds / 1000));
+    obstacle_.clear();
+    if (variants_[0].load() == nullptr) nest_site_.reset_delay();
+    if (base != nullptr && base == superseded_variant_) remove_variant(unconfirmed_variant_);
+    superseded_variant_ = base;
+    unconfirmed_variant_ = variant;
+    for (auto& slot : variants_) {
+      variant->mark();  // The collector may have passed the slot that it moves to.
+      variant = slot.exchange(variant);
+      if (variant == nullptr) break;
+    }
+  } else {
+    reject_profile(std::move(result.obstacle));
+  }
+  charge_attempt(result.nanoseconds);
+  is_compiling_ = false;
+  lock.unlock();
+  notify_if_armed();
+}
+
+void LoopSite::confirm_variant(const CompiledLoop* variant) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || variant != unconfirmed_variant_) return;
+  unconfirmed_variant_ = nullptr;
+  const CompiledLoop* superseded = std::exchange(superseded_variant_, nullptr);
+  if (superseded != variant) remove_variant(superseded);  // Its address may have been reused.
   failure_count_.store(0, kRelaxed);
-  obstacle_.clear();
-  if (variants_[0].load() == nullptr) nest_site_.reset_delay();
-  for (auto& slot : variants_) {
-    variant->mark();  // The collector may have passed the slot that it moves to.
-    variant = slot.exchange(variant);
-    if (variant == nullptr || variant == base) break;
+}
+
+void LoopSite::remove_variant(const CompiledLoop* variant) {
+  if (variant == nullptr) return;
+  for (auto slot = std::ranges::find(variants_, variant, [](const auto& atomic) { return atomic.load(); }); slot != variants_.end(); ++slot) {
+    const CompiledLoop* next = slot + 1 == variants_.end() ? nullptr : slot[1].load();
+    if (next != nullptr) next->mark();  // The collector may have passed the slot that it moves to.
+    slot->store(next);
   }
-  return true;
+}
+
+void LoopSite::reject_profile(std::string obstacle) {
+  constexpr int64_t kRejectedFailureCount = 32;
+  obstacle_ = std::move(obstacle);
+  failure_count_.store(std::max(failure_count_.load(kRelaxed), kRejectedFailureCount), kRelaxed);
+  if (variants_[0].load() == nullptr) disarm_loop(obstacle_);
+}
+
+void LoopSite::charge_attempt(int64_t nanoseconds) {
+  add_debt(nanoseconds);
+  if (!uses_batches()) add_approximately(arming_sample_count_, nanoseconds / kRetryCostPerSample);
 }
 
 void LoopSite::add_debt(int64_t amount) {
@@ -329,7 +407,7 @@ void LoopSite::record_gain(double gain, Outcome outcome) {
   }
   if (credit + amount >= 0 || get_settings().is_eager) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return credit_.store(kInitialCredit, kRelaxed);  // Another thread is compiling.
+  if (!lock || is_compiling_) return credit_.store(kInitialCredit, kRelaxed);
   add_debt(-(credit + amount));
   const bool awaits_compilation = outcome == Outcome::kMismatch && obstacle_.empty() &&
                                   debt_.load(kRelaxed) > kMaxDebt && is_profitable_.load(kRelaxed);

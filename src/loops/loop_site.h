@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "loops/compiled_loop.h"
+#include "loops/compiler_thread.h"
 #include "loops/nest/nest_site.h"
+#include "loops/profile_budget.h"
 
 namespace alate {
 class Machine;
@@ -18,17 +20,27 @@ namespace alate::loops {
 
 inline constexpr std::chrono::nanoseconds kSampleInterval(50'000);
 
+/// What a thread has done since its previous sample, in nanoseconds.
+struct Sample {
+  int64_t elapsed_time;
+  int64_t saved_time;  ///< By compiled loops, according to the cost model.
+};
+
 /// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
 /// it; see site_table.h. Thread-safe; its counters are approximate.
 ///
 /// A loop is *armed* once polls have found it on the stack. Native code then calls run_batches at
 /// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
-/// batches cost more than they save, by the cost model or in trials (scalar_trial.h).
+/// batches cost more than they save, by the cost model or in trials (scalar_trial.h). It is not armed
+/// while its first variant is being compiled (compiler_thread.h).
 class LoopSite {
  public:
   LoopSite(const Code& code, int head);
 
-  bool is_armed() const { return uses_batches() || nest_site_.is_active(); }
+  /// `listener` is called, on any thread, after a site has become armed. Not thread-safe.
+  static void set_arming_listener(void (*listener)(const LoopSite&));
+
+  bool is_armed() const { return can_run_batches() || nest_site_.is_active(); }
 
   /// The machine's current frame must be at this loop head.
   Progress run_batches(Machine& machine);
@@ -36,7 +48,7 @@ class LoopSite {
   bool contains_instruction(size_t index) const { return members_[index]; }
   /// Records that a poll found the loop running. Returns whether the loops inside it should wait
   /// for it to be compiled, which they then pass as `is_waiting`.
-  bool record_sample(bool is_waiting, void (*on_armed)(const LoopSite&));
+  bool record_sample(Sample sample, bool is_waiting);
 
   /// For the node collector.
   void mark_variants() const;
@@ -48,28 +60,45 @@ class LoopSite {
  private:
   static constexpr size_t kMaxVariantCount = 16;
 
+  enum class Adaptation : uint8_t {
+    kNone,      ///< The iteration shows nothing new, or cannot be compiled.
+    kDeferred,  ///< The profile must wait for its budget.
+    kSubmitted,
+  };
+
   bool uses_batches() const { return is_armed_.load(std::memory_order_relaxed); }
+  bool can_run_batches() const { return uses_batches() && (variants_[0] != nullptr || !is_compiling_); }
+  void notify_if_armed() const;
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
   /// Returns false until the running scalar trial has ended.
   bool finish_trial(Machine& machine);
   void record_slow_batch();
   bool is_warming_up();
-  /// Profiles the next iteration, and compiles again if it shows something new. `failed_variant` is
-  /// null if none matched. Returns whether it compiled.
-  bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant, int64_t offered_count);
-  bool compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch);
+  /// Profiles the next iteration, and submits a compilation if it shows something new.
+  /// `failed_variant` is null if none matched.
+  Adaptation adapt_variants(Machine& machine, const CompiledLoop* failed_variant, int64_t offered_count);
+  /// Sets `profile` to that of `base`, if any, extended by the next iteration. Throws Unsupported.
+  Adaptation extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch, Profile& profile);
+  /// `base` is the variant that the result supersedes, if any. It may have been deleted.
+  void finish_compilation(CompilationResult result, const CompiledLoop* base);
+  void confirm_variant(const CompiledLoop* variant);
+  void remove_variant(const CompiledLoop* variant);
+  void reject_profile(std::string obstacle);
+  void charge_attempt(int64_t nanoseconds);
   void add_debt(int64_t amount);
   void record_gain(double gain, CompiledLoop::Outcome outcome);
   void disarm_loop(std::string obstacle, bool is_profitable = false);
   void log_decision(std::string_view text) const;
 
   std::atomic<bool> is_armed_;
+  std::atomic<bool> is_compiling_ = false;
   /// Keeps a nest from replacing the batches while the debt delays their next compilation.
   std::atomic<bool> is_profitable_ = false;
   std::atomic<int64_t> sample_count_ = 0;
   std::atomic<int64_t> arming_sample_count_ = 1;
   std::atomic<int64_t> backoff_sample_count_ = 0;
   std::atomic<int64_t> warm_up_count_ = 0;
+  std::atomic<int64_t> warm_up_start_ = 0;  ///< See ProfileBudget::get_scalar_time.
   /// Of consecutive batches. Each batch is timed unless it is 0.
   std::atomic<int64_t> slow_count_ = 0;
   std::atomic<int64_t> trial_delay_ = 0;    ///< In timed batches.
@@ -79,13 +108,18 @@ class LoopSite {
   std::atomic<int64_t> debt_ = 0;
   /// The newest is first.
   std::array<std::atomic<const CompiledLoop*>, kMaxVariantCount> variants_ = {};
+  /// The newest variant, until it has matched a frame. It is only compared.
+  std::atomic<const CompiledLoop*> unconfirmed_variant_ = nullptr;
+  ProfileBudget budget_;
 
   const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
-  NestSite nest_site_{head_, [this](std::string_view text) { log_decision(text); }};
+  NestSite nest_site_{head_, budget_, [this](std::string_view text) { log_decision(text); }, [this] { notify_if_armed(); }};
 
-  mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
+  mutable std::mutex mutex_;  ///< Serializes profiling, and protects the following.
+  /// What `unconfirmed_variant_` replaces once it is confirmed, if anything. It is only compared.
+  const CompiledLoop* superseded_variant_ = nullptr;
   int64_t compilation_count_ = 0;
   bool is_short_ = false;  ///< At the last batch that failed.
   bool has_lost_ = false;  ///< Batches have been measured to be no faster.

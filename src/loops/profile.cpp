@@ -17,7 +17,6 @@
 namespace alate::loops {
 namespace {
 
-constexpr int64_t kMaxInstructionCount = 4'000'000;
 constexpr ptrdiff_t kMaxAllocatedWords = 1 << 20;
 constexpr int kMaxCallDepth = 24;
 constexpr size_t kMaxScopeCount = 1000;
@@ -50,6 +49,7 @@ class Profiler {
       }
     }
     head_ = head;
+    const int64_t initial_count = remaining_count_;
     members_ = find_loop_members(code, head);
     const Value parameters = call_.get_dynamic(DynamicRegister::kParameters);
     try {
@@ -67,6 +67,7 @@ class Profiler {
       for (Profile::Site& site : scope.sites) record_pass_count(site);
     }
     heap_.registers.fuel = heap_.needs_collection() ? -1 : initial_registers_.fuel;
+    result_.instruction_count = initial_count - remaining_count_;
     return std::move(result_);
   }
 
@@ -292,6 +293,16 @@ class Profiler {
     return content;
   }
 
+  /// Returns false unless `array` is an `ArrayRef` that has an element at `index`.
+  template <typename ArrayRef>
+  bool record_load(Value array, Value index) {
+    if (!ArrayRef::matches(array) || !index.is_fixnum() ||
+        static_cast<size_t>(index.get_fixnum()) >= ArrayRef(array).get_length())
+      return false;
+    if (!is_new_object(array)) scratch_detector_.record_load(array, index.get_fixnum());
+    return true;
+  }
+
   static size_t get_field_slot(Value record, size_t field) {
     require(RecordRef::matches(record) && field + 1 < RecordRef(record).get_length());
     return field + 1;
@@ -326,6 +337,15 @@ class Profiler {
       case Opcode::kDivide: return combine_floats(heap_, *b, registers[c], std::divides());
       case Opcode::kNumberEqual: return try_compare(*b, registers[c], std::equal_to());
       case Opcode::kLess: return try_compare(*b, registers[c], std::less());
+      case Opcode::kLessOrEqual: return try_compare(*b, registers[c], std::less_equal());
+      case Opcode::kGreater: return try_compare(*b, registers[c], std::greater());
+      case Opcode::kGreaterOrEqual: return try_compare(*b, registers[c], std::greater_equal());
+      case Opcode::kIsEq: return Value::from_boolean(*b == registers[c]);
+      case Opcode::kIsPair: return Value::from_boolean(b->is_pair());
+      case Opcode::kIsNull: return Value::from_boolean(b->is_null());
+      case Opcode::kNot: return Value::from_boolean(b->is_false());
+      case Opcode::kCar: return b->is_pair() ? get_car(*b) : kSignal;
+      case Opcode::kCdr: return b->is_pair() ? get_cdr(*b) : kSignal;
       // clang-format on
       case Opcode::kIsRecord:
         return Value::from_boolean(RecordRef::matches(*b) &&
@@ -343,10 +363,10 @@ class Profiler {
         return kUnspecified;
       }
       case Opcode::kVectorRef:
+        return record_load<VectorRef>(*b, registers[c]) ? load_slot(*b, registers[c].get_fixnum()) : kSignal;
       case Opcode::kF64VectorRef:
-        if (is_existing_array(*b) && registers[c].is_fixnum())
-          scratch_detector_.record_load(*b, registers[c].get_fixnum());
-        return kSignal;
+        if (!record_load<F64VectorRef>(*b, registers[c])) return kSignal;
+        return heap_.make_float(F64VectorRef(*b).get_elements()[registers[c].get_fixnum()]);
       case Opcode::kVectorSet:
         record_type(site.types, registers[c]);
         return kSignal;
@@ -487,11 +507,10 @@ TypeSet classify_type(Value value) {
   return has_type(value, ObjectType::kRatio) ? kRatioType : kOtherType;
 }
 
-ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, int64_t instruction_count, Profile& profile,
                                 bool allows_new_callees) {
   const Profile::Position start = {0, head};
-  return Profiler(call, profile, allows_new_callees, kMaxInstructionCount)
-      .run_iteration(frame, head, {&start, 1});
+  return profile_remainder(call, frame, head, {&start, 1}, instruction_count, profile, allows_new_callees);
 }
 
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,

@@ -85,21 +85,24 @@ struct Profile {
   uint64_t iteration_count = 0;
 };
 
+inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;
+
 struct ProfileResult {
   /// Why the iteration cannot be compiled. Empty if it reached the next one, or left the loop.
   std::string obstacle;
   bool is_complete = false;   ///< It reached the next iteration.
   bool is_truncated = false;  ///< The obstacle is its length.
   bool has_grown = false;     ///< It had a path, a type or a callee that the profile lacked.
+  int64_t instruction_count = 0;
 };
 
-/// Executes the iteration that starts at instruction `head` of `frame`, adds it to `profile`, and
-/// undoes its stores. If `allows_new_callees` is false, a different callee at a known call is an
-/// obstacle.
-ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
+/// Executes at most about `instruction_count` instructions of the iteration that starts at
+/// instruction `head` of `frame`, adds them to `profile`, and undoes their stores. If
+/// `allows_new_callees` is false, a different callee at a known call is an obstacle.
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, int64_t instruction_count, Profile& profile,
                                 bool allows_new_callees = true);
 
-/// As profile_iteration, for at most `instruction_count` instructions of the rest of an iteration.
+/// As profile_iteration, for the rest of an iteration.
 /// `frame` and its callees on the stack stand at `positions`.
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
                                 std::span<const Profile::Position> positions,

@@ -44,4 +44,10 @@ std::optional<double> advance_trial(LoopCountdown& countdown) {
          trial.batch_iteration_time;
 }
 
+void pause_batches(LoopCountdown& countdown, const void* site) { countdown = {site, INT64_MAX}; }
+
+void end_pause(LoopCountdown& countdown) {
+  if (countdown.iteration_count > kMaxIterationCount) countdown = {};
+}
+
 }  // namespace alate::loops

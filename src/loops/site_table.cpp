@@ -6,6 +6,7 @@
 #include <list>
 
 #include "loops/intrinsics/callbacks.h"
+#include "loops/scalar_trial.h"
 #include "loops/settings.h"
 #include "loops/translation/natural_loops.h"
 #include "vm/machine.h"
@@ -98,11 +99,15 @@ LoopSite* find_site(const Code& code, int head) {
   return site == sites.end() ? nullptr : &*site;
 }
 
-void sample_loops(Machine& machine, void (*on_armed)(const LoopSite&)) {
-  thread_local Clock::time_point next_sample_time;
+void sample_loops(Machine& machine) {
+  thread_local Clock::time_point last_sample_time;
   const Clock::time_point now = Clock::now();
-  if (now < next_sample_time || !get_settings().is_enabled) return;
-  next_sample_time = now + kSampleInterval;
+  if (now < last_sample_time + kSampleInterval || !get_settings().is_enabled) return;
+  // A longer interval probably includes other work, or none.
+  const std::chrono::nanoseconds interval =
+      std::min<Clock::duration>(now - std::exchange(last_sample_time, now), 4 * kSampleInterval);
+  const Sample sample = {interval.count(), std::exchange(unsampled_saved_time, 0)};
+  end_pause(machine.get_loop_countdown());
   struct {
     boost::container::small_vector<LoopSite*, kMaxSampledFrameCount> sites;  // Innermost first.
     int frame_count = 0;
@@ -119,7 +124,7 @@ void sample_loops(Machine& machine, void (*on_armed)(const LoopSite&)) {
   });
   bool is_waiting = false;
   for (LoopSite* site : boost::adaptors::reverse(stack.sites))
-    is_waiting |= site->record_sample(is_waiting, on_armed);
+    is_waiting |= site->record_sample(sample, is_waiting);
 }
 
 std::vector<ScalarLoop> list_scalar_loops(const Code& code) {

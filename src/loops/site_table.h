@@ -11,7 +11,7 @@ namespace alate::loops {
 LoopSite* find_site(const Code& code, int head);
 
 /// Records which loops the running process is in. Call it at polls.
-void sample_loops(Machine& machine, void (*on_armed)(const LoopSite&));
+void sample_loops(Machine& machine);
 
 struct ScalarLoop {
   size_t instruction_index;

@@ -34,6 +34,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // In nanoseconds.
 constexpr int64_t kInitialDelay = 2'500'000;
+constexpr int64_t kBudgetRetryDelay = 200'000;
 constexpr int64_t kMaxDelay = 10'000'000'000;
 constexpr int64_t kInitialCredit = 20'000;
 constexpr int64_t kMaxCredit = 1'000'000;
@@ -46,7 +47,7 @@ constexpr int64_t kDelayPerCompilationTime = 50;
 constexpr int kMaxCompilationCount = 12;
 constexpr int64_t kProbeInstructionCount = 5'000;
 /// A loop with longer iterations gains nothing over the nests of its inner loops.
-constexpr int64_t kMaxProfiledInstructionCount = 150'000;
+constexpr int64_t kMaxIterationLength = 150'000;
 
 /// Other loops gain too little over the native tier to repay their compilation soon.
 bool has_float_arithmetic(const Profile& profile) {
@@ -63,10 +64,12 @@ bool has_float_arithmetic(const Profile& profile) {
 
 }  // namespace
 
-NestSite::NestSite(int head, std::function<void(std::string_view)> log_decision)
+NestSite::NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision, std::function<void()> on_compiled)
     : remaining_delay_(get_settings().is_eager ? 0 : kInitialDelay),
       head_(head),
+      budget_(budget),
       log_decision_(std::move(log_decision)),
+      on_compiled_(std::move(on_compiled)),
       delay_(kInitialDelay) {
   if (!get_settings().compiles_nests) remaining_delay_ = INT64_MAX;
 }
@@ -82,17 +85,18 @@ void NestSite::reset_delay() {
 }
 
 bool NestSite::record_time(int64_t nanoseconds) {
-  return !is_active() && remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
+  return remaining_delay_.load(kRelaxed) > 0 && remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
 }
 
 Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool uses_batches) {
+  const Value* const frame = machine.get_stack().frame;
+  const Code& owner = Stack::get_code(frame);
   const bool is_vectorized = uses_batches && variant != nullptr;
   if (!is_compiled())
-    update_nest(machine, [&] { return compile_first_nest(machine, variant, is_vectorized); });
+    update_nest(machine, owner, is_vectorized, [&] { return profile_first_nest(machine, variant, is_vectorized); });
   const CompiledNest* nest = nest_.load(std::memory_order_acquire);
   if (nest == nullptr || (nest->is_fallback() && uses_batches) || !nest->fits_stack(machine))
     return Progress::kNone;
-  const Value* const frame = machine.get_stack().frame;
   const CompiledNest::Run run = nest->run_loop(machine);
   const ExitKind kind = run.exit.kind;
   Heap& heap = machine.get_heap();
@@ -103,14 +107,14 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
     gain -= kFailureCost;
     // Most failures that recur, such as errors, show nothing new.
     if (std::has_single_bit<uint64_t>(failure_count_.fetch_add(1, kRelaxed) + 1))
-      update_nest(machine,
-                  [&] { return adapt_nest(machine, *nest, frame, run.exit, run.positions); });
+      update_nest(machine, owner, false, [&] { return profile_failure(machine, *nest, frame, run.exit, run.positions); });
   }
+  if (gain > 0) unsampled_saved_time += gain;
   // Threads that share a profitable nest rarely write to its site.
   if (const int64_t credit = credit_.load(kRelaxed); gain < 0 || credit < kMaxCredit / 2) {
     credit_.store(std::min(credit + gain, kMaxCredit), kRelaxed);
     if (credit + gain < 0 && !get_settings().is_eager)
-      update_nest(machine, []() -> const CompiledNest* { throw Unsupported{"exits too often"}; });
+      update_nest(machine, owner, false, []() -> std::optional<Profile> { throw Unsupported{"exits too often"}; });
   }
   if (kind == ExitKind::kPaused) {
     machine.request_poll();
@@ -124,72 +128,105 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   return Progress::kNeedsScalar;
 }
 
-void NestSite::update_nest(Machine& machine, const std::function<const CompiledNest*()>& compile) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+void NestSite::update_nest(Machine& machine, const Code& owner, bool is_vectorized, const std::function<std::optional<Profile>()>& make_profile) {
+  std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !is_active()) return;
   const Duration start = get_thread_cpu_time();
-  const CompiledNest* nest = nullptr;
+  std::optional<Profile> profile;
   std::string obstacle;
   try {
-    nest = compile();
+    profile = make_profile();
   } catch (Unsupported& unsupported) {
     obstacle = std::move(unsupported.reason);
-  } catch (const SchemeError&) {
-    obstacle = "could not be compiled for lack of memory";
   }
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
   compilation_time_ += duration.count();
   machine.get_heap().charge_fuel(duration.count() / kNanosecondsPerFuel);
   if (!obstacle.empty()) deactivate_site(obstacle);
-  if (nest == nullptr) return;
-  log_decision_(nest->get_description());
-  log_decision_(fmt::format("compiled in {} us", duration.count() / 1000));
-  failure_count_.store(0, kRelaxed);
-  credit_.store(std::max(credit_.load(kRelaxed), kInitialCredit), kRelaxed);
-  nest_.store(nest, std::memory_order_release);
+  if (!profile) return;
+  is_compiling_ = true;
+  lock.unlock();
+  submit_compilation(owner, {std::move(*profile),
+                             [this, is_vectorized](Profile copy) -> const NodeObject& {
+                               return CompiledNest::create(std::move(copy), head_, is_vectorized);
+                             },
+                             [this](CompilationResult result) { finish_compilation(std::move(result)); }});
 }
 
-const CompiledNest* NestSite::compile_first_nest(Machine& machine, const CompiledLoop* variant,
+void NestSite::finish_compilation(CompilationResult result) {
+  std::unique_lock lock(mutex_);
+  compilation_time_ += result.nanoseconds;
+  if (const auto* nest = static_cast<const CompiledNest*>(result.object)) {
+    log_decision_(nest->get_description());
+    log_decision_(fmt::format("compiled in {} us", result.nanoseconds / 1000));
+    failure_count_.store(0, kRelaxed);
+    credit_.store(std::max(credit_.load(kRelaxed), kInitialCredit), kRelaxed);
+    nest_.store(nest, std::memory_order_release);
+  } else {
+    deactivate_site(result.obstacle);
+  }
+  is_compiling_ = false;
+  lock.unlock();
+  on_compiled_();
+}
+
+std::optional<ProfileResult> NestSite::run_profile(int64_t max_count, const std::function<ProfileResult(int64_t)>& profile) {
+  std::optional<ProfileResult> result = budget_.run_profile(max_count, profile);
+  if (!result) remaining_delay_.store(kBudgetRetryDelay, kRelaxed);
+  return result;
+}
+
+std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const CompiledLoop* variant,
                                                  bool is_vectorized) {
-  if (is_compiled()) return nullptr;
+  if (is_compiled()) return std::nullopt;
   // Only inner loops that store can be faster in their own order.
   if (is_vectorized && !variant->get_lowered_loop().private_word_count)
     throw Unsupported{"is faster in batches"};
-  if (is_vectorized) return &CompiledNest::create(variant->get_profile(), head_, true);
+  if (is_vectorized) return variant->get_profile();
+  if (!budget_.request_profile(kMaxIterationLength)) {
+    remaining_delay_.store(kBudgetRetryDelay, kRelaxed);
+    return std::nullopt;
+  }
   Profile profile;
-  ProfileResult result;
-  const Profile::Position start = {0, head_};
-  for (const int64_t count : {kProbeInstructionCount, kMaxProfiledInstructionCount}) {
-    profile = {};
-    result =
-        profile_remainder(machine, machine.get_stack().frame, head_, {&start, 1}, count, profile);
-    if ((result.is_complete || result.is_truncated) && !has_float_arithmetic(profile) &&
+  std::optional<ProfileResult> result;
+  for (const int64_t count : {kProbeInstructionCount, kMaxIterationLength}) {
+    result = run_profile(count, [&](int64_t limit) {
+      profile = {};
+      return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile);
+    });
+    if (!result) return std::nullopt;
+    if ((result->is_complete || result->is_truncated) && !has_float_arithmetic(profile) &&
         !get_settings().is_eager)
       throw Unsupported{"has no float arithmetic"};
-    if (!result.is_truncated) break;
+    if (!result->is_truncated) break;
   }
-  if (!result.obstacle.empty()) throw Unsupported{std::move(result.obstacle)};
-  if (result.is_complete) return &CompiledNest::create(std::move(profile), head_, false);
+  if (!result->obstacle.empty()) throw Unsupported{std::move(result->obstacle)};
+  if (result->is_complete) return profile;
   if (++compilation_count_ > kMaxCompilationCount) throw Unsupported{"rarely repeats"};
-  return nullptr;
+  return std::nullopt;
 }
 
-const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& nest,
+std::optional<Profile> NestSite::profile_failure(Machine& machine, const CompiledNest& nest,
                                          const Value* frame, const Exit& exit,
                                          std::span<const Profile::Position> positions) {
-  if (&nest != nest_.load(kRelaxed)) return nullptr;
+  if (&nest != nest_.load(kRelaxed)) return std::nullopt;
   Profile profile;
-  const auto extend_profile = [&](bool allows_new_callees) {
-    profile = nest.get_profile();
-    const ProfileResult result =
-        profile_remainder(machine, frame, head_, positions, kMaxProfiledInstructionCount, profile,
-                          allows_new_callees);
-    return result.has_grown && (result.obstacle.empty() || result.is_truncated);
-  };
+  bool has_grown = false;
   // An invariant callee has usually been redefined, and one nest can serve all of its literals.
-  const bool has_grown = (exit.origin && extend_profile(false)) || extend_profile(true);
+  for (const bool allows_new_callees : {false, true}) {
+    if (has_grown || (!allows_new_callees && !exit.origin)) continue;
+    const std::optional<ProfileResult> result = run_profile(kMaxIterationLength, [&](int64_t limit) {
+      profile = nest.get_profile();
+      return profile_remainder(machine, frame, head_, positions, limit, profile, allows_new_callees);
+    });
+    if (!result) {
+      failure_count_.fetch_sub(1, kRelaxed);  // So the next failure is profiled.
+      return std::nullopt;
+    }
+    has_grown = result->has_grown && (result->obstacle.empty() || result->is_truncated);
+  }
   if (!has_grown) {
-    if (!exit.origin) return nullptr;
+    if (!exit.origin) return std::nullopt;
     profile = nest.get_profile();
     profile.get_site(*exit.origin).pins_checks = true;
   }
@@ -197,7 +234,7 @@ const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& n
       (compilation_time_ > kMaxCompilationTime && !get_settings().is_eager)) {
     throw Unsupported{"keeps changing its paths, types or procedures"};
   }
-  return &CompiledNest::create(std::move(profile), head_, false);
+  return profile;
 }
 
 void NestSite::deactivate_site(std::string_view reason) {

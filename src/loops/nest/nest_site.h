@@ -5,7 +5,8 @@
 #include <mutex>
 #include <string_view>
 
-#include "loops/profile.h"
+#include "loops/compiler_thread.h"
+#include "loops/profile_budget.h"
 
 namespace alate {
 class Machine;
@@ -28,12 +29,13 @@ enum class Progress : uint8_t {
 ///
 /// It becomes *active* once the loop has run for a while, whether in batches or not. It stops being
 /// active, for a growing time, if the nest cannot be compiled, if batches are faster, or if exits
-/// cost more than the nest saves.
+/// cost more than the nest saves. It is not active while a nest is being compiled.
 class NestSite {
  public:
-  NestSite(int head, std::function<void(std::string_view)> log_decision);
+  /// `on_compiled` is called, on any thread, after each compilation.
+  NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision, std::function<void()> on_compiled);
 
-  bool is_active() const { return remaining_delay_.load(std::memory_order_relaxed) <= 0; }
+  bool is_active() const { return remaining_delay_.load(std::memory_order_relaxed) <= 0 && !is_compiling_; }
   bool is_compiled() const { return nest_.load(std::memory_order_relaxed) != nullptr; }
   /// Whether it has a nest that is no CompiledNest::is_fallback.
   bool replaces_batches() const;
@@ -50,12 +52,14 @@ class NestSite {
   void mark_nest() const;
 
  private:
-  /// Calls `compile`, which returns a new nest or nullptr, unless another thread is compiling.
-  void update_nest(Machine& machine, const std::function<const CompiledNest*()>& compile);
-  const CompiledNest* compile_first_nest(Machine& machine, const CompiledLoop* variant,
-                                         bool is_vectorized);
-  /// Profiles the code after a failed check, and compiles again if that can avoid the failure.
-  const CompiledNest* adapt_nest(Machine& machine, const CompiledNest& nest, const Value* frame,
+  /// Calls `make_profile`, unless another thread is profiling, and submits its result for compilation. It may throw Unsupported. For `is_vectorized`, see CompiledNest::create.
+  void update_nest(Machine& machine, const Code& owner, bool is_vectorized, const std::function<std::optional<Profile>()>& make_profile);
+  void finish_compilation(CompilationResult result);
+  /// As ProfileBudget::run_profile, but also makes the site inactive for a moment if it must wait.
+  std::optional<ProfileResult> run_profile(int64_t max_count, const std::function<ProfileResult(int64_t)>& profile);
+  std::optional<Profile> profile_first_nest(Machine& machine, const CompiledLoop* variant, bool is_vectorized);
+  /// Profiles the code after a failed check. Returns a profile if compiling it avoids the failure.
+  std::optional<Profile> profile_failure(Machine& machine, const CompiledNest& nest, const Value* frame,
                                  const Exit& exit, std::span<const Profile::Position> positions);
   void deactivate_site(std::string_view reason);
 
@@ -63,10 +67,13 @@ class NestSite {
   std::atomic<int64_t> credit_ = 0;         ///< What the nest has recently saved.
   std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
   std::atomic<const CompiledNest*> nest_ = nullptr;
+  std::atomic<bool> is_compiling_ = false;
   const int head_;
+  ProfileBudget& budget_;
   const std::function<void(std::string_view)> log_decision_;
+  const std::function<void()> on_compiled_;
 
-  std::mutex mutex_;  ///< Serializes compilation, and protects the following.
+  std::mutex mutex_;  ///< Serializes profiling, and protects the following.
   int64_t delay_;
   int64_t compilation_time_ = 0;  ///< Since the site became active, as is the next.
   int compilation_count_ = 0;
