@@ -4,7 +4,8 @@
 
 (define (%sequence? value) (or (vector? value) (f64vector? value) (list? value)))
 
-(define (%get-row-length row) (if (vector? row) (vector-length row) (f64vector-length row)))
+(define (%get-row-length row)
+  (cond ((vector? row) (vector-length row)) ((pair? row) (length row)) (else (f64vector-length row))))
 
 (define (%get-row-element row index)
   (if (vector? row) (vector-ref row index) (f64vector-ref row index)))
@@ -20,6 +21,17 @@
         (error (format "~a: row ~a has ~a elements, but row 0 has ~a"
                        caller index (%get-row-length (vector-ref rows index)) width))))
     rows))
+
+;; As %get-matrix-rows, but if all rows are lists they stay so, which `dot-product` reads in place.
+(define (%get-operand-rows caller matrix)
+  (let* ((rows (%sequence->vector caller matrix))
+         (first-row (and (not (vector-empty? rows)) (vector-ref rows 0))))
+    (define (has-same-length? row)
+      (let loop ((row row) (expected first-row))
+        (if (pair? expected) (and (pair? row) (loop (cdr row) (cdr expected))) (null? row))))
+    (if (and (pair? first-row) (list? first-row) (vector-every has-same-length? rows))
+        rows
+        (%get-matrix-rows caller matrix))))
 
 ;; Converts `row`, a vector or f64vector, to the type of the sequence `prototype`.
 (define (%convert-row-like prototype row)
@@ -115,6 +127,12 @@
       (let ((columns (vector-map %pack-inexact-row (%transpose-rows right))))
         (vector-map (lambda (row) (%multiply-rows columns row)) left))))
 
+;; `left` is from %get-operand-rows.
+(define (%multiply-operand-by-matrix left right)
+  (%multiply-matrices
+   (vector-map (lambda (row) (if (pair? row) (%pack-inexact-row (list->vector row)) row)) left)
+   right))
+
 ;; Adds `terms` of `sign` times `factor` times its transpose to `columns` of the lower triangle.
 (define (%update-lower-triangle! result factor sign columns terms)
   (%for-each-product-block
@@ -124,7 +142,7 @@
 ;; Returns the product of the matrix `left` and `right`, which is a matrix or one sequence of
 ;; numbers. A matrix is a list or vector of rows. The product of exact matrices is exact.
 (define (matrix-multiply left right)
-  (let* ((left-rows (vector-map %pack-inexact-row (%get-matrix-rows 'matrix-multiply left)))
+  (let* ((left-rows (vector-map %pack-inexact-row (%get-operand-rows 'matrix-multiply left)))
          (inner-size (%get-row-length (vector-ref left-rows 0)))
          (right-rows (%sequence->vector 'matrix-multiply right)))
     (unless (and (= inner-size (vector-length right-rows)) (> inner-size 0))
@@ -132,7 +150,7 @@
                      inner-size (vector-length right-rows))))
     (if (%sequence? (vector-ref right-rows 0))
         (%convert-matrix-like
-         left (%multiply-matrices left-rows (%get-matrix-rows 'matrix-multiply right)))
+         left (%multiply-operand-by-matrix left-rows (%get-matrix-rows 'matrix-multiply right)))
         (%convert-row-like right (%multiply-rows left-rows (%pack-inexact-row right-rows))))))
 
 ;; Returns the sample covariance matrix of `series`: a list or vector with one sequence of
@@ -213,8 +231,15 @@
     (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like matrix factor))
       (f64vector-fill! (vector-ref factor row) 0.0 (+ row 1)))))
 
+(define (%get-finite-row caller row)
+  (if (and (f64vector? row)
+           (let loop ((index (- (f64vector-length row) 1)))
+             (or (< index 0) (and (< (abs (f64vector-ref row index)) +inf.0) (loop (- index 1))))))
+      row
+      (%pack-finite-numbers caller row)))
+
 (define (%get-finite-rows caller matrix)
-  (vector-map (lambda (row) (%pack-finite-numbers caller row)) (%get-matrix-rows caller matrix)))
+  (vector-map (lambda (row) (%get-finite-row caller row)) (%get-matrix-rows caller matrix)))
 
 ;; Calls `solve` on `right-side` as a matrix, and gives the solution the form of `right-side`.
 (define (%solve-for-right-side caller solve rows right-side)
@@ -232,17 +257,29 @@
     (%check-square 'linear-solve rows)
     (%solve-for-right-side 'linear-solve %linear-solve rows right-side)))
 
+;; Minimizes the residual by QR decomposition.
+(define (%least-squares rows right-side)
+  (let ((state (%make-row-reducer rows right-side)))
+    (let loop () (or (%advance-row-reducer! state rows right-side) (loop)))))
+
 ;; Returns x that minimizes the Euclidean norm of `matrix` times x minus `right-side`, a sequence of
 ;; numbers or a matrix. Raises if the columns of `matrix` are linearly dependent.
 (define (least-squares matrix right-side)
   (let ((rows (%get-finite-rows 'least-squares matrix)))
     (%solve-for-right-side 'least-squares %least-squares rows right-side)))
 
+(define (%start-eigen-solver caller matrix)
+  (let ((rows (%get-finite-rows caller matrix)))
+    (%check-symmetric caller rows)
+    (%make-eigen-solver rows)))
+
+(define (%run-solver advance! state) (do () ((advance! state))))
+
 ;; Returns two values: the eigenvalues of the symmetric `matrix` in ascending order, and a matrix
 ;; whose rows are the corresponding unit eigenvectors.
 (define (symmetric-eigen matrix)
-  (let ((rows (%get-finite-rows 'symmetric-eigen matrix)))
-    (%check-symmetric 'symmetric-eigen rows)
-    (let ((result (%symmetric-eigen rows)))
+  (let ((state (%start-eigen-solver 'symmetric-eigen matrix)))
+    (%run-solver %advance-eigen-solver! state)
+    (let ((result (%symmetric-eigen state)))
       (values (%convert-row-like (%get-first-element matrix) (car result))
               (%convert-matrix-like matrix (cdr result))))))

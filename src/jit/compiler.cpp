@@ -132,6 +132,7 @@ void Compiler::release_operands() {
 void Compiler::continue_at(int index) {
   state.get_slots().resize(count_slots(*scope_));
   samples.resize(count_slots(*scope_));
+  has_advanced_ = index > index_;
   index_ = index;
   attempt_ = dispatch_depth_ = 0;
   needs_merge_ |= scope_->info->merge_points[index];
@@ -187,12 +188,13 @@ void Compiler::compile_loop_head() {
   // The first iteration is not a version. The loop then starts in the state at the end of an
   // iteration, in which its variables have known types and are in registers.
   needs_merge_ = false;
+  loops::LoopSite* loop = loops::find_site(scope_->get_code(), index_);
+  if (loop != nullptr && has_advanced_) loop->record_entry();
   Block& block = scope_->loop_heads[index_];
   const bool is_peeled = std::exchange(block.is_peeled, true);
   if (is_peeled) merge_paths(block, true);
   if (is_finished_) return;
   code.dec(kFuel);
-  loops::LoopSite* loop = loops::find_site(scope_->get_code(), index_);
   emit_poll(Condition::kL, loop);
   if (!is_peeled && loop != nullptr && loop->is_armed() &&
       get_instruction().get_opcode() == Opcode::kLoop) {

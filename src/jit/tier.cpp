@@ -251,7 +251,8 @@ void install_native_tier() {
   if (const std::optional<Trampoline> trampoline = Trampoline::create()) {
     tier = new Tier(*trampoline, mode == "eager" ? 0 : kHotThreshold, cache_size);
     Machine::set_native_tier(tier);
-    loops::LoopSite::set_arming_listener([](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); });
+    loops::LoopSite::set_arming_listener(
+        [](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); });
   }
 }
 

@@ -126,7 +126,9 @@ LoopSite::LoopSite(const Code& code, int head)
       head_(head),
       members_(find_loop_members(code, head)) {}
 
-void LoopSite::set_arming_listener(void (*listener)(const LoopSite&)) { arming_listener = listener; }
+void LoopSite::set_arming_listener(void (*listener)(const LoopSite&)) {
+  arming_listener = listener;
+}
 
 void LoopSite::notify_if_armed() const {
   if (is_armed()) arming_listener(*this);
@@ -135,7 +137,9 @@ void LoopSite::notify_if_armed() const {
 bool LoopSite::record_sample(Sample sample, bool is_waiting) {
   budget_.record_time(sample.elapsed_time, sample.saved_time);
   if (is_compiling_) return true;
-  if (nest_site_.record_time(kSampleInterval.count())) notify_if_armed();
+  // Batches are tried first.
+  const bool awaits_batches = uses_batches() ? variants_[0].load(kRelaxed) == nullptr : is_waiting;
+  if (!awaits_batches && nest_site_.record_time(kSampleInterval.count())) notify_if_armed();
   if (nest_site_.replaces_batches()) return false;
   const int64_t sample_count = add_approximately(sample_count_, 1);
   if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
@@ -177,13 +181,18 @@ Progress LoopSite::run_batches(Machine& machine) {
       break;
     }
     if (variant == nullptr && is_warming_up()) break;
-    if (variant != nullptr && variant == unconfirmed_variant_.load(kRelaxed)) confirm_variant(variant);
+    if (variant != nullptr && variant == unconfirmed_variant_.load(kRelaxed))
+      confirm_variant(variant);
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
-    const Adaptation adaptation = has_failed ? adapt_variants(machine, variant, batch.offered_count) : Adaptation::kNone;
+    const Adaptation adaptation =
+        has_failed ? adapt_variants(machine, variant, batch.offered_count) : Adaptation::kNone;
+    // A variant that is about to be replaced says nothing about the speed of the next.
+    if (adaptation != Adaptation::kNone && slow_count_.load(kRelaxed) > 1)
+      slow_count_.store(1, kRelaxed);
     if (adaptation == Adaptation::kSubmitted && !is_compiling_) continue;
-    if (adaptation != Adaptation::kNone && batch.gain < 0) {
+    if (adaptation != Adaptation::kNone && batch.gain <= 0) {
       // Until the next variant exists, more attempts would only lose time.
       pause_batches(countdown, this);
       break;
@@ -244,7 +253,7 @@ bool LoopSite::finish_trial(Machine& machine) {
 void LoopSite::record_slow_batch() {
   if (add_approximately(slow_count_, 1) <= kMaxSlowCount) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !uses_batches()) return;
+  if (!lock || !uses_batches() || is_compiling_) return;
   has_lost_ = true;
   disarm_loop(describe_loss(Outcome::kContinues));
   add_approximately(arming_sample_count_,
@@ -263,12 +272,13 @@ bool LoopSite::is_warming_up() {
   }
   // The first attempt is within the grant, and finds most obstacles.
   if (iteration_count == kWarmUpCount + 1)
-    budget_.expect_iteration_time((budget_.get_scalar_time() - warm_up_start_.load(kRelaxed)) / iteration_count);
+    budget_.expect_iteration_time((budget_.get_scalar_time() - warm_up_start_.load(kRelaxed)) /
+                                  iteration_count);
   return false;
 }
 
 LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
-                              int64_t offered_count) {
+                                              int64_t offered_count) {
   // Most failures, such as a loop's early exits, show nothing new.
   constexpr int64_t kAlwaysProfiledCount = 4;
   std::unique_lock lock(mutex_, std::try_to_lock);
@@ -294,36 +304,47 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
   const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
   Profile profile;
   try {
-    if (base != nullptr) adaptation = extend_profile(machine, base, failed_variant == nullptr, profile);
+    if (base != nullptr)
+      adaptation = extend_profile(machine, base, failed_variant == nullptr, profile);
     if (adaptation == Adaptation::kNone && failed_variant == nullptr) {
       base = nullptr;
       adaptation = extend_profile(machine, nullptr, false, profile);
     }
   } catch (Unsupported& unsupported) {
     reject_profile(std::move(unsupported.reason));
+    if (!uses_batches())
+      add_approximately(arming_sample_count_,
+                        std::exchange(last_compilation_time_, 0) / kRetryCostPerSample);
   }
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
   charge_attempt(duration.count());
   if (duration > kMaxUnpolledDuration) machine.request_poll();
-  if (adaptation == Adaptation::kDeferred) add_approximately(failure_count_, -1);
-  else ++compilation_count_;
+  if (adaptation == Adaptation::kDeferred)
+    add_approximately(failure_count_, -1);
+  else
+    ++compilation_count_;
   if (adaptation != Adaptation::kSubmitted) return adaptation;
   is_compiling_ = true;
   lock.unlock();
   submit_compilation(
       Stack::get_code(machine.get_stack().frame),
       {std::move(profile),
-       [this](Profile copy) -> const NodeObject& { return CompiledLoop::create(std::move(copy), head_); },
+       [this](Profile copy) -> const NodeObject& {
+         return CompiledLoop::create(std::move(copy), head_);
+       },
        [this, base](CompilationResult result) { finish_compilation(std::move(result), base); }});
   return adaptation;
 }
 
-LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch, Profile& profile) {
-  std::optional<ProfileResult> result = budget_.run_profile(kMaxProfiledInstructionCount, [&](int64_t limit) {
-    profile = base ? base->get_profile() : Profile{};
-    // Another callee at a call that is the same in all iterations gets a variant of its own.
-    return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile, !is_mismatch);
-  });
+LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLoop* base,
+                                              bool is_mismatch, Profile& profile) {
+  std::optional<ProfileResult> result =
+      budget_.run_profile(kMaxProfiledInstructionCount, [&](int64_t limit) {
+        profile = base ? base->get_profile() : Profile{};
+        // Another callee at a call that is the same in all iterations gets a variant of its own.
+        return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile,
+                                 !is_mismatch);
+      });
   if (!result) return Adaptation::kDeferred;
   if (!result->obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result->obstacle)};
   if (!result->is_complete) return Adaptation::kNone;
@@ -331,7 +352,8 @@ LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLo
   if (is_mismatch && base == unconfirmed_variant_ && superseded_variant_ == nullptr) {
     // It was compiled for just such an iteration, so another compilation would not match either.
     remove_variant(base);
-    throw Unsupported{"has overlapping vectors, or invariant operands outside the supported ranges"};
+    throw Unsupported{
+        "has overlapping vectors, or invariant operands outside the supported ranges"};
   }
   return Adaptation::kNone;
 }
@@ -342,6 +364,7 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
     if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
     log_decision(fmt::format("compiled in {} us", result.nanoseconds / 1000));
     obstacle_.clear();
+    last_compilation_time_ = result.nanoseconds;
     if (variants_[0].load() == nullptr) nest_site_.reset_delay();
     if (base != nullptr && base == superseded_variant_) remove_variant(unconfirmed_variant_);
     superseded_variant_ = base;
@@ -371,7 +394,9 @@ void LoopSite::confirm_variant(const CompiledLoop* variant) {
 
 void LoopSite::remove_variant(const CompiledLoop* variant) {
   if (variant == nullptr) return;
-  for (auto slot = std::ranges::find(variants_, variant, [](const auto& atomic) { return atomic.load(); }); slot != variants_.end(); ++slot) {
+  for (auto slot =
+           std::ranges::find(variants_, variant, [](const auto& atomic) { return atomic.load(); });
+       slot != variants_.end(); ++slot) {
     const CompiledLoop* next = slot + 1 == variants_.end() ? nullptr : slot[1].load();
     if (next != nullptr) next->mark();  // The collector may have passed the slot that it moves to.
     slot->store(next);

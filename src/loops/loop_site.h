@@ -31,8 +31,8 @@ struct Sample {
 ///
 /// A loop is *armed* once polls have found it on the stack. Native code then calls run_batches at
 /// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
-/// batches cost more than they save, by the cost model or in trials (scalar_trial.h). It is not armed
-/// while its first variant is being compiled (compiler_thread.h).
+/// batches cost more than they save, by the cost model or in trials (scalar_trial.h). It is not
+/// armed while its first variant is being compiled (compiler_thread.h).
 class LoopSite {
  public:
   LoopSite(const Code& code, int head);
@@ -49,6 +49,8 @@ class LoopSite {
   /// Records that a poll found the loop running. Returns whether the loops inside it should wait
   /// for it to be compiled, which they then pass as `is_waiting`.
   bool record_sample(Sample sample, bool is_waiting);
+  /// Records that the native tier is compiling a path that enters the loop, and is about to run.
+  void record_entry() { budget_.record_entry(); }
 
   /// For the node collector.
   void mark_variants() const;
@@ -67,7 +69,9 @@ class LoopSite {
   };
 
   bool uses_batches() const { return is_armed_.load(std::memory_order_relaxed); }
-  bool can_run_batches() const { return uses_batches() && (variants_[0] != nullptr || !is_compiling_); }
+  bool can_run_batches() const {
+    return uses_batches() && (variants_[0] != nullptr || !is_compiling_);
+  }
   void notify_if_armed() const;
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
   /// Returns false until the running scalar trial has ended.
@@ -76,9 +80,11 @@ class LoopSite {
   bool is_warming_up();
   /// Profiles the next iteration, and submits a compilation if it shows something new.
   /// `failed_variant` is null if none matched.
-  Adaptation adapt_variants(Machine& machine, const CompiledLoop* failed_variant, int64_t offered_count);
+  Adaptation adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
+                            int64_t offered_count);
   /// Sets `profile` to that of `base`, if any, extended by the next iteration. Throws Unsupported.
-  Adaptation extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch, Profile& profile);
+  Adaptation extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch,
+                            Profile& profile);
   /// `base` is the variant that the result supersedes, if any. It may have been deleted.
   void finish_compilation(CompilationResult result, const CompiledLoop* base);
   void confirm_variant(const CompiledLoop* variant);
@@ -115,12 +121,14 @@ class LoopSite {
   const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
-  NestSite nest_site_{head_, budget_, [this](std::string_view text) { log_decision(text); }, [this] { notify_if_armed(); }};
+  NestSite nest_site_{head_, budget_, [this](std::string_view text) { log_decision(text); },
+                      [this] { notify_if_armed(); }};
 
   mutable std::mutex mutex_;  ///< Serializes profiling, and protects the following.
   /// What `unconfirmed_variant_` replaces once it is confirmed, if anything. It is only compared.
   const CompiledLoop* superseded_variant_ = nullptr;
   int64_t compilation_count_ = 0;
+  int64_t last_compilation_time_ = 0;
   bool is_short_ = false;  ///< At the last batch that failed.
   bool has_lost_ = false;  ///< Batches have been measured to be no faster.
   std::string obstacle_;

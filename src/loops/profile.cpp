@@ -363,7 +363,8 @@ class Profiler {
         return kUnspecified;
       }
       case Opcode::kVectorRef:
-        return record_load<VectorRef>(*b, registers[c]) ? load_slot(*b, registers[c].get_fixnum()) : kSignal;
+        return record_load<VectorRef>(*b, registers[c]) ? load_slot(*b, registers[c].get_fixnum())
+                                                        : kSignal;
       case Opcode::kF64VectorRef:
         if (!record_load<F64VectorRef>(*b, registers[c])) return kSignal;
         return heap_.make_float(F64VectorRef(*b).get_elements()[registers[c].get_fixnum()]);
@@ -507,10 +508,12 @@ TypeSet classify_type(Value value) {
   return has_type(value, ObjectType::kRatio) ? kRatioType : kOtherType;
 }
 
-ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, int64_t instruction_count, Profile& profile,
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
+                                int64_t instruction_count, Profile& profile,
                                 bool allows_new_callees) {
   const Profile::Position start = {0, head};
-  return profile_remainder(call, frame, head, {&start, 1}, instruction_count, profile, allows_new_callees);
+  return profile_remainder(call, frame, head, {&start, 1}, instruction_count, profile,
+                           allows_new_callees);
 }
 
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,

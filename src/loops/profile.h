@@ -99,7 +99,8 @@ struct ProfileResult {
 /// Executes at most about `instruction_count` instructions of the iteration that starts at
 /// instruction `head` of `frame`, adds them to `profile`, and undoes their stores. If
 /// `allows_new_callees` is false, a different callee at a known call is an obstacle.
-ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, int64_t instruction_count, Profile& profile,
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
+                                int64_t instruction_count, Profile& profile,
                                 bool allows_new_callees = true);
 
 /// As profile_iteration, for the rest of an iteration.

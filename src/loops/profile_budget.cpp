@@ -13,16 +13,28 @@ constexpr int64_t kNativeInstructionsPerNanosecond = 2;
 constexpr int64_t kFixedInstructionCount = 1'000;
 constexpr int64_t kElapsedTimeDivisor = 20;
 constexpr int64_t kSavedTimeDivisor = 3;
+constexpr int64_t kRepeatedTimeDivisor = 2;
 
 }  // namespace
 
 void ProfileBudget::record_time(int64_t elapsed_time, int64_t saved_time) {
   scalar_time_.store(get_scalar_time() + elapsed_time + saved_time, kRelaxed);
+  add_time(is_repeated_.load(kRelaxed) && !has_profile_.load(kRelaxed)
+               ? (elapsed_time + saved_time) / kRepeatedTimeDivisor
+               : elapsed_time / kElapsedTimeDivisor + saved_time / kSavedTimeDivisor);
+}
+
+void ProfileBudget::record_entry() {
+  if (get_scalar_time() == 0 || has_profile_ || is_repeated_.exchange(true)) return;
+  add_time(get_scalar_time() / kRepeatedTimeDivisor);
+}
+
+void ProfileBudget::add_time(int64_t nanoseconds) {
   const int64_t balance = balance_.load(kRelaxed);
   const int64_t capacity = is_awaited_.load(kRelaxed) ? kMaxProfiledInstructionCount : kGrant;
   if (balance >= capacity) return;
-  const int64_t time = elapsed_time / kElapsedTimeDivisor + saved_time / kSavedTimeDivisor;
-  balance_.store(std::min(balance + time / kNanosecondsPerProfiledInstruction, capacity), kRelaxed);
+  balance_.store(std::min(balance + nanoseconds / kNanosecondsPerProfiledInstruction, capacity),
+                 kRelaxed);
 }
 
 void ProfileBudget::expect_iteration_time(int64_t nanoseconds) {
@@ -54,6 +66,7 @@ std::optional<ProfileResult> ProfileBudget::run_profile(
                           kRelaxed);
   } else if (result.is_complete) {
     expected_count_.store(result.instruction_count, kRelaxed);
+    has_profile_.store(true, kRelaxed);
   }
   is_awaited_.store(is_deferred, kRelaxed);
   return is_deferred ? std::nullopt : std::optional(std::move(result));

@@ -33,6 +33,47 @@ def test_decompositions_match_numpy(alate, tmp_path, size):
         numpy.testing.assert_allclose(actual_array, expected_array, rtol=1e-10, atol=1e-11)
 
 
+def make_difficult_matrix(kind, size):
+    generator = numpy.random.default_rng(size)
+    square = generator.normal(size=(size, size))
+    grades = numpy.logspace(0, -120, size)
+    return {
+        "zero": 0 * square,
+        "repeated": numpy.eye(size) + 1,
+        "low rank": square[:, :3] @ square[:, :3].T,
+        "descending": (square + square.T) * numpy.outer(grades, grades),
+        "ascending": (square + square.T) * numpy.outer(grades[::-1], grades[::-1]),
+        "clustered": (numpy.diag(abs(numpy.arange(size) - size // 2)) + numpy.eye(size, k=1)
+                      + numpy.eye(size, k=-1)),
+        "sparse": (square + square.T) * (square * square.T > 2),
+        "huge": 1e300 * (square + square.T),
+        "tiny": 1e-300 * (square + square.T)}[kind]
+
+
+@pytest.mark.parametrize("size", [2, 33, 150])
+@pytest.mark.parametrize("kind", ["zero", "repeated", "low rank", "descending", "ascending",
+                                  "clustered", "sparse", "huge", "tiny"])
+def test_eigenvectors_are_orthonormal_and_diagonalize(alate, tmp_path, kind, size):
+    matrix = make_difficult_matrix(kind, size)
+    eigenvalues, rows = map(numpy.array, evaluate_with_inputs(
+        alate, tmp_path, "(call-with-values (lambda () (symmetric-eigen matrix)) list)",
+        matrix=matrix))
+    assert (numpy.diff(eigenvalues) >= 0).all()
+    numpy.testing.assert_allclose(rows @ rows.T, numpy.eye(size), rtol=0, atol=1e-13)
+    numpy.testing.assert_allclose(rows @ matrix, eigenvalues[:, None] * rows, rtol=0,
+                                  atol=1e-13 * abs(eigenvalues).max())
+
+
+def test_least_squares_scales_each_column(alate, tmp_path):
+    generator = numpy.random.default_rng(3)
+    design, targets = generator.normal(size=(1000, 3)), generator.normal(size=(1000, 2))
+    scales, target_scales = numpy.array([1e-200, 1, 1e200]), numpy.array([1e100, 1e-100])
+    actual = evaluate_with_inputs(alate, tmp_path, "(least-squares design targets)",
+                                  design=design * scales, targets=targets * target_scales)
+    numpy.testing.assert_allclose(numpy.array(actual) * scales[:, None] / target_scales,
+                                  numpy.linalg.lstsq(design, targets, None)[0], rtol=1e-10)
+
+
 def test_linear_interpolation_matches_numpy(alate, tmp_path):
     generator = numpy.random.default_rng(1)
     xs, ys = numpy.sort(generator.normal(size=40)), generator.normal(size=40)

@@ -258,6 +258,19 @@ def test_redefinition_takes_effect_at_once(alate):
     assert 1 < len(re.findall(r"loop in kernel .*: vectorized", result.stderr)) < 10
 
 
+def test_background_compilation_keeps_redefined_code_alive(alate):
+    source = """
+        (define (kernel offset)
+          (do ((i 0 (+ i 1)) (sum 0.0 (+ sum (adjust (+ offset (* 0.001 i)))))) ((= i 20000) sum)))
+        """ + "".join(f"""
+        (define (adjust x) (+ {index} (exp (- x))))
+        (write (parallel-map kernel (iota 8)))""" for index in range(40))
+    expected = run_source(alate, source, {"ALATE_LOOPS": "off"}).stdout
+    result = run_source(alate, source, {"ALATE_COLLECTOR": "stress"}, "--threads", 4)
+    assert result.stdout == expected
+    assert re.search(r"loop in kernel .*: vectorized", result.stderr)
+
+
 def test_retyped_procedure_shares_compiled_loops(alate):
     source = "".join(f"""
         (define (kernel)

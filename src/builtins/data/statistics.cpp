@@ -1,5 +1,6 @@
 #include "data/statistics.h"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "builtins/data/array_operations.h"
@@ -63,13 +64,17 @@ class NumberSequence {
  private:
   void convert_elements(const auto& elements) {
     for (const Value element : elements) {
+      if (element.is_immediate_float()) {
+        storage_.push_back(element.get_immediate_float());
+        continue;
+      }
       if (!is_number(element)) throw_element_error(storage_.size(), element);
       storage_.push_back(convert_to_double(element));
     }
-    values_ = storage_;
+    values_ = {storage_.data(), storage_.size()};
   }
 
-  std::vector<double> storage_;
+  boost::container::small_vector<double, 16> storage_;
   std::span<const double> values_;
 };
 

@@ -64,7 +64,9 @@ bool has_float_arithmetic(const Profile& profile) {
 
 }  // namespace
 
-NestSite::NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision, std::function<void()> on_compiled)
+NestSite::NestSite(int head, ProfileBudget& budget,
+                   std::function<void(std::string_view)> log_decision,
+                   std::function<void()> on_compiled)
     : remaining_delay_(get_settings().is_eager ? 0 : kInitialDelay),
       head_(head),
       budget_(budget),
@@ -85,7 +87,8 @@ void NestSite::reset_delay() {
 }
 
 bool NestSite::record_time(int64_t nanoseconds) {
-  return remaining_delay_.load(kRelaxed) > 0 && remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
+  return remaining_delay_.load(kRelaxed) > 0 &&
+         remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
 }
 
 Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool uses_batches) {
@@ -93,7 +96,8 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   const Code& owner = Stack::get_code(frame);
   const bool is_vectorized = uses_batches && variant != nullptr;
   if (!is_compiled())
-    update_nest(machine, owner, is_vectorized, [&] { return profile_first_nest(machine, variant, is_vectorized); });
+    update_nest(machine, owner, is_vectorized,
+                [&] { return profile_first_nest(machine, variant, is_vectorized); });
   const CompiledNest* nest = nest_.load(std::memory_order_acquire);
   if (nest == nullptr || (nest->is_fallback() && uses_batches) || !nest->fits_stack(machine))
     return Progress::kNone;
@@ -107,14 +111,16 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
     gain -= kFailureCost;
     // Most failures that recur, such as errors, show nothing new.
     if (std::has_single_bit<uint64_t>(failure_count_.fetch_add(1, kRelaxed) + 1))
-      update_nest(machine, owner, false, [&] { return profile_failure(machine, *nest, frame, run.exit, run.positions); });
+      update_nest(machine, owner, false,
+                  [&] { return profile_failure(machine, *nest, frame, run.exit, run.positions); });
   }
   if (gain > 0) unsampled_saved_time += gain;
   // Threads that share a profitable nest rarely write to its site.
   if (const int64_t credit = credit_.load(kRelaxed); gain < 0 || credit < kMaxCredit / 2) {
     credit_.store(std::min(credit + gain, kMaxCredit), kRelaxed);
     if (credit + gain < 0 && !get_settings().is_eager)
-      update_nest(machine, owner, false, []() -> std::optional<Profile> { throw Unsupported{"exits too often"}; });
+      update_nest(machine, owner, false,
+                  []() -> std::optional<Profile> { throw Unsupported{"exits too often"}; });
   }
   if (kind == ExitKind::kPaused) {
     machine.request_poll();
@@ -128,7 +134,8 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   return Progress::kNeedsScalar;
 }
 
-void NestSite::update_nest(Machine& machine, const Code& owner, bool is_vectorized, const std::function<std::optional<Profile>()>& make_profile) {
+void NestSite::update_nest(Machine& machine, const Code& owner, bool is_vectorized,
+                           const std::function<std::optional<Profile>()>& make_profile) {
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !is_active()) return;
   const Duration start = get_thread_cpu_time();
@@ -146,11 +153,12 @@ void NestSite::update_nest(Machine& machine, const Code& owner, bool is_vectoriz
   if (!profile) return;
   is_compiling_ = true;
   lock.unlock();
-  submit_compilation(owner, {std::move(*profile),
-                             [this, is_vectorized](Profile copy) -> const NodeObject& {
-                               return CompiledNest::create(std::move(copy), head_, is_vectorized);
-                             },
-                             [this](CompilationResult result) { finish_compilation(std::move(result)); }});
+  submit_compilation(owner,
+                     {std::move(*profile),
+                      [this, is_vectorized](Profile copy) -> const NodeObject& {
+                        return CompiledNest::create(std::move(copy), head_, is_vectorized);
+                      },
+                      [this](CompilationResult result) { finish_compilation(std::move(result)); }});
 }
 
 void NestSite::finish_compilation(CompilationResult result) {
@@ -170,14 +178,15 @@ void NestSite::finish_compilation(CompilationResult result) {
   on_compiled_();
 }
 
-std::optional<ProfileResult> NestSite::run_profile(int64_t max_count, const std::function<ProfileResult(int64_t)>& profile) {
+std::optional<ProfileResult> NestSite::run_profile(
+    int64_t max_count, const std::function<ProfileResult(int64_t)>& profile) {
   std::optional<ProfileResult> result = budget_.run_profile(max_count, profile);
   if (!result) remaining_delay_.store(kBudgetRetryDelay, kRelaxed);
   return result;
 }
 
 std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const CompiledLoop* variant,
-                                                 bool is_vectorized) {
+                                                    bool is_vectorized) {
   if (is_compiled()) return std::nullopt;
   // Only inner loops that store can be faster in their own order.
   if (is_vectorized && !variant->get_lowered_loop().private_word_count)
@@ -207,18 +216,20 @@ std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const Comp
 }
 
 std::optional<Profile> NestSite::profile_failure(Machine& machine, const CompiledNest& nest,
-                                         const Value* frame, const Exit& exit,
-                                         std::span<const Profile::Position> positions) {
+                                                 const Value* frame, const Exit& exit,
+                                                 std::span<const Profile::Position> positions) {
   if (&nest != nest_.load(kRelaxed)) return std::nullopt;
   Profile profile;
   bool has_grown = false;
   // An invariant callee has usually been redefined, and one nest can serve all of its literals.
   for (const bool allows_new_callees : {false, true}) {
     if (has_grown || (!allows_new_callees && !exit.origin)) continue;
-    const std::optional<ProfileResult> result = run_profile(kMaxIterationLength, [&](int64_t limit) {
-      profile = nest.get_profile();
-      return profile_remainder(machine, frame, head_, positions, limit, profile, allows_new_callees);
-    });
+    const std::optional<ProfileResult> result =
+        run_profile(kMaxIterationLength, [&](int64_t limit) {
+          profile = nest.get_profile();
+          return profile_remainder(machine, frame, head_, positions, limit, profile,
+                                   allows_new_callees);
+        });
     if (!result) {
       failure_count_.fetch_sub(1, kRelaxed);  // So the next failure is profiled.
       return std::nullopt;

@@ -33,9 +33,12 @@ enum class Progress : uint8_t {
 class NestSite {
  public:
   /// `on_compiled` is called, on any thread, after each compilation.
-  NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision, std::function<void()> on_compiled);
+  NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision,
+           std::function<void()> on_compiled);
 
-  bool is_active() const { return remaining_delay_.load(std::memory_order_relaxed) <= 0 && !is_compiling_; }
+  bool is_active() const {
+    return remaining_delay_.load(std::memory_order_relaxed) <= 0 && !is_compiling_;
+  }
   bool is_compiled() const { return nest_.load(std::memory_order_relaxed) != nullptr; }
   /// Whether it has a nest that is no CompiledNest::is_fallback.
   bool replaces_batches() const;
@@ -52,15 +55,20 @@ class NestSite {
   void mark_nest() const;
 
  private:
-  /// Calls `make_profile`, unless another thread is profiling, and submits its result for compilation. It may throw Unsupported. For `is_vectorized`, see CompiledNest::create.
-  void update_nest(Machine& machine, const Code& owner, bool is_vectorized, const std::function<std::optional<Profile>()>& make_profile);
+  /// Calls `make_profile`, unless another thread is profiling, and submits its result for
+  /// compilation. It may throw Unsupported. For `is_vectorized`, see CompiledNest::create.
+  void update_nest(Machine& machine, const Code& owner, bool is_vectorized,
+                   const std::function<std::optional<Profile>()>& make_profile);
   void finish_compilation(CompilationResult result);
   /// As ProfileBudget::run_profile, but also makes the site inactive for a moment if it must wait.
-  std::optional<ProfileResult> run_profile(int64_t max_count, const std::function<ProfileResult(int64_t)>& profile);
-  std::optional<Profile> profile_first_nest(Machine& machine, const CompiledLoop* variant, bool is_vectorized);
+  std::optional<ProfileResult> run_profile(int64_t max_count,
+                                           const std::function<ProfileResult(int64_t)>& profile);
+  std::optional<Profile> profile_first_nest(Machine& machine, const CompiledLoop* variant,
+                                            bool is_vectorized);
   /// Profiles the code after a failed check. Returns a profile if compiling it avoids the failure.
-  std::optional<Profile> profile_failure(Machine& machine, const CompiledNest& nest, const Value* frame,
-                                 const Exit& exit, std::span<const Profile::Position> positions);
+  std::optional<Profile> profile_failure(Machine& machine, const CompiledNest& nest,
+                                         const Value* frame, const Exit& exit,
+                                         std::span<const Profile::Position> positions);
   void deactivate_site(std::string_view reason);
 
   std::atomic<int64_t> remaining_delay_;    ///< In nanoseconds, as is the next.

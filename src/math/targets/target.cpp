@@ -20,6 +20,10 @@ const MatrixFunctions& get_matrix_functions(InstructionSet instruction_set) {
   return get_target(instruction_set).matrix_functions;
 }
 
+const OrthogonalFunctions& get_orthogonal_functions(InstructionSet instruction_set) {
+  return get_target(instruction_set).orthogonal_functions;
+}
+
 const SortFunctions& get_sort_functions(InstructionSet instruction_set) {
   return get_target(instruction_set).sort_functions;
 }

@@ -2,6 +2,7 @@
 
 #include "math/array_kernels.h"
 #include "math/matrix_kernels.h"
+#include "math/orthogonal_kernels.h"
 #include "math/sort_kernels.h"
 
 namespace alate::math {
@@ -11,11 +12,12 @@ struct Target {
   template <InstructionSet kSet>
   static consteval Target instantiate() {
     return {ArrayKernels<kSet>::kFunctions, MatrixKernels<kSet>::kFunctions,
-            SortKernels<kSet>::kFunctions};
+            OrthogonalKernels<kSet>::kFunctions, SortKernels<kSet>::kFunctions};
   }
 
   ArrayFunctions array_functions;
   MatrixFunctions matrix_functions;
+  OrthogonalFunctions orthogonal_functions;
   SortFunctions sort_functions;
 };
 

@@ -17,11 +17,9 @@ struct DenseMatrix {
 /// `matrix` is square, and `right_side` has as many rows.
 DenseMatrix solve_linear_system(DenseMatrix matrix, DenseMatrix right_side);
 
-/// `right_side` has as many rows as `matrix`.
-DenseMatrix solve_least_squares(DenseMatrix matrix, DenseMatrix right_side);
-
-/// Returns the eigenvalues in ascending order, and replaces each row of `matrix` with the
-/// corresponding unit eigenvector, whose element of largest magnitude is positive.
-std::vector<double> decompose_symmetric_matrix(DenseMatrix& matrix);
+/// Likewise, but decides the rank by QR decomposition with column pivoting. `matrix` has scaled
+/// columns, and is the reduction of a least-squares problem with `original_row_count` rows.
+DenseMatrix solve_full_rank_system(DenseMatrix matrix, DenseMatrix right_side,
+                                   size_t original_row_count);
 
 }  // namespace alate
