@@ -15,7 +15,9 @@ enum class Safeguard : uint8_t {
   kStaleEpochCheck,       ///< A packet of an ended epoch is dropped.
   kDormantRecord,         ///< An idle channel keeps its epoch and offsets.
   kHeartbeatEcho,         ///< Only an echo of a recent heartbeat proves that a peer is live.
-  kHeartbeatPriority,     ///< A full window does not delay heartbeats.
+  kHeartbeatPriority,     ///< An overdue heartbeat is repeated ahead of the queued data.
+  kDatagramHeartbeat,     ///< It is also repeated as a datagram.
+  kConnectionCheck,       ///< An answer by datagram counts only while the connection delivers.
   kWatchHeartbeats,       ///< Heartbeats run while anything depends on the channel.
   kClientHeartbeats,      ///< They also run while a client has a process on this node.
   kTickAlignment,         ///< The nodes of a machine send their heartbeats at the same time.

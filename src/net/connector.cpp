@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "net/tcp_dialer.h"
 
 namespace alate {
 namespace {
@@ -64,7 +65,10 @@ void Connector::listen(const std::string& address, std::function<RouterHello()> 
 void Connector::dial(const std::string& address, HelloCallback on_hello, ErrorCallback on_error) {
   try {
     if (const std::optional<SocketAddress> target = poll_socket_address(address)) {
-      start_handshake(connect_tcp(*target), TlsRole::kClient, std::move(on_hello), on_error);
+      const auto on_connected = [=, this](FileDescriptor socket) {
+        start_handshake(std::move(socket), TlsRole::kClient, on_hello, on_error);
+      };
+      dial_tcp(reactor_, *target, on_connected, on_error);
     } else {
       reactor_.start_timer(kNameLookupPollInterval,
                            [=, this] { dial(address, on_hello, on_error); });

@@ -182,14 +182,11 @@ void Reactor::flush_connections(bool (*is_selected)(const Connection&)) {
     connection->flush_output();
     return true;
   });
+  if (on_flush) on_flush();
 }
 
 void Reactor::release_unused_buffers() {
-  for (const auto& [connection, owner] : connections_) {
-    connection->input_.release_unused_storage();
-    connection->normal_output_.release_unused_storage();
-    connection->bulk_output_.release_unused_storage();
-  }
+  for (const auto& [connection, owner] : connections_) connection->release_unused_buffers();
 }
 
 bool Reactor::has_unsent_output() const {

@@ -27,6 +27,9 @@ class Reactor {
 
   Reactor();
 
+  /// Optional. It ends each flush_connections(), and writes output that belongs to no connection.
+  Callback on_flush;
+
   Connection& add_connection(std::unique_ptr<Stream> stream);
   void add_listener(FileDescriptor listener, std::function<void(FileDescriptor)> on_accept);
   /// Closes the listener. Not for its own `on_accept`.

@@ -19,6 +19,10 @@ enum class RoutedKind : uint8_t {
   kLocate,       ///< Asks whether the receiver has a connection to the router of `destination`.
   kLocated,      ///< The sender has one to that of `source`. Payload: its address, if any.
   kRelayFailed,  ///< The sender no longer has one to that of `source`.
+  // Between the two ends of a Connection.
+  kFragment,         ///< The next bytes of a frame of this lane.
+  kCheckpoint,       ///< Requests a kAcknowledgement.
+  kAcknowledgement,  ///< Every byte before the oldest unanswered kCheckpoint has been read.
   // End to end.
   kData,
   kNodeExit,  ///< `source` has exited.
@@ -36,9 +40,9 @@ enum class RoutedKind : uint8_t {
 /// The wire form of a frame's header, little-endian.
 struct [[gnu::packed]] RoutedHeader {
   uint32_t payload_size : 24;
-  uint32_t kind : 6;
+  uint32_t kind : 5;
   uint32_t is_deferrable : 1;
-  uint32_t lane : 1;
+  uint32_t lane : 2;
   NodeId source;
   NodeId destination;
 };

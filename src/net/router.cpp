@@ -17,12 +17,15 @@ Router::Router(Reactor& reactor, LocalNodes& local_nodes, RouterOptions options)
     : reactor_(reactor),
       local_nodes_(local_nodes),
       options_(std::move(options)),
-      connector_(reactor, options_.secret, options_.wire_version, options_.catalog_port) {
+      connector_(reactor, options_.secret, options_.wire_version, options_.catalog_port),
+      datagrams_(reactor, options_.id, std::bind_front(&Router::handle_datagram_frame, this),
+                 std::bind_front(&Router::handle_datagram_activity, this)) {
   for (size_t index = 0; index < options_.listen_addresses.size(); ++index) {
     connector_.listen(
         options_.listen_addresses[index],
         [=, this] { return make_hello(TransportLane::kNormal, local_nodes_.select_server(index)); },
         std::bind_front(&Router::handle_accepted, this));
+    datagrams_.listen(options_.listen_addresses[index]);
   }
   remove_unused_peers();
 }
@@ -46,6 +49,7 @@ void Router::handle_local_frame(const RoutedFrame& frame) {
 
 void Router::route_frame(const RoutedFrame& frame) {
   const RouterId id = get_router_id(frame.destination);
+  if (frame.lane == TransportLane::kDatagram) return datagrams_.send_frame(id, frame);
   if (id == options_.id) return local_nodes_.deliver_frame(frame);
   Peer& peer = peers_[id];
   if (peer.connection != nullptr) return send_to_peer(peer, frame);
@@ -75,7 +79,9 @@ Router::Peer* Router::find_live_relay(RouterId id, Peer& peer) {
   if (relay == nullptr || Clock::now() < peer.next_relay_check_time) return relay;
   if (std::exchange(peer.is_relay_check_pending, true)) return nullptr;
   peer.next_relay_check_time = Clock::now() + kRelayCheckInterval;
-  relay->connection->send_frame({.kind = RoutedKind::kLocate, .destination = id << kRouterIdShift});
+  relay->connection->send_frame({.kind = RoutedKind::kLocate,
+                                 .lane = TransportLane::kPriority,
+                                 .destination = id << kRouterIdShift});
   return relay;
 }
 
@@ -101,6 +107,7 @@ void Router::handle_peer_frame(RouterId sender, Connection& connection, const Ro
     case RoutedKind::kLocate:
       if (const Peer* const target = find_connected_peer(get_router_id(frame.destination))) {
         connection.send_frame({.kind = RoutedKind::kLocated,
+                               .lane = frame.lane,
                                .source = frame.destination,
                                .payload = target->address});
       }
@@ -122,6 +129,22 @@ void Router::deliver_peer_frame(RouterId sender, const RoutedFrame& frame) {
       peer->second.next_locate_time = {};
   }
   local_nodes_.deliver_frame(frame);
+}
+
+void Router::handle_datagram_frame(const RoutedFrame& frame) {
+  if (frame.kind != RoutedKind::kData || get_router_id(frame.destination) != options_.id)
+    throw DecodeError("a datagram has a frame that is not data for a node of this router");
+  local_nodes_.deliver_frame(frame);
+}
+
+// While datagrams arrive, a stalled connection is more likely congested than broken, and a new one
+// would only send its data again.
+void Router::handle_datagram_activity(RouterId id, bool is_active) {
+  const Peer& peer = peers_[id];
+  for (Connection* connection : {peer.connection, peer.bulk_connection}) {
+    if (connection != nullptr)
+      set_retransmission_timeout(connection->get_stream().get_socket(), is_active);
+  }
 }
 
 void Router::relay_frame(Connection& origin, const RoutedFrame& frame) {

@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "net/connector.h"
+#include "net/datagram_sessions.h"
 
 namespace alate {
 
@@ -37,7 +38,8 @@ struct RouterOptions {
 ///
 /// Two listening routers share one connection per lane, and a client has one per router. A frame
 /// with no route is held while the router dials the known address, or asks its peers which of them
-/// can relay. Only a client's traffic is relayed, over at most one intermediate router.
+/// can relay. Only a client's traffic is relayed, over at most one intermediate router. A frame
+/// of the datagram lane is neither held nor relayed.
 ///
 /// All its connections have one cluster id. A server's is that of its store. A client keeps the
 /// first one that it meets, until that cluster is recovered or another has taken its addresses.
@@ -83,6 +85,8 @@ class Router {
   Peer* find_connected_peer(RouterId id);
   void handle_peer_frame(RouterId sender, Connection& connection, const RoutedFrame& frame);
   void deliver_peer_frame(RouterId sender, const RoutedFrame& frame);
+  void handle_datagram_frame(const RoutedFrame& frame);
+  void handle_datagram_activity(RouterId id, bool is_active);
   void relay_frame(Connection& origin, const RoutedFrame& frame);
   void handle_located(RouterId sender, const RoutedFrame& frame);
   void activate_route(RouterId id, Peer& peer);
@@ -108,7 +112,7 @@ class Router {
   void dial_bulk_connection(RouterId id, const std::string& address);
   void handle_accepted(Connection& connection, const RouterHello& hello);
   void adopt_connection(Connection& connection, const RouterHello& hello, TransportLane lane);
-  static void close_connections(Peer& peer);
+  void close_connections(RouterId id, Peer& peer);
   void handle_closed(RouterId id, const Connection& connection, const CloseReason& reason);
 
   bool is_listening() const { return !options_.listen_addresses.empty(); }
@@ -117,6 +121,7 @@ class Router {
   LocalNodes& local_nodes_;
   RouterOptions options_;
   Connector connector_;
+  DatagramSessions datagrams_;
   uint64_t cluster_id_ = 0;                  // Of every connection.
   std::set<std::string> cluster_addresses_;  // Those that have answered with `cluster_id_`.
   std::unordered_map<RouterId, Peer> peers_;

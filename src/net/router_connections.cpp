@@ -153,7 +153,7 @@ std::optional<CloseReason> Router::admit_cluster(const std::string& address,
   if (std::exchange(cluster_id_, peer_id) != peer_id) {
     cluster_addresses_.clear();
     for (auto& [id, peer] : peers_) {
-      if (peer.connection != nullptr) close_connections(peer);
+      if (peer.connection != nullptr) close_connections(id, peer);
     }
   }
   cluster_addresses_.insert(address);
@@ -213,7 +213,7 @@ void Router::handle_accepted(Connection& connection, const RouterHello& hello) {
     const bool is_tie =
         peer.is_dialed_by_us && Clock::now() < peer.route_time + kSimultaneousDialWindow;
     if (is_tie && options_.id < hello.router) return connection.close(kRedundant);
-    close_connections(peer);
+    close_connections(hello.router, peer);
   }
   peer.is_dialed_by_us = false;
   adopt_connection(connection, hello, hello.lane);
@@ -226,12 +226,19 @@ void Router::adopt_connection(Connection& connection, const RouterHello& hello,
   connection.on_close = std::bind_front(&Router::handle_closed, this, id, std::cref(connection));
   Peer& peer = peers_[id];
   (lane == TransportLane::kBulk ? peer.bulk_connection : peer.connection) = &connection;
+  connection.enable_window();
+  if (lane == TransportLane::kBulk) {
+    connection.get_window().assume_fast_path();  // No heartbeat uses this connection.
+  } else {
+    datagrams_.open_session(id, connection, peer.is_dialed_by_us);
+  }
   peer.is_listening = hello.is_listening;
   peer.relay = 0;
   activate_route(id, peer);
 }
 
-void Router::close_connections(Peer& peer) {
+void Router::close_connections(RouterId id, Peer& peer) {
+  datagrams_.close_session(id);
   for (Connection** connection : {&peer.connection, &peer.bulk_connection}) {
     if (*connection != nullptr) std::exchange(*connection, nullptr)->close(kRedundant);
   }
@@ -241,7 +248,7 @@ void Router::close_connections(Peer& peer) {
 void Router::handle_closed(RouterId id, const Connection& connection, const CloseReason& reason) {
   Peer& peer = peers_[id];
   if (&connection != peer.connection && &connection != peer.bulk_connection) return;
-  close_connections(peer);
+  close_connections(id, peer);
   if (peer.address.empty()) return;
   log_info("connection_lost", {{"address", peer.address}, {"reason", reason.message}});
   start_search(id, peer);

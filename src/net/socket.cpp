@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netdb.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -20,10 +21,13 @@ namespace {
 constexpr size_t kMaxPassedDescriptors = 4;
 /// Exponential backoff would otherwise keep a connection silent long after a partition heals.
 constexpr int kRetransmissionTimeoutMs = 2500;
+constexpr int kExtendedRetransmissionTimeoutMs = 15'000;
 /// Data beyond this stays in user space, where the normal lane can overtake the bulk lane.
 constexpr int kMaxUnsentBytes = 128 << 10;
 /// With the default of 64 KiB, a job's first burst waits for delayed acknowledgements.
 constexpr int kInitialReceiveWindowBytes = 1 << 20;
+/// The kernel caps it at net.core.rmem_max.
+constexpr int kDatagramBufferBytes = 2 << 20;
 constexpr int kKeepAliveIdleSeconds = 60;
 /// Every user may select this algorithm. It does not pace, whereas BBR sends a burst at the rate of
 /// the connection's earlier, sparse traffic. See journal/job-latency.md.
@@ -33,8 +37,8 @@ void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof(value));
 }
 
-FileDescriptor create_socket(int family) {
-  FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+FileDescriptor create_socket(int family, int type = SOCK_STREAM) {
+  FileDescriptor socket(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) throw_network_error("cannot create a socket");
   return socket;
 }
@@ -47,6 +51,21 @@ void bind_and_listen(int socket, const SocketAddress& address, const std::string
   if (::bind(socket, get_pointer(address), address.size) != 0 || ::listen(socket, SOMAXCONN) != 0) {
     throw_network_error("cannot listen on " + name);
   }
+}
+
+/// The IP address in `address`.
+ByteView get_host_bytes(const SocketAddress& address) {
+  return address.storage.ss_family == AF_INET
+             ? view_as_bytes(&reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr)
+             : view_as_bytes(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
+}
+
+/// `function` is getsockname() or getpeername().
+std::optional<SocketAddress> read_address(int socket, decltype(&::getsockname) function) {
+  SocketAddress address{.size = sizeof(sockaddr_storage)};
+  if (function(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0)
+    return std::nullopt;
+  return address;
 }
 
 /// Returns the status of getaddrinfo().
@@ -86,6 +105,17 @@ struct UnixAddress {
 
 void throw_network_error(const std::string& context) {
   throw NetworkError(context + ": " + std::generic_category().message(errno));
+}
+
+bool SocketAddress::covers_host(const SocketAddress& other) const {
+  const ByteView host = get_host_bytes(*this);
+  return storage.ss_family == other.storage.ss_family &&
+         (host == get_host_bytes(other) || host.find_first_not_of('\0') == ByteView::npos);
+}
+
+void SocketAddress::clear_port() {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in&>(storage).sin_port = 0;
 }
 
 HostPort parse_host_port(const std::string& address) {
@@ -150,9 +180,44 @@ void configure_tcp(int socket) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kInitialReceiveWindowBytes);
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kRetransmissionTimeoutMs);
+  set_retransmission_timeout(socket, /*is_extended=*/false);
+  // With few packets in flight, the first retransmissions then do not back off.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void set_retransmission_timeout(int socket, bool is_extended) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+             is_extended ? kExtendedRetransmissionTimeoutMs : kRetransmissionTimeoutMs);
+}
+
+SocketAddress read_local_address(int socket) {
+  if (const auto address = read_address(socket, ::getsockname)) return *address;
+  throw_network_error("cannot read the address of a socket");
+}
+
+SocketAddress read_peer_address(int socket) {
+  if (const auto address = read_address(socket, ::getpeername)) return *address;
+  throw_network_error("cannot read the address of a peer");
+}
+
+bool is_connected(int socket) {
+  if (read_address(socket, ::getpeername)) return true;
+  int error = 0;
+  socklen_t size = sizeof(error);
+  ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  errno = error;
+  if (error != 0) throw_network_error("connection failed");
+  return false;
+}
+
+FileDescriptor bind_udp(const SocketAddress& address) {
+  FileDescriptor socket = create_socket(address.storage.ss_family, SOCK_DGRAM);
+  set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes);
+  if (::bind(socket.get(), get_pointer(address), address.size) != 0)
+    throw_network_error("cannot bind a UDP socket");
+  return socket;
 }
 
 FileDescriptor listen_unix(const std::string& path) {

@@ -30,6 +30,10 @@ std::string format_host_port(const std::string& host, int port);
 struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t size = 0;
+
+  /// Whether a socket that is bound to this address also has the IP address of `other`.
+  bool covers_host(const SocketAddress& other) const;
+  void clear_port();
 };
 
 /// Returns nothing if the host is a name. Never blocks.
@@ -42,6 +46,17 @@ FileDescriptor listen_tcp(const std::string& address);
 FileDescriptor connect_tcp(const SocketAddress& address);
 /// Disables Nagle's algorithm and bounds both the unsent bytes and the retransmission time.
 void configure_tcp(int socket);
+/// While `is_extended`, a connection survives the delays of a saturated link.
+void set_retransmission_timeout(int socket, bool is_extended);
+
+/// Both throw unless `socket` is connected.
+SocketAddress read_local_address(int socket);
+SocketAddress read_peer_address(int socket);
+/// Returns whether connect_tcp() has completed. Throws if it has failed.
+bool is_connected(int socket);
+
+/// A port of zero selects a free one.
+FileDescriptor bind_udp(const SocketAddress& address);
 
 /// Replaces any file at `path`, which may be longer than sockaddr_un allows.
 FileDescriptor listen_unix(const std::string& path);

@@ -28,6 +28,7 @@ class StandaloneTransport final : public ReactorTransport, private LocalNodes {
   ~StandaloneTransport() override { drain_output(); }
 
   Duration get_tick_phase() const override { return Duration(get_router_id(get_node_id())); }
+  bool prefers_datagrams() const override { return !get_address().empty(); }
 
  private:
   void send_to_router(const RoutedFrame& frame) override { router_.handle_local_frame(frame); }

@@ -39,6 +39,9 @@ class Stream {
   /// become writable, given that the caller `has_more_output`.
   virtual bool finish_writing(bool has_more_output) { return has_more_output; }
 
+  /// A secret that only the two ends of this stream know. Empty if the stream is not encrypted.
+  virtual Bytes export_secret() { return {}; }
+
  protected:
   /// Returns the bytes of one read of the socket, valid until this thread's next call.
   ByteView receive_bytes();

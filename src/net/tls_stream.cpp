@@ -10,6 +10,7 @@ namespace {
 
 constexpr ByteView kKeyLabel = "alate tls pre-shared key\n";
 constexpr ByteView kKeyIdentity = "alate";
+constexpr ByteView kExporterLabel = "EXPORTER-alate-datagrams";
 constexpr unsigned char kAes128GcmSha256[] = {0x13, 0x01};
 constexpr size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 /// Records are collected up to this size and sent with one system call.
@@ -95,6 +96,15 @@ class TlsStream final : public Stream {
 
   bool finish_writing(bool has_more_output) override {
     return !send_ciphertext() || (is_authenticated_ && has_more_output);
+  }
+
+  Bytes export_secret() override {
+    Bytes secret(sizeof(ContentHash), '\0');
+    if (SSL_export_keying_material(tls_.get(), reinterpret_cast<unsigned char*>(secret.data()),
+                                   secret.size(), kExporterLabel.data(), kExporterLabel.size(),
+                                   nullptr, 0, /*use_context=*/0) != 1)
+      throw_tls_error();
+    return secret;
   }
 
  private:

@@ -15,8 +15,17 @@
 
 namespace alate {
 
-/// Frames on the bulk lane never delay those on the normal lane. Each lane has its own order.
-enum class TransportLane : uint8_t { kNormal, kBulk };
+/// Each lane has its own order.
+enum class TransportLane : uint8_t {
+  kNormal,
+  kBulk,      ///< Never delays the normal lane.
+  kPriority,  ///< For small frames. They wait only for about 0.4 s of a connection's data.
+  /// Has no order, and bypasses the connection. A frame is dropped if it exceeds
+  /// kMaxDatagramPayloadSize, or if no datagram passes directly to the destination's router.
+  kDatagram,
+};
+
+inline constexpr size_t kMaxDatagramPayloadSize = 1180;
 
 /// A frame is forwarded whole, so a sender should split large data into frames of about 64 KiB.
 inline constexpr size_t kMaxFramePayloadSize = size_t{4} << 20;
@@ -82,6 +91,9 @@ class Transport {
   /// An offset for periodic traffic. It is equal for nodes whose frames a router can combine, and
   /// random otherwise, so that hundreds of clients on one machine do not all wake at once.
   virtual Duration get_tick_phase() const { return {}; }
+
+  /// Whether small frames for many nodes cost less as datagrams.
+  virtual bool prefers_datagrams() const { return false; }
 
   /// Records the gossiped address of a server. Repeated calls are cheap. A client connects to it.
   virtual void set_node_address(NodeId node, const std::string& address) = 0;

@@ -6,6 +6,7 @@
 
 #include "node/joiner.h"
 #include "node/node.h"
+#include "node/transport_lane.h"
 #include "process/workers/worker.h"
 #include "value/allocation_count.h"
 
@@ -37,7 +38,8 @@ EventLoop::EventLoop(std::unique_ptr<Transport> transport, size_t worker_count)
       endpoint_({.node_id = transport_->get_node_id(),
                  .random_seed = transport_->get_node_id() ^ std::random_device()(),
                  .start_time = Clock::now(),
-                 .tick_phase = transport_->get_tick_phase()},
+                 .tick_phase = transport_->get_tick_phase(),
+                 .prefers_datagrams = transport_->prefers_datagrams()},
                 *this),
       batch_policy_(kMaxBatchInterval, worker_count),
       suspended_duration_(read_suspended_duration()) {}
@@ -207,9 +209,8 @@ void EventLoop::offer_output() {
 void EventLoop::deliver_input() { inboxes_.deliver_own_inbox(Worker::get_current()); }
 
 void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
-  transport_->send_frame(destination,
-                         lane == Lane::kBulk ? TransportLane::kBulk : TransportLane::kNormal,
-                         header, body, /*is_deferrable=*/!is_urgent_packet(header));
+  transport_->send_frame(destination, select_transport_lane(lane, header), header, body,
+                         /*is_deferrable=*/!is_urgent_packet(header));
 }
 
 // Needs a NodeLock, which has read the clock.
@@ -240,8 +241,7 @@ void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {
   for (const ReceivedFrame& frame : frames) {
     if (!backlog_.has_source(frame.source) && has_packet_time()) {
       endpoint_.handle_packet(frame.source, frame.payload);
-    } else if (!frame.payload.empty()) {
-      endpoint_.handle_heartbeat(frame.source, frame.payload);
+    } else if (!frame.payload.empty() && endpoint_.handle_heartbeat(frame.source, frame.payload)) {
       backlog_.push_packet(frame.source, frame.payload);
     }
   }

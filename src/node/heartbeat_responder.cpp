@@ -6,13 +6,14 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "cluster/channel/endpoint.h"
+#include "node/transport_lane.h"
 
 namespace alate {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A check reads one ring of input, and a heartbeat may be queued behind many.
+/// A check reads one ring of input, and a heartbeat may be queued behind more.
 constexpr Duration kMinCheckInterval = 5ms;
 constexpr Duration kMaxCheckInterval = 600ms;
 constexpr Duration kMinLoggedStallDuration = 1s;
@@ -50,7 +51,7 @@ void HeartbeatResponder::run_until_stopped(const std::future<void>& stop_signal)
 void HeartbeatResponder::answer_frame(const ReceivedFrame& frame) {
   if (stall_duration_ >= max_stall_duration_) return;
   if (const std::optional<Bytes> notice = make_stall_notice(frame.payload)) {
-    transport_.send_frame(frame.source, TransportLane::kNormal, *notice, {},
+    transport_.send_frame(frame.source, select_transport_lane(Lane::kNormal, *notice), *notice, {},
                           /*is_deferrable=*/true);
   }
 }

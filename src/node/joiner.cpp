@@ -15,6 +15,11 @@ constexpr Duration kFoundingDelay = 1s;
 /// After this time a former member proceeds as if it had no seeds. When every machine restarts, its
 /// seeds may be lost or may themselves be waiting for admission.
 constexpr Duration kRejoinTimeout = 3s;
+/// A client's first round tries this many seeds, and each later one adds one. An error starts the
+/// next at once. From kFirstWideRound on, the rounds double while no seed answers.
+constexpr size_t kFirstRoundSeedCount = 3;
+constexpr size_t kFirstWideRound = 5;
+constexpr size_t kMaxWideningCount = 10;
 
 }  // namespace
 
@@ -27,8 +32,11 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
       join_addresses_(addresses),
       former_peer_addresses_(std::move(former_peer_addresses)),
       has_decommissioned_peer_(std::erase(former_peer_addresses_, "") > 0),
-      retry_backoff_(endpoint.get_timing().join_retry) {
+      retry_backoff_(endpoint.get_timing().join_retry),
+      next_seed_index_(endpoint.generate_random() >> 1) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
+  if (membership.get_self().is_client)
+    untried_addresses_.insert(addresses.begin(), addresses.end());
   endpoint.register_service(ServiceId::kAddresses, *this);
 }
 
@@ -65,10 +73,11 @@ void Joiner::resolve_seeds() {
     for (const std::string& address : std::exchange(merge_addresses_, {}))
       seeds_.try_emplace(address);
   }
-  const bool needs_any_seed = is_joining || membership_.is_seeking_server();
-  if (needs_any_seed || !membership_.get_self().is_client) {
+  if (membership_.get_self().is_client) {
+    needs_any_seed() ? start_client_round() : resolve_unadvertised_seed();
+  } else {
     for (const auto& [address, seed] : seeds_) {
-      if (needs_any_seed || membership_.find_member(seed.node) == nullptr ||
+      if (is_joining || membership_.find_member(seed.node) == nullptr ||
           membership_.is_down(seed.node)) {
         transport_.resolve_address(address);
       }
@@ -81,10 +90,39 @@ void Joiner::resolve_seeds() {
   if (!is_joining) retry_backoff_.set_delay(endpoint_.get_timing().merge_retry_delay);
 }
 
+bool Joiner::needs_any_seed() const {
+  return membership_.get_join_state() == JoinState::kJoining || membership_.is_seeking_server();
+}
+
+void Joiner::start_client_round() {
+  const size_t round = unanswered_round_count_++;
+  size_t count = round == 0 ? kFirstRoundSeedCount : 1;
+  if (round >= kFirstWideRound) count = 8 << std::min(round - kFirstWideRound, kMaxWideningCount);
+  for (remaining_seed_count_ = seeds_.size(); count > 0; --count) resolve_next_seed();
+}
+
+void Joiner::resolve_next_seed() {
+  if (remaining_seed_count_ == 0) return;
+  --remaining_seed_count_;
+  const std::string& address = std::next(seeds_.begin(), next_seed_index_++ % seeds_.size())->first;
+  untried_addresses_.erase(address);
+  transport_.resolve_address(address);
+}
+
+// Such an address may be the only one at which this client reaches that machine.
+void Joiner::resolve_unadvertised_seed() {
+  if (untried_addresses_.empty()) return;
+  for (const Member* server : membership_.get_servers()) untried_addresses_.erase(server->address);
+  if (!untried_addresses_.empty())
+    transport_.resolve_address(untried_addresses_.extract(untried_addresses_.begin()).value());
+}
+
 void Joiner::handle_address_resolved(const std::string& address, NodeId node) {
   const auto seed = seeds_.find(address);
   if (seed == seeds_.end()) return;
   seed->second = {node, "the node there has not admitted this one"};
+  unanswered_round_count_ = 0;
+  if (!needs_any_seed()) resolve_unadvertised_seed();
   if (node != endpoint_.get_node_id()) return membership_.join_cluster(node);
   schedule_founding();
 }
@@ -96,7 +134,9 @@ void Joiner::handle_address_error(const std::string& address, const std::string&
       has_decommissioned_peer_ || std::ranges::count(former_peer_addresses_, address) > 0;
   if (may_have_left && reason.ends_with(kUnrelatedClusterRemedy)) is_permanent = false;
   const auto seed = seeds_.find(address);
-  if (seed != seeds_.end()) seed->second = {kNoNode, reason, is_permanent};
+  if (seed == seeds_.end()) return;
+  seed->second = {kNoNode, reason, is_permanent};
+  needs_any_seed() ? resolve_next_seed() : resolve_unadvertised_seed();
 }
 
 void Joiner::handle_member_change(const Member& member) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,8 @@ inline std::string describe_name_conflict(const std::string& name) {
 
 /// Connects membership, which knows only node ids, to the transport's addresses. It joins through
 /// the configured addresses, and keeps trying any at which no live member listens, so that a seed
-/// that restarts alone merges with the cluster again. Needs the NodeLock.
+/// that restarts alone merges with the cluster again. A client tries few addresses at a time, from
+/// a random one on, so that many clients together do not flood the servers. Needs the NodeLock.
 class Joiner final : public Service {
  public:
   /// A node that may found the cluster first tries `former_peer_addresses`, which are those of
@@ -50,6 +52,11 @@ class Joiner final : public Service {
   };
 
   void resolve_seeds();
+  /// For a client, which needs only one seed.
+  void start_client_round();
+  void resolve_next_seed();
+  void resolve_unadvertised_seed();
+  bool needs_any_seed() const;
   void schedule_founding();
   /// Whether every configured seed other than this node has a permanent error, and there is one.
   bool is_refused_by_all_seeds() const;
@@ -63,6 +70,10 @@ class Joiner final : public Service {
   std::vector<std::string> merge_addresses_;
   bool has_decommissioned_peer_;
   Backoff retry_backoff_;
+  std::set<std::string> untried_addresses_;  // Of a client.
+  size_t next_seed_index_;                   // Modulo the number of seeds.
+  size_t remaining_seed_count_ = 0;          // In a client's current round.
+  size_t unanswered_round_count_ = 0;
   bool may_found_ = false;
 };
 

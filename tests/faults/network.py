@@ -2,11 +2,14 @@
 
 import itertools
 import subprocess
+import sys
 from contextlib import contextmanager
+from pathlib import Path
 
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--net"]
 # iproute2 is in sbin, which is not in an unprivileged user's PATH.
 SHELL_COMMAND = ["env", "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "sh", "-ec"]
+LOSSY_DEVICE_PATH = str(Path(__file__).with_name("lossy_device.py"))
 
 
 def are_namespaces_available():
@@ -72,12 +75,15 @@ class NamespaceNetwork:
         return address, prefix
 
     @contextmanager
-    def drop_packets(self, host_pairs):
-        """Silently drops the packets of each (source, destination) in `host_pairs`."""
+    def drop_packets(self, host_pairs, protocol=None):
+        """Silently drops the packets of each (source, destination) in `host_pairs`, or only those
+        of `protocol`, which is "tcp" or "udp"."""
+        selector = f"ipproto {protocol}" if protocol else ""
         priority = next(self._rule_priorities)
         script = "\n".join(
             f"ip rule $action priority {priority} from {self._addresses[source]} "
-            f"to {self._addresses[destination]} blackhole" for source, destination in host_pairs)
+            f"to {self._addresses[destination]} {selector} blackhole"
+            for source, destination in host_pairs)
         self._run_script(self._gateway_prefix, f"action=add\n{script}")
         yield
         self._run_script(self._gateway_prefix, f"action=delete\n{script}")
@@ -105,10 +111,38 @@ class NamespaceNetwork:
         yield
         self._run_script(self._gateway_prefix, f"action=delete\n{script}")
 
+    @contextmanager
+    def lose_packets(self, probability):
+        """Drops each packet between hosts with `probability`. It needs access to /dev/net/tun."""
+        command = [*self._gateway_prefix, sys.executable, LOSSY_DEVICE_PATH, str(probability)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as device:
+            try:
+                device.stdout.readline()
+                self._run_script(self._gateway_prefix, """
+                    for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $path; done
+                    ip link set lossy up txqueuelen 10000
+                    ip route add default dev lossy table 999
+                    ip rule add priority 30000 iif lossy lookup main
+                    ip rule add priority 30001 iif lo lookup main
+                    ip rule add priority 30002 lookup 999""")
+                yield
+                self._run_script(self._gateway_prefix, """
+                    for priority in 30002 30001 30000; do ip rule del priority $priority; done""")
+            finally:
+                device.kill()
+
+    def _limit_device(self, prefix, device, megabits_per_second):
+        self._run_script(prefix, f"tc qdisc replace dev {device} root tbf burst 256kb "
+                                 f"latency 20ms rate {megabits_per_second}mbit")
+
     def limit_bandwidth(self, name, megabits_per_second):
         """Limits the rate at which the host `name` sends."""
-        self._run_script(self._prefixes[name], "tc qdisc replace dev uplink root tbf burst 256kb "
-                                               f"latency 20ms rate {megabits_per_second}mbit")
+        self._limit_device(self._prefixes[name], "uplink", megabits_per_second)
+
+    def limit_input(self, name, megabits_per_second):
+        """Limits the rate at which the host `name` receives."""
+        self._limit_device(self._gateway_prefix, f"host{self._get_index(name)}",
+                           megabits_per_second)
 
     def reset_connections(self, name):
         """Aborts the TCP connections of the host `name`, and returns their number."""

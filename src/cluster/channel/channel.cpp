@@ -4,6 +4,7 @@ namespace alate {
 
 void PacketHeader::write(HeaderBuffer& buffer) const {
   buffer.write_fixed(flags);
+  buffer.write_fixed(path);
   for (const uint64_t field :
        {epoch, timestamp_ms, echo_timestamp_ms, body_offset, received_offset, partial_size}) {
     buffer.write_varint(field);
@@ -12,12 +13,14 @@ void PacketHeader::write(HeaderBuffer& buffer) const {
 
 PacketHeader PacketHeader::read(ByteReader& reader) {
   const PacketHeader header{.flags = reader.read_byte(),
+                            .path = reader.read_fixed<PacketPath>(),
                             .epoch = reader.read_varint(),
                             .timestamp_ms = reader.read_varint(),
                             .echo_timestamp_ms = reader.read_varint(),
                             .body_offset = reader.read_varint(),
                             .received_offset = reader.read_varint(),
                             .partial_size = reader.read_varint()};
+  if (header.path > PacketPath::kDatagram) throw DecodeError("the path of a packet is unknown");
   if (header.partial_size > header.received_offset) {
     throw DecodeError("partial_size exceeds received_offset");
   }

@@ -11,6 +11,7 @@
 #include "base/prefetch.h"
 #include "base/time.h"
 #include "cluster/channel/header_buffer.h"
+#include "cluster/channel/packet_path.h"
 #include "cluster/channel/stream.h"
 #include "cluster/channel/urgency.h"
 #include "cluster/safeguards.h"
@@ -33,6 +34,7 @@ struct PacketHeader {
   };
 
   uint8_t flags = 0;
+  PacketPath path = PacketPath::kOrdered;
   uint64_t epoch = 0;
   uint64_t timestamp_ms = 0;       ///< On the sender's clock.
   uint64_t echo_timestamp_ms = 0;  ///< The latest timestamp that the sender received.
@@ -41,6 +43,16 @@ struct PacketHeader {
   uint64_t partial_size = 0;  ///< How many of the received bytes belong to an incomplete frame.
 
   bool is_stall_notice() const { return (flags & kIsStallNotice) != 0; }
+  /// Only `timestamp_ms` is then valid, and a stall notice answers it.
+  bool is_unordered_heartbeat() const {
+    return path != PacketPath::kOrdered && (flags & kRequestsReply) != 0;
+  }
+  /// The answer to this packet.
+  PacketHeader make_stall_notice() const {
+    return {.flags = kIsStallNotice,
+            .path = std::max(path, PacketPath::kPriority),
+            .echo_timestamp_ms = timestamp_ms};
+  }
   void write(HeaderBuffer& buffer) const;
   static PacketHeader read(ByteReader& reader);
 };
@@ -69,7 +81,8 @@ struct LaneState {
   uint8_t stalled_tick_count = 0;     ///< Consecutive ticks with retained bytes and no release.
   uint8_t unreported_tick_count = 0;  ///< Consecutive ticks with an acknowledgement pending.
   uint8_t pending_flags = 0;
-  bool needs_packet = false;  ///< The next flush sends a packet, even an empty one.
+  bool needs_packet = false;      ///< The next flush sends a packet, even an empty one.
+  bool needs_connection = false;  ///< The next packet is no datagram.
   bool has_blocked_writer = false;
   Bytes partial_frame;
   uint64_t rejected_offset = 0;  ///< See EpochReceipt.
@@ -121,13 +134,17 @@ struct alignas(64) Channel {
   NodeId peer;
   uint64_t epoch;
   uint64_t peer_timestamp_ms = 0;
-  uint64_t confirmed_timestamp_ms = 0;  ///< When the latest echoed packet was sent.
-  uint64_t stall_timestamp_ms = 0;      ///< The same, for the peer's stall notices.
-  Instant monitoring_start_time;        ///< Silence before this does not count.
+  uint64_t confirmed_timestamp_ms = 0;       ///< When the latest echoed packet was sent.
+  uint64_t stall_timestamp_ms = 0;           ///< The same, for the peer's stall notices.
+  Instant monitoring_start_time;             ///< Silence before this does not count.
+  Instant connection_input_time;             ///< When a packet other than a datagram last arrived.
+  uint64_t datagram_timestamp_ms = 0;        ///< When the latest answered datagram was sent.
+  uint64_t datagram_probe_timestamp_ms = 0;  ///< When a heartbeat was last sent as a datagram.
   uint32_t watch_count = 0;
   uint8_t grace_tick_count = 0;  ///< The epoch does not time out in this many further ticks.
   bool is_monitored = false;
   bool is_heartbeat_overdue = false;
+  bool is_link_congested = false;  ///< A datagram was late or lost while an echo was overdue.
   bool is_reported_down = false;
   bool is_dirty = false;    ///< In Endpoint's list for the next flush.
   bool is_batched = false;  ///< In Endpoint's list for the next batch.
@@ -136,7 +153,8 @@ struct alignas(64) Channel {
   bool has_sent_greeting = false;
   bool has_used_bulk_lane = false;
   bool has_failed_since_tick = false;
-  bool has_extended_deadline = false;  ///< Once per silence, after this node itself was stalled.
+  bool has_deferred_since_tick = false;  ///< A deferrable frame was sent.
+  bool has_extended_deadline = false;    ///< Once per silence, after this node itself was stalled.
   std::array<LaneState, kLaneCount> lanes;
 };
 

@@ -1,19 +1,22 @@
 // Each direction of a lane is a byte stream of frames with a 1 MiB window, and a gap is resent from
-// the first missing byte. A client's windows start at 128 KiB and follow the rate of its link, so
-// that its heartbeats wait behind little data. They grow by half of the acknowledged bytes, and
-// hold about 0.4 s of that rate. A server's are fixed.
-//
-// A channel that is idle for a minute shrinks to its epoch and four offsets.
+// the first missing byte. A channel that is idle for a minute shrinks to its epoch and four
+// offsets.
 //
 // Every packet carries a timestamp, an echo and an acknowledgement. An acknowledgement waits
 // 250-500 ms for a packet to join. While a channel has a watch or unacknowledged frames, and no
 // traffic, it is probed every 750 ms.
 //
-// A stall notice postpones the timeout, but acknowledges nothing and does not confirm the epoch. An
-// acknowledgement that reopens a full window also postpones it, because heartbeats wait behind that
-// data. A node that was itself stalled probes for five more ticks before it ends an epoch. The peer
-// is then probed until it answers, which tells it of the new epoch. A probe confirms nothing, so
-// the peer's own timeout continues.
+// While an echo is overdue, each tick repeats the heartbeat ahead of the queued data, and as a
+// datagram. A stall notice answers those. It postpones the timeout, but acknowledges nothing and
+// does not confirm the epoch. One that comes as a datagram postpones it only until the connection
+// has delivered nothing for 4.25 s, or 20 s if datagrams are late or lost too. A node that was
+// itself stalled probes for five more ticks before it ends an epoch. The peer is then probed until
+// it answers, which tells it of the new epoch. A probe confirms nothing, so the peer's own timeout
+// continues.
+//
+// A node without a router that sends deferrable frames to many peers sends them as datagrams to
+// those that answer datagrams. Each has all unacknowledged bytes of its lane, so it repairs an
+// earlier loss. Any other packet takes the connection, and repeats those bytes.
 
 // The calls that services make. Packet handling is in endpoint_packets.cpp, and timers and failure
 // detection are in endpoint_timers.cpp.
@@ -76,6 +79,7 @@ void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payloa
                           ByteView payload_suffix) {
   Channel& channel = get_channel(destination);
   append_frame(channel, service, payload, lane, payload_suffix);
+  channel.get_lane(lane).needs_connection = true;
   mark_dirty(channel);
 }
 
@@ -84,8 +88,9 @@ void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payloa
   constexpr size_t kFullPacketSize = 4 << 10;
   Channel& channel = get_channel(destination);
   append_frame(channel, service, payload, Lane::kNormal, payload_suffix);
-  const SendStream& output = channel.get_lane(Lane::kNormal).output;
-  if (!is_batching_ || output.get_end_offset() - output.get_sent_offset() >= kFullPacketSize) {
+  channel.has_deferred_since_tick = true;
+  if (!is_batching_ ||
+      channel.get_lane(Lane::kNormal).output.get_unsent_size() >= kFullPacketSize) {
     mark_dirty(channel);
   } else if (!std::exchange(channel.is_batched, true)) {
     batched_channels_.push_back(&channel);

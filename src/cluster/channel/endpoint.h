@@ -27,6 +27,7 @@ struct DormantChannel;
 struct LaneState;
 struct PacketHeader;
 struct Timing;
+enum class PacketPath : uint8_t;
 
 extern const Timing kDefaultTiming;
 
@@ -42,7 +43,8 @@ inline constexpr std::chrono::minutes kRedeliveryTimeout{6};
 class PacketSink {
  public:
   virtual ~PacketSink() = default;
-  /// Sends `header` followed by `body` as one packet. Must not call the endpoint.
+  /// Sends `header` followed by `body` as one packet, on get_packet_path(header). Must not call the
+  /// endpoint.
   virtual void send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) = 0;
 };
 
@@ -52,6 +54,9 @@ struct EndpointOptions {
   Instant start_time;
   Duration tick_phase{};  ///< Endpoints with one clock and one phase send heartbeats together.
   const Timing* timing = &kDefaultTiming;  ///< Must outlive the endpoint.
+  /// Whether deferrable frames for many peers travel as datagrams. A router that combines the
+  /// packets of its nodes does better without.
+  bool prefers_datagrams = false;
 };
 
 struct EndpointCounters {
@@ -80,7 +85,8 @@ struct EpochReceipt {
 };
 
 /// If `packet` requests a reply, returns a packet that tells its sender that this node is alive,
-/// although its endpoint is not being driven. That postpones the timeout, and confirms nothing.
+/// although it has not applied the earlier packets. That postpones the timeout, and confirms
+/// nothing.
 std::optional<Bytes> make_stall_notice(ByteView packet);
 
 /// One node's channels to all others: reliable ordered frames within an epoch, failure detection
@@ -158,8 +164,6 @@ class Endpoint {
   /// Whether this node resumed from a long stall or a suspension less than `duration` ago.
   bool has_resumed_within(Duration duration) const;
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
-  /// For a node whose link may be slow: limits the data that its heartbeats can wait behind.
-  void enable_adaptive_windows() { has_adaptive_windows_ = true; }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
   /// For how long a watched peer has not confirmed the epoch. At most 1.25 s if healthy. It can
@@ -216,8 +220,9 @@ class Endpoint {
   /// The machine was suspended, which advance_time() does not show.
   void handle_suspension() { resume_time_ = now_; }
   void handle_packet(NodeId source, ByteView packet);
-  /// Applies and answers only the heartbeat in `packet`, for which handle_packet() follows later.
-  void handle_heartbeat(NodeId source, ByteView packet);
+  /// Applies and answers only the heartbeat in `packet`. Returns whether handle_packet() must
+  /// follow later.
+  bool handle_heartbeat(NodeId source, ByteView packet);
   /// Optional, before handle_packet() for several packets, so that their cache misses overlap.
   void prefetch_channel(NodeId source) const;
   /// While `is_batching`, a deferrable frame waits for release_batch(), another frame or a full
@@ -252,7 +257,7 @@ class Endpoint {
   Channel& get_channel(NodeId peer);
   uint64_t get_timestamp_ms() const;
   Duration get_age(uint64_t timestamp_ms) const;
-  /// As get_unconfirmed_duration(), but a stall notice also ends it.
+  /// As get_unconfirmed_duration(), but a stall notice also ends it. It is what times out.
   Duration get_silence_duration(const Channel& channel) const;
   void append_frame(Channel& channel, ServiceId service, ByteView payload, Lane lane,
                     ByteView payload_suffix);
@@ -260,6 +265,8 @@ class Endpoint {
   void mark_dirty(Channel& channel);
   void mark_active(Channel& channel);
 
+  /// Returns whether the packet has no content but a heartbeat or a stall notice.
+  bool apply_liveness(Channel& channel, const PacketHeader& header);
   void apply_timestamps(Channel& channel, const PacketHeader& header) const;
   void apply_packet(Channel& channel, const PacketHeader& header, ByteView body);
   void apply_stream_bytes(Channel& channel, LaneState& lane, ByteView bytes);
@@ -271,6 +278,7 @@ class Endpoint {
 
   void flush_channel(Channel& channel);
   void flush_lane(Channel& channel, Lane lane_id);
+  PacketPath select_path(const Channel& channel, Lane lane_id) const;
   void flush_loopback(Channel& channel);
   void send_packet(NodeId peer, const PacketHeader& header, ByteView body);
 
@@ -278,6 +286,7 @@ class Endpoint {
   void schedule_tick(Duration interval);
   void handle_tick();
   bool check_channel(Channel& channel);
+  void send_heartbeat(Channel& channel, PacketPath path);
   void probe_silent_peers();
   void compact_idle_channels();
 
@@ -297,7 +306,6 @@ class Endpoint {
   boost::unordered_flat_map<NodeId, std::unique_ptr<DormantChannel>> dormant_channels_;
   boost::unordered_flat_map<NodeId, Instant> silent_peers_;  // With the time of the first timeout.
   boost::unordered_flat_set<NodeId> exited_peers_;
-  bool has_adaptive_windows_ = false;
   uint64_t reachability_version_ = 0;
   Channel* last_channel_ = nullptr;  // Consecutive calls usually name the same peer.
   const Channel* ended_channel_ = nullptr;
@@ -306,6 +314,7 @@ class Endpoint {
   std::vector<NodeId> reported_exits_;
   std::vector<Channel*> batched_channels_;
   bool is_batching_ = false;
+  bool is_traffic_diffuse_ = false;  // Deferrable frames went to many peers in the last tick.
   bool has_unfinished_frames_ = false;
   uint64_t current_frame_offset_ = 0;
 

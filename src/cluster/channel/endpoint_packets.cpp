@@ -11,8 +11,10 @@ namespace {
 
 /// A receiver acknowledges at once after this many bytes, so that the window stays open.
 constexpr size_t kAcknowledgementThreshold = 64 << 10;
-/// An acknowledgement may be delayed, so it does not show that a later packet would have arrived.
-constexpr uint64_t kMinProgressAgeMs = 750;
+/// With all headers, such a datagram fits in the 1,280 bytes that every IPv6 link carries.
+constexpr size_t kMaxDatagramBodySize = 1100;
+/// Datagrams carry frames for this long after the peer has answered one.
+constexpr Duration kDatagramPathLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -22,8 +24,7 @@ std::optional<Bytes> make_stall_notice(ByteView packet) {
     const PacketHeader header = PacketHeader::read(reader);
     if ((header.flags & PacketHeader::kRequestsReply) == 0) return std::nullopt;
     HeaderBuffer buffer;
-    PacketHeader{.flags = PacketHeader::kIsStallNotice, .echo_timestamp_ms = header.timestamp_ms}
-        .write(buffer);
+    header.make_stall_notice().write(buffer);
     return Bytes(buffer.get_bytes());
   } catch (const DecodeError&) {
     return std::nullopt;  // Endpoint::handle_packet() reports it.
@@ -42,7 +43,7 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
     ByteReader reader(packet);
     const PacketHeader header = PacketHeader::read(reader);
     if ((header.flags & PacketHeader::kAnnouncesExit) != 0) return apply_peer_exit(source);
-    if (header.is_stall_notice()) return apply_timestamps(channel, header);
+    if (apply_liveness(channel, header)) return;
     if (header.epoch < channel.epoch && is_enabled(Safeguard::kStaleEpochCheck)) {
       channel.get_lane(Lane::kNormal).request_reply();
       return mark_dirty(channel);
@@ -69,31 +70,45 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
   }
 }
 
-void Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
-  if (source == get_node_id() || has_exited(source)) return;
+bool Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
+  if (source == get_node_id() || has_exited(source)) return false;
   Channel& channel = get_channel(source);
   try {
     ByteReader reader(packet);
     const PacketHeader header = PacketHeader::read(reader);
-    if (header.epoch != channel.epoch && !header.is_stall_notice()) {
-      if (const auto notice = make_stall_notice(packet)) {
-        sink_.send_packet(source, Lane::kNormal, *notice, {});
-      }
-      return;
+    if (apply_liveness(channel, header)) return false;
+    if (header.epoch == channel.epoch) apply_timestamps(channel, header);
+    if ((header.flags & PacketHeader::kRequestsReply) == 0) return true;
+    if (header.epoch == channel.epoch) {
+      channel.get_lane(Lane::kNormal).needs_packet = true;
+      mark_dirty(channel);
+    } else {
+      send_packet(source, header.make_stall_notice(), {});
     }
-    apply_timestamps(channel, header);
-    if ((header.flags & PacketHeader::kRequestsReply) == 0) return;
-    channel.get_lane(Lane::kNormal).needs_packet = true;
-    mark_dirty(channel);
   } catch (const DecodeError&) {
     // handle_packet() reports it.
   }
+  return true;
+}
+
+bool Endpoint::apply_liveness(Channel& channel, const PacketHeader& header) {
+  if (header.path != PacketPath::kDatagram) channel.connection_input_time = now_;
+  if (header.is_stall_notice()) {
+    apply_timestamps(channel, header);
+  } else if (header.is_unordered_heartbeat()) {
+    send_packet(channel.peer, header.make_stall_notice(), {});
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void Endpoint::apply_timestamps(Channel& channel, const PacketHeader& header) const {
   channel.peer_timestamp_ms = std::max(channel.peer_timestamp_ms, header.timestamp_ms);
-  uint64_t& echoed_timestamp_ms =
-      header.is_stall_notice() ? channel.stall_timestamp_ms : channel.confirmed_timestamp_ms;
+  uint64_t& echoed_timestamp_ms = !header.is_stall_notice() ? channel.confirmed_timestamp_ms
+                                  : header.path == PacketPath::kDatagram
+                                      ? channel.datagram_timestamp_ms
+                                      : channel.stall_timestamp_ms;
   echoed_timestamp_ms =
       std::max(echoed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
                                         ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
@@ -104,10 +119,6 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
   const bool is_bulk = (header.flags & PacketHeader::kBulk) != 0;
   LaneState& lane = channel.get_lane(is_bulk ? Lane::kBulk : Lane::kNormal);
   channel.has_used_bulk_lane |= is_bulk;
-  // By the peer's own clock, this packet was sent no earlier than this.
-  const uint64_t send_timestamp_ms =
-      std::max(channel.confirmed_timestamp_ms, channel.stall_timestamp_ms) +
-      (header.timestamp_ms - std::min(header.timestamp_ms, channel.peer_timestamp_ms));
   apply_timestamps(channel, header);
 
   if (!is_enabled(Safeguard::kSequenceCheck)) lane.received_offset = header.body_offset;
@@ -122,20 +133,15 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
     channel.has_extended_deadline = false;  // A recent echo may be queued behind these bytes.
     mark_active(channel);
   }
-  const bool could_send = lane.output.has_sendable_bytes();
   lane.output.handle_received(header.received_offset);
-  // A heartbeat waits behind a full window, so a peer that reads slowly echoes only old timestamps.
-  if (!could_send && lane.output.has_sendable_bytes() && get_timestamp_ms() > kMinProgressAgeMs) {
-    channel.stall_timestamp_ms =
-        std::max(channel.stall_timestamp_ms,
-                 std::min(send_timestamp_ms, get_timestamp_ms() - kMinProgressAgeMs));
-  }
   apply_acknowledgement(channel, lane, header, is_in_order);
 
   const bool opens_window =
       lane.received_offset - lane.reported_offset >= kAcknowledgementThreshold;
-  lane.needs_packet |=
-      !is_in_order || (header.flags & PacketHeader::kRequestsReply) != 0 || opens_window;
+  const bool is_datagram_filling =
+      header.path == PacketPath::kDatagram && body.size() > kMaxDatagramBodySize * 3 / 4;
+  lane.needs_packet |= !is_in_order || (header.flags & PacketHeader::kRequestsReply) != 0 ||
+                       opens_window || is_datagram_filling;
   if (opens_window || (lane.needs_packet && (header.flags & PacketHeader::kIsUrgent) != 0)) {
     lane.pending_flags |= PacketHeader::kIsUrgent;
   }
@@ -227,22 +233,36 @@ void Endpoint::flush_channel(Channel& channel) {
   if (channel.has_used_bulk_lane) flush_lane(channel, Lane::kBulk);
 }
 
+// Only a packet that is neither urgent nor awaited is a datagram, because the repair of its loss
+// waits for the next packet.
+PacketPath Endpoint::select_path(const Channel& channel, Lane lane_id) const {
+  const LaneState& lane = channel.lanes[static_cast<size_t>(lane_id)];
+  const bool is_datagram = is_traffic_diffuse_ && lane_id == Lane::kNormal && !lane.needs_packet &&
+                           !lane.needs_connection && lane.pending_flags == 0 &&
+                           lane.output.get_unreceived_size() <= kMaxDatagramBodySize &&
+                           (!channel.has_used_bulk_lane || channel.lanes[1].is_idle()) &&
+                           get_age(channel.datagram_timestamp_ms) < kDatagramPathLifetime;
+  return is_datagram ? PacketPath::kDatagram : PacketPath::kOrdered;
+}
+
 void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
   LaneState& lane = channel.get_lane(lane_id);
-  if (has_adaptive_windows_) lane.output.enable_adaptive_window();
-  if (!is_enabled(Safeguard::kHeartbeatPriority) && is_congested(channel.peer, Lane::kBulk)) {
-    lane.needs_packet = false;
-  }
-  while (std::exchange(lane.needs_packet, false) || lane.output.has_sendable_bytes()) {
+  while (lane.needs_packet || lane.output.has_sendable_bytes()) {
+    const PacketPath path = select_path(channel, lane_id);
+    const bool is_datagram = path == PacketPath::kDatagram;
     PacketHeader header{.flags = std::exchange(lane.pending_flags, 0),
+                        .path = path,
                         .epoch = channel.epoch,
                         .timestamp_ms = get_timestamp_ms(),
                         .echo_timestamp_ms = channel.peer_timestamp_ms,
-                        .body_offset = lane.output.get_sent_offset(),
+                        .body_offset = is_datagram ? lane.output.get_received_offset()
+                                                   : lane.output.get_sent_offset(),
                         .received_offset = lane.received_offset,
                         .partial_size = lane.partial_frame.size()};
-    const ByteView body = lane.output.take_packet_body();
-    const uint64_t end_offset = lane.output.get_sent_offset();
+    const ByteView body =
+        is_datagram ? lane.output.take_datagram_body() : lane.output.take_packet_body();
+    const uint64_t end_offset = header.body_offset + body.size();
+    lane.needs_packet = lane.needs_connection = false;
     if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk | PacketHeader::kIsUrgent;
     if (end_offset >= lane.release_barrier) header.flags |= PacketHeader::kReleasesFrames;
     const bool is_awaited = lane.waiters != nullptr && !lane.waiters->callbacks.empty() &&
@@ -250,7 +270,7 @@ void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
     const bool ends_large_burst =
         end_offset == lane.output.get_end_offset() &&
         (lane.has_blocked_writer || lane.output.get_retained_size() > SendStream::kWindowSize / 2);
-    if (!body.empty() && (is_awaited || ends_large_burst)) {
+    if (!body.empty() && !is_datagram && (is_awaited || ends_large_burst)) {
       header.flags |= PacketHeader::kRequestsReply;
     }
     lane.reported_offset = lane.received_offset;
@@ -280,7 +300,8 @@ void Endpoint::send_packet(NodeId peer, const PacketHeader& header, ByteView bod
 void Endpoint::request_acknowledgement_flush() {
   for (Channel* channel : active_channels_) {
     for (LaneState& lane : channel->lanes)
-      lane.needs_packet |= lane.reported_offset != lane.received_offset;
+      lane.needs_packet |=
+          lane.reported_offset != lane.received_offset || lane.output.has_datagram_bytes();
     mark_dirty(*channel);
   }
 }

@@ -23,6 +23,14 @@ constexpr int kProbeTickCount = 3;
 /// After a stall of this node, a silent peer is probed in this many ticks before it times out. A
 /// late tick counts twice, so further stalls neither use up the grace nor prolong it much.
 constexpr int kGraceTickCount = 5;
+/// While datagrams are answered, a connection may be silent for this much longer than
+/// kFailureTimeout. With more, one that delivers nothing would not be reported within 5 s.
+constexpr auto kConnectionGrace = 750ms;
+/// If datagrams are late or lost too, the link is congested, and TCP can back off for this long.
+constexpr auto kCongestedConnectionGrace = 16500ms;
+/// Traffic is diffuse if deferrable frames go to this many peers in one tick.
+constexpr int kMinDiffusePeerCount = 16;
+constexpr auto kDatagramProbeInterval = 2s;
 constexpr auto kIdleSweepInterval = 30s;
 // A shorter stall does not by itself make a peer end an epoch.
 constexpr Duration kLongStallDuration = kFailureTimeout / 2;
@@ -31,6 +39,11 @@ constexpr Duration kLongStallDuration = kFailureTimeout / 2;
 uint64_t get_silent_probe_period(Duration duration) {
   if (duration < 1min) return 1;
   return duration < 10min ? 4 : 256;
+}
+
+bool has_partial_frame(const Channel& channel) {
+  return std::ranges::any_of(channel.lanes,
+                             [](const LaneState& lane) { return !lane.partial_frame.empty(); });
 }
 
 }  // namespace
@@ -49,7 +62,13 @@ Duration Endpoint::get_unconfirmed_duration(NodeId peer) const {
 }
 
 Duration Endpoint::get_silence_duration(const Channel& channel) const {
-  return std::min(get_unconfirmed_duration(channel.peer), get_age(channel.stall_timestamp_ms));
+  const Duration duration =
+      std::min(get_unconfirmed_duration(channel.peer), get_age(channel.stall_timestamp_ms));
+  const Duration datagram_duration = std::min(duration, get_age(channel.datagram_timestamp_ms));
+  if (!is_enabled(Safeguard::kConnectionCheck)) return datagram_duration;
+  const Duration grace = channel.is_link_congested ? kCongestedConnectionGrace : kConnectionGrace;
+  return std::max(datagram_duration,
+                  std::min(duration, now_ - channel.connection_input_time) - grace);
 }
 
 void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
@@ -142,6 +161,10 @@ void Endpoint::handle_tick() {
   const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
   next_tick_ = Instant::max();
   ++tick_count_;
+  is_traffic_diffuse_ =
+      options_.prefers_datagrams &&
+      std::ranges::count_if(active_channels_, &Channel::has_deferred_since_tick) >=
+          kMinDiffusePeerCount;
   for (Channel* channel : std::exchange(active_channels_, {})) {
     channel->is_active = false;
     if (was_stalled && !std::exchange(channel->has_extended_deadline, true)) {
@@ -157,6 +180,8 @@ void Endpoint::handle_tick() {
 /// Returns whether `channel` needs the next tick too.
 bool Endpoint::check_channel(Channel& channel) {
   channel.has_failed_since_tick = false;
+  const bool may_use_datagrams =
+      std::exchange(channel.has_deferred_since_tick, false) && is_traffic_diffuse_;
   if (!channel.has_dependents()) channel.is_monitored = false;
   const Duration unconfirmed_duration = get_unconfirmed_duration(channel.peer);
   if (has_exited(channel.peer)) {
@@ -181,10 +206,22 @@ bool Endpoint::check_channel(Channel& channel) {
   }
   channel.is_heartbeat_overdue = unconfirmed_duration > kMaxHealthySilence;
   channel.has_extended_deadline &= silence_duration > kMaxHealthySilence;
+  channel.is_link_congested &= channel.is_heartbeat_overdue;
+  const bool may_be_queued = unconfirmed_duration >= kHeartbeatInterval &&
+                             (!channel.is_idle() || has_partial_frame(channel));
+  if ((channel.is_heartbeat_overdue || may_be_queued) && !silent_peers_.contains(channel.peer)) {
+    channel.is_link_congested |=
+        channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
+        get_age(channel.datagram_probe_timestamp_ms) <= kIdleTickInterval;
+    if (is_enabled(Safeguard::kHeartbeatPriority)) send_heartbeat(channel, PacketPath::kPriority);
+    if (is_enabled(Safeguard::kDatagramHeartbeat)) send_heartbeat(channel, PacketPath::kDatagram);
+  } else if (may_use_datagrams &&
+             get_age(channel.datagram_probe_timestamp_ms) >= kDatagramProbeInterval) {
+    send_heartbeat(channel, PacketPath::kDatagram);
+  }
 
   bool needs_tick = channel.is_monitored;
   for (LaneState& lane : channel.lanes) {
-    lane.output.shrink_window();
     const uint64_t released_offset = lane.output.get_released_offset();
     if (std::exchange(lane.checked_offset, released_offset) != released_offset ||
         lane.output.get_retained_size() == 0) {
@@ -203,6 +240,14 @@ bool Endpoint::check_channel(Channel& channel) {
   return needs_tick;
 }
 
+void Endpoint::send_heartbeat(Channel& channel, PacketPath path) {
+  const uint64_t timestamp_ms = get_timestamp_ms();
+  if (path == PacketPath::kDatagram) channel.datagram_probe_timestamp_ms = timestamp_ms;
+  send_packet(channel.peer,
+              {.flags = PacketHeader::kRequestsReply, .path = path, .timestamp_ms = timestamp_ms},
+              {});
+}
+
 /// Tells silent peers that their epoch ended, and detects when they answer again.
 void Endpoint::probe_silent_peers() {
   for (const auto& [peer, silence_start] : silent_peers_) {
@@ -218,10 +263,7 @@ void Endpoint::compact_idle_channels() {
       erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
   erase_if(channels_, [&](const auto& entry) {
     Channel& channel = *entry.second;
-    const auto has_partial_frame = [](const LaneState& lane) {
-      return !lane.partial_frame.empty();
-    };
-    if (channel.is_dirty || std::ranges::any_of(channel.lanes, has_partial_frame)) return false;
+    if (channel.is_dirty || has_partial_frame(channel)) return false;
     if (std::exchange(channel.was_used, false) || channel.is_active || channel.has_dependents()) {
       for (LaneState& lane : channel.lanes) lane.output.shrink_buffer();
       return false;

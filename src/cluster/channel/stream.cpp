@@ -67,7 +67,7 @@ void SendStream::reallocate_buffer(size_t capacity) {
 
 ByteView SendStream::take_packet_body() {
   const size_t window_space =
-      window_size_ - std::min<size_t>(window_size_, sent_offset_ - received_offset_);
+      kWindowSize - std::min<size_t>(kWindowSize, sent_offset_ - received_offset_);
   const ByteView body(get_address(sent_offset_),
                       std::min({end_offset_ - sent_offset_, window_space, kMaxPacketBodySize}));
   sent_offset_ += body.size();
@@ -77,7 +77,6 @@ ByteView SendStream::take_packet_body() {
 void SendStream::handle_received(uint64_t offset) {
   if (offset > get_end_offset()) throw DecodeError("acknowledgement exceeds the bytes sent");
   if (offset <= received_offset_) return;
-  window_size_ = std::min<size_t>(kWindowSize, window_size_ + (offset - received_offset_) / 2);
   received_offset_ = offset;
   sent_offset_ = std::max(sent_offset_, offset);
 }
@@ -100,7 +99,7 @@ void SendStream::shrink_buffer() {
 }
 
 void SendStream::reset(uint64_t offset) {
-  last_frame_offset_ = offset;
+  last_frame_offset_ = datagram_offset_ = offset;
   buffer_offset_ = released_offset_ = received_offset_ = sent_offset_ = end_offset_ = offset;
 }
 

@@ -31,8 +31,6 @@ class SendStream {
  public:
   /// The most bytes that are sent and not known to be received.
   static constexpr size_t kWindowSize = 1 << 20;
-  /// Of an adaptive window: 1 s at 1 Mbit/s, and more than a receiver leaves unacknowledged.
-  static constexpr size_t kMinWindowSize = 128 << 10;
   static constexpr size_t kMaxPacketBodySize = 60 << 10;
 
   void append_frame(ServiceId service, ByteView payload, ByteView payload_suffix);
@@ -45,25 +43,24 @@ class SendStream {
 
   /// Returns the next slice that the window admits, possibly empty, and counts it as sent.
   ByteView take_packet_body();
+  /// Returns every byte that is not known to be received, so that a datagram never follows a gap.
+  /// The next take_packet_body() repeats them, for the same reason.
+  ByteView take_datagram_body() {
+    datagram_offset_ = end_offset_;
+    return {get_address(received_offset_), get_unreceived_size()};
+  }
   bool has_sendable_bytes() const {
-    return sent_offset_ < get_end_offset() && sent_offset_ - received_offset_ < window_size_;
+    return get_unsent_size() > 0 && sent_offset_ - received_offset_ < kWindowSize;
   }
-  /// From the first call on, the window starts at kMinWindowSize and grows with acknowledgements.
-  void enable_adaptive_window() {
-    if (!std::exchange(is_window_adaptive_, true)) window_size_ = kMinWindowSize;
-  }
-  /// Call at each tick, so that an adaptive window holds what the link carries in a few ticks.
-  void shrink_window() {
-    if (is_window_adaptive_)
-      window_size_ = std::max<uint32_t>(kMinWindowSize, window_size_ / 4 * 3);
-  }
+  /// Whether some bytes that are not known to be received have been sent only in datagrams.
+  bool has_datagram_bytes() const { return sent_offset_ < datagram_offset_; }
 
   /// The peer has every byte below `offset`. Throws DecodeError if that was never appended.
   void handle_received(uint64_t offset);
   /// Discards the frames below `offset`, which must have been passed to handle_received().
   void release_frames(uint64_t offset);
   /// Sends again everything that is not known to be received.
-  void rewind() { sent_offset_ = received_offset_; }
+  void rewind() { sent_offset_ = datagram_offset_ = received_offset_; }
 
   /// Makes the stream empty, with every offset equal to `offset`.
   void reset(uint64_t offset);
@@ -71,8 +68,11 @@ class SendStream {
   void shrink_buffer();
 
   uint64_t get_released_offset() const { return released_offset_; }
+  uint64_t get_received_offset() const { return received_offset_; }
   uint64_t get_sent_offset() const { return sent_offset_; }
   uint64_t get_end_offset() const { return end_offset_; }
+  size_t get_unsent_size() const { return end_offset_ - std::max(sent_offset_, datagram_offset_); }
+  size_t get_unreceived_size() const { return end_offset_ - received_offset_; }
   size_t get_retained_size() const { return get_end_offset() - released_offset_; }
   /// The frames from get_released_offset() on. Valid until the stream changes.
   ByteView get_retained_bytes() const {
@@ -91,11 +91,10 @@ class SendStream {
   uint64_t buffer_offset_ = 0;  // The stream offset of buffer_[0].
   uint64_t released_offset_ = 0;
   uint64_t received_offset_ = 0;
-  uint64_t sent_offset_ = 0;
+  uint64_t sent_offset_ = 0;  // Datagrams do not advance it.
+  uint64_t datagram_offset_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t last_frame_offset_ = 0;
-  uint32_t window_size_ = kWindowSize;
-  bool is_window_adaptive_ = false;
 };
 
 }  // namespace alate

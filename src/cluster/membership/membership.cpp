@@ -60,7 +60,6 @@ Membership::Membership(Endpoint& endpoint, Member self)
     : endpoint_(endpoint),
       self_(std::move(self)),
       anti_entropy_backoff_(endpoint.get_timing().anti_entropy) {
-  if (get_self().is_client) endpoint.enable_adaptive_windows();
   self_.id = endpoint.get_node_id();
   endpoint.register_service(ServiceId::kMembership, *this);
 }

@@ -142,6 +142,70 @@ TEST_F(EndpointTest, StalledBulkLaneDoesNotDelayHeartbeats) {
   EXPECT_EQ(receiver_events_.frames.size(), 1);
 }
 
+TEST_F(EndpointTest, StalledNormalLaneDoesNotDelayHeartbeats) {
+  network_.conditions.datagram_loss_probability = 1;
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  network_.stall_lane(sender_.get_id(), receiver_.get_id(), Lane::kNormal, 1min);
+  send_frame(Bytes(2 << 20, 'x'));
+  network_.run_for(61s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  EXPECT_EQ(receiver_events_.frames.size(), 1);
+}
+
+TEST_F(EndpointTest, DatagramsProveLivenessWhileTheConnectionDeliversLate) {
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  // The queue grows to 8 s, and delivers a packet at least every 1.5 s.
+  for (Duration elapsed{}; elapsed < 40s; elapsed += 1s) {
+    network_.stall_connection(sender_.get_id(), receiver_.get_id(),
+                              std::min<Duration>(elapsed / 2, 8s));
+    send_frame("delayed");
+    network_.run_for(1s);
+  }
+  network_.run_for(9s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  EXPECT_EQ(receiver_events_.frames.size(), 40);
+}
+
+TEST_F(EndpointTest, PeerThatAnswersOnlyDatagramsIsReportedWithinFiveSeconds) {
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  for (Duration phase{}; phase < 750ms; phase += 50ms) {
+    network_.run_for(12s + phase);
+    ASSERT_FALSE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+    network_.stall_connection(sender_.get_id(), receiver_.get_id(), 10s);
+    network_.stall_connection(receiver_.get_id(), sender_.get_id(), 10s);
+    network_.run_for(4600ms);
+    ASSERT_TRUE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+  }
+}
+
+TEST_F(EndpointTest, ConnectionOnACongestedLinkMayBeSilentForTwentySeconds) {
+  network_.conditions = {.min_delay = 400ms, .max_delay = 400ms};
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  const auto stall_connection = [this](Duration duration) {
+    network_.stall_connection(sender_.get_id(), receiver_.get_id(), duration);
+    network_.stall_connection(receiver_.get_id(), sender_.get_id(), duration);
+  };
+  network_.run_for(5s);
+  stall_connection(17s);
+  network_.run_for(25s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  stall_connection(1min);
+  network_.run_for(21s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 1);
+}
+
+TEST_F(EndpointTest, CrashIsReportedInTimeAlthoughQueuedDataStillArrives) {
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  for (Duration delay{}; delay < 20s; delay += 1s) {
+    network_.stall_lane(sender_.get_id(), receiver_.get_id(), Lane::kNormal, delay);
+    send_frame("delayed");
+    network_.run_for(100ms);
+  }
+  network_.crash_node(sender_);
+  network_.run_for(3800ms);
+  EXPECT_GE(receiver_events_.epoch_end_count, 1);
+}
+
 TEST_F(EndpointTest, NodesOfAMachineSendHeartbeatsTogether) {
   Endpoint& other = network_.add_client().endpoint;
   for (Endpoint* endpoint : {&sender_.endpoint, &other}) {
@@ -217,21 +281,29 @@ TEST_F(EndpointTest, RepeatedOwnStallsDoNotEndTheEpoch) {
   EXPECT_EQ(sender_events_.epoch_end_count, 0);
 }
 
+/// Its peer reads the packets that it sends. Only ordered ones wait in a queue.
 struct QueuedNode final : PacketSink {
   explicit QueuedNode(NodeId id) : endpoint({.node_id = id, .start_time = Instant(1h)}, *this) {}
   void send_packet(NodeId, Lane, ByteView header, ByteView body) override {
-    sent_packets.push_back(Bytes(header) + Bytes(body));
+    if (get_packet_path(header) == PacketPath::kDatagram) return;
+    (get_packet_path(header) == PacketPath::kOrdered ? ordered_packets : priority_packets)
+        .push_back(Bytes(header) + Bytes(body));
   }
   void run_step(Instant now, QueuedNode& peer, size_t max_packet_count) {
     endpoint.advance_time(now);
-    for (; max_packet_count > 0 && !peer.sent_packets.empty(); --max_packet_count) {
-      endpoint.handle_packet(peer.endpoint.get_node_id(), peer.sent_packets.front());
-      peer.sent_packets.pop_front();
+    if (max_packet_count > 0) {
+      for (const Bytes& packet : std::exchange(peer.priority_packets, {}))
+        endpoint.handle_packet(peer.endpoint.get_node_id(), packet);
+    }
+    for (; max_packet_count > 0 && !peer.ordered_packets.empty(); --max_packet_count) {
+      endpoint.handle_packet(peer.endpoint.get_node_id(), peer.ordered_packets.front());
+      peer.ordered_packets.pop_front();
     }
     endpoint.handle_timeout();
     endpoint.flush();
   }
-  std::deque<Bytes> sent_packets;
+  std::deque<Bytes> ordered_packets;
+  std::deque<Bytes> priority_packets;
   Endpoint endpoint;
 };
 
@@ -249,11 +321,10 @@ TEST(EndpointBacklogTest, PeerThatReadsAFullWindowBetweenPausesDoesNotTimeOut) {
   EXPECT_EQ(receiver.endpoint.get_counters().timeout_count, 0);
 }
 
-TEST(EndpointBacklogTest, AdaptiveWindowFollowsTheRateOfTheLink) {
+TEST(EndpointBacklogTest, SlowLinkEndsNoEpochAndDoesNotLimitALaterRate) {
   for (const Lane lane : {Lane::kNormal, Lane::kBulk}) {
     QueuedNode sender(1);
     QueuedNode receiver(2);
-    sender.endpoint.enable_adaptive_windows();
     receiver.endpoint.watch_peer(1);
     sender.endpoint.send_frame(2, ServiceId::kJobs, Bytes(16 << 20, 'x'), lane);
     const auto get_received_size = [&] {

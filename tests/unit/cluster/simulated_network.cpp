@@ -41,7 +41,8 @@ SimulatedNode& SimulatedNetwork::add_node(Member member) {
   const EndpointOptions options{.node_id = 1 + draw_integer(UINT64_MAX),
                                 .random_seed = draw_integer(UINT64_MAX),
                                 .start_time = now_,
-                                .timing = &timing_};
+                                .timing = &timing_,
+                                .prefers_datagrams = !member.is_client};
   if (member.name.empty()) member.name = format_client_name(options.node_id);
   if (member.address.empty() && !member.is_client) member.address = member.name + ":1";
   if (!member.is_client) member.store_id = get_simulated_store_id(member.machine);
@@ -97,13 +98,23 @@ void SimulatedNetwork::resume_node(SimulatedNode& node) {
 }
 
 void SimulatedNetwork::stall_link(NodeId source, NodeId destination, Duration duration) {
+  stall_connection(source, destination, duration);
+  stall_queue({source, destination, Lane::kNormal, PacketPath::kDatagram}, duration);
+}
+
+void SimulatedNetwork::stall_connection(NodeId source, NodeId destination, Duration duration) {
   for (const Lane lane : {Lane::kNormal, Lane::kBulk}) {
     stall_lane(source, destination, lane, duration);
   }
+  stall_queue({source, destination, Lane::kNormal, PacketPath::kPriority}, duration);
 }
 
 void SimulatedNetwork::stall_lane(NodeId source, NodeId destination, Lane lane, Duration duration) {
-  Instant& arrival_time = last_arrival_times_[{source, destination, lane}];
+  stall_queue({source, destination, lane, PacketPath::kOrdered}, duration);
+}
+
+void SimulatedNetwork::stall_queue(const QueueKey& queue, Duration duration) {
+  Instant& arrival_time = last_arrival_times_[queue];
   arrival_time = std::max(arrival_time, now_ + duration);
 }
 
@@ -125,7 +136,9 @@ void SimulatedNetwork::transmit_packet(NodeId source, NodeId destination, Lane l
       blocked_links_.contains({source, destination}) || draw_boolean(conditions.loss_probability)) {
     return;
   }
-  Instant& arrival_time = last_arrival_times_[{source, destination, lane}];
+  const PacketPath path = get_packet_path(packet);
+  if (path == PacketPath::kDatagram && draw_boolean(conditions.datagram_loss_probability)) return;
+  Instant& arrival_time = last_arrival_times_[{source, destination, lane, path}];
   arrival_time =
       std::max(arrival_time, now_ + draw_duration(conditions.min_delay, conditions.max_delay));
   for (int count = draw_boolean(conditions.duplicate_probability) ? 2 : 1; count > 0; --count) {

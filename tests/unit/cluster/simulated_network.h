@@ -13,6 +13,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/channel/packet_path.h"
 #include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
 
@@ -67,6 +68,8 @@ struct NetworkConditions {
   /// Such a packet is delayed by up to `max_reorder_delay` more, and later ones overtake it.
   double reorder_probability = 0;
   Duration max_reorder_delay = std::chrono::milliseconds(20);
+  /// In addition to `loss_probability`. A firewall that passes only TCP has 1.
+  double datagram_loss_probability = 0;
 };
 
 /// A single-threaded discrete-event simulation of a cluster. A seed replays exactly.
@@ -110,6 +113,9 @@ class SimulatedNetwork {
   }
   /// Delivers the packets from `source` to `destination` only after `duration`, in order.
   void stall_link(NodeId source, NodeId destination, Duration duration);
+  /// As stall_link(), but datagrams pass, as during TCP's backoff.
+  void stall_connection(NodeId source, NodeId destination, Duration duration);
+  /// As stall_link(), but only for the ordered packets of `lane`, as behind a long queue.
   void stall_lane(NodeId source, NodeId destination, Lane lane, Duration duration);
   /// Delays the next packet that any node sends. Later ones overtake it.
   void delay_next_packet(Duration delay) { next_packet_delay_ = delay; }
@@ -154,6 +160,8 @@ class SimulatedNetwork {
 
  private:
   friend class SimulatedNode;
+  /// Packets with one key keep their order: source, destination, lane and path.
+  using QueueKey = std::tuple<NodeId, NodeId, Lane, PacketPath>;
   struct Event {
     Instant time;
     uint64_t order;
@@ -164,6 +172,7 @@ class SimulatedNetwork {
   };
 
   void transmit_packet(NodeId source, NodeId destination, Lane lane, const Bytes& packet);
+  void stall_queue(const QueueKey& queue, Duration duration);
   void request_join(SimulatedNode& node);
   void flush_all_nodes();
   void run_events_until(Instant end_time);
@@ -176,7 +185,7 @@ class SimulatedNetwork {
   Instant now_ = kStartTime;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;
-  boost::unordered_flat_map<std::tuple<NodeId, NodeId, Lane>, Instant> last_arrival_times_;
+  boost::unordered_flat_map<QueueKey, Instant> last_arrival_times_;
   std::map<std::pair<NodeId, NodeId>, Instant> blocked_links_;  // With the start of the block.
   std::vector<Event> events_;                                   // A min-heap.
   Duration next_packet_delay_{};

@@ -21,7 +21,10 @@ inline constexpr const char* kTestSecret = "a secret for unit tests";
 struct TestNode final : TransportHandler {
   void handle_frames(std::span<const ReceivedFrame> frames) override {
     for (const ReceivedFrame& frame : frames) {
-      (frame.lane == TransportLane::kBulk ? bulk_payloads : payloads).emplace_back(frame.payload);
+      (frame.lane == TransportLane::kBulk       ? bulk_payloads
+       : frame.lane == TransportLane::kDatagram ? datagram_payloads
+                                                : payloads)
+          .emplace_back(frame.payload);
     }
   }
   void handle_route_reset(RouterId router) override { reset_routers.push_back(router); }
@@ -48,6 +51,7 @@ struct TestNode final : TransportHandler {
   bool is_paused = false;
   std::vector<Bytes> payloads;
   std::vector<Bytes> bulk_payloads;
+  std::vector<Bytes> datagram_payloads;
   std::vector<RouterId> reset_routers;
   std::vector<NodeId> exited_nodes;
   NodeId resolved_node = kNoNode;

@@ -166,7 +166,8 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
       return block_link(node.get_id(), other, duration);
     case Fault::kStall:
       outages_.record_link_outage(node.get_id(), other, duration);
-      return network_.stall_link(node.get_id(), other, duration);
+      return network_.draw_boolean(0.5) ? network_.stall_connection(node.get_id(), other, duration)
+                                        : network_.stall_link(node.get_id(), other, duration);
     case Fault::kReset:
       return partition_nodes(side, network_.draw_duration(10ms, kMaxResetDuration));
     case Fault::kDrain:
