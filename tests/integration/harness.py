@@ -144,6 +144,7 @@ class Cluster(ClientRunner):
         super().__init__(alate, [])
         self.machines = []
         self.address = ""  # The first node of each machine, separated by commas.
+        self._paused_pids = {}
 
     @property
     def directories(self):
@@ -176,13 +177,15 @@ class Cluster(ClientRunner):
 
     def pause_node(self, name):
         """Returns once every thread has stopped, which on a busy machine is not at once."""
-        self.signal_node(name, signal.SIGSTOP)
-        threads = Path(f"/proc/{self.get_nodes()[name]['os_pid']}/task")
+        pid = self._paused_pids[name] = self.get_nodes()[name]["os_pid"]
+        os.kill(pid, signal.SIGSTOP)
+        threads = Path(f"/proc/{pid}/task")
         wait_until(lambda: all(") T " in path.read_text() for path in threads.glob("*/stat")),
                    interval=0.002)
 
     def resume_node(self, name):
-        self.signal_node(name, signal.SIGCONT)
+        """Undoes pause_node(). It starts no `cluster status`, which would prolong the pause."""
+        os.kill(self._paused_pids.pop(name), signal.SIGCONT)
 
     def restart_node(self, name):
         directory = self.get_nodes()[name]["directory"]
