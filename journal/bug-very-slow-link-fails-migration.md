@@ -6,4 +6,5 @@
 - **Cost:** After an idle period, a client's first megabyte to a node takes about four round trips instead of one. With a round trip of over about 0.4 s, the window stays small.
 - **Limit:** Servers keep the fixed window, and the windows of a client's channels to many nodes add up.
 - **Failed attempt:** Adapting only the normal lane changed nothing, because the large vector travels on the bulk lane.
-- **Tests:** `tests/cases/migration/very_slow_link_fails_migration.py` and `AdaptiveWindowFollowsTheRateOfTheLink`
+- **Later:** A window per connection replaced these windows. See [heartbeat paths](heartbeat-paths.md).
+- **Tests:** `tests/cases/migration/very_slow_link_fails_migration.py`
