@@ -1,5 +1,5 @@
-# A firewall passes only TCP. A client receives a result of 700 KB from each of two nodes over a link
-# of 1 Mbit/s, and no node is reported as down. The control has a faster link.
+# A firewall passes only TCP. A client receives a result of 700 KB from each of two nodes over a
+# link of 1 Mbit/s, and no node is reported as down. The control has a faster link.
 # case: timeout=90 severity=2
 from harness import IS_CONTROL, Cluster, check_equal
 
