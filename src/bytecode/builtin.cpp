@@ -26,9 +26,10 @@ BuiltinTopic::BuiltinTopic(std::string_view title, std::span<const Builtin> buil
   Registry& registry = get_registry();
   registry.topics.push_back(this);
   for (const Builtin& builtin : builtins) {
-    builtin.entry.traits->is_computation =
-        (builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect) >=
-        BuiltinEffect::kComputes;
+    const BuiltinEffect effect =
+        builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect;
+    *builtin.entry.traits = {.is_computation = effect >= BuiltinEffect::kComputes,
+                             .allows_speculation = effect >= BuiltinEffect::kObserves};
     if (!registry.builtins.emplace(builtin.get_name(), &builtin).second) {
       fail_check((std::string(builtin.signature) + " is unique").c_str(), __FILE__, __LINE__);
     }

@@ -14,6 +14,7 @@ class CallContext;
 enum class BuiltinEffect : uint8_t {
   kDefault,    ///< That of its BuiltinTopic.
   kInteracts,  ///< It may observe or affect the world outside its process.
+  kObserves,   ///< It may observe that world, but no other process can tell that it was called.
   kComputes,   ///< It acts only on its arguments.
 
   // Computations, by what they do to their first argument. A procedure that has a loops::Intrinsic
@@ -29,6 +30,9 @@ enum class BuiltinEffect : uint8_t {
 /// A BuiltinTopic derives this from the BuiltinEffect.
 struct BuiltinTraits {
   bool is_computation = false;  ///< It acts only on its arguments.
+  /// A process may call it before its cached reads are confirmed. One that writes a shared cell
+  /// tests CallContext::is_speculating itself.
+  bool allows_speculation = false;
 };
 
 /// How the VM calls a procedure that is written in C++. vm/invoke_builtin.h derives one from a

@@ -227,6 +227,7 @@ Value GraphCopy::keep_object(Value object) {
 
 /// Copies a closure, an environment or a private node-bound value.
 [[gnu::noinline]] Value GraphCopy::copy_special_object(Value object) {
+  if (keeps_local_state_) return copy_local_object(object);
   if (object.is_closure()) return copy_closure(object);
   if (EnvironmentRef::matches(object)) return copy_environment(object);
   if (shared_cells_ != nullptr) return shared_cells_->at(object);
@@ -235,6 +236,14 @@ Value GraphCopy::keep_object(Value object) {
   const Value copy = copy_private_object(object);
   if (policy_.copies_process_state && !copy.is_false())
     detach_from_node(resolve_offset(copy, begin_));
+  return copy;
+}
+
+Value GraphCopy::copy_local_object(Value object) {
+  const Header header = get_header(object);
+  const Value copy = copy_private_object(object);
+  if (header.has_flag(Header::kReadFlag) && !copy.is_false())
+    *resolve_offset(copy, begin_).get_address() = header.get_word();
   return copy;
 }
 

@@ -125,6 +125,9 @@ class GraphCopy {
   const SegmentFilter* get_reference_filter() const { return reference_filter_; }
   /// Makes restore_source append to `log`, unless that is null.
   void set_source_log(SourceLog* log) { source_log_ = log; }
+  /// For a copy that replaces its heap on this node: closures, environments and private node-bound
+  /// values are copied as they are.
+  void keep_local_state() { keeps_local_state_ = true; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
@@ -183,6 +186,7 @@ class GraphCopy {
   Value append_object(Value object, Value first_word);
   Value copy_private_object(Value object);
   Value copy_special_object(Value object);
+  Value copy_local_object(Value object);
   Value copy_closure(Value object);
   Value copy_environment(Value object);
   Value keep_object(Value object);
@@ -197,6 +201,7 @@ class GraphCopy {
   bool has_copied_literal_ = false;
   bool refers_to_large_content_ = false;
   bool needs_restart_ = false;
+  bool keeps_local_state_ = false;
   SegmentKindSet referenced_kinds_;
   uint32_t cell_segment_count_ = 0;
   const SegmentInstance* last_cell_segment_ = nullptr;

@@ -42,6 +42,8 @@ bool compile_intrinsic(Compiler& compiler, const Intrinsic& intrinsic, const Ope
   return true;
 }
 
+}  // namespace
+
 void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation) {
   Assembler& code = compiler.code;
   FrameState& state = compiler.state;
@@ -69,8 +71,6 @@ void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Oper
   code.or_(kFuel, rcx);
   compiler.define_gpr(operation.result, rax, Type::kUnknown);
 }
-
-}  // namespace
 
 void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation& operation) {
   const Intrinsic* intrinsic =

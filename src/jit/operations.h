@@ -98,6 +98,9 @@ std::span<const Intrinsic> get_predicate_intrinsics();
 /// Compiles `operation`, by an intrinsic if possible. `builtin` must accept its argument count.
 void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation& operation);
 
+/// As compile_builtin, without an intrinsic.
+void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation);
+
 /// Returns `count` consecutive slots.
 std::vector<int> list_slots(int first, size_t count);
 

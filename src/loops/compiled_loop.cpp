@@ -169,6 +169,7 @@ uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
 }
 
 CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) const {
+  if (profile_.reads_shared_cell && !call.is_speculating) call.get_host().prepare_cached_reads();
   uint64_t* const words = run_setup(call, frame);
   if (words == nullptr) return {Outcome::kMismatch, 0, -loop_.costs.entry};
   Batch batch{Outcome::kStopped, static_cast<int64_t>(loop_.iteration_limit.read_word(words, 0))};

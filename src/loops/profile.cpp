@@ -121,8 +121,17 @@ class Profiler {
       undo_log_.emplace_back(words + index, words[index]);
   }
 
-  void require_unshared_cell(Value cell) {
-    require(!is_shared_cell(cell), "reads a shared variable or box");
+  /// Returns the cached content of `cell`, or nothing if it is not shared.
+  std::optional<Value> read_shared_cell(Profile::Site& site, Value cell) {
+    const bool is_shared = is_shared_cell(cell);
+    require(!site.reads_cell || site.reads_shared_cell == is_shared,
+            "reads both shared and unshared cells with one expression");
+    record_bits(site.reads_cell, true);
+    if (!is_shared) return std::nullopt;
+    profile_.reads_shared_cell = site.reads_shared_cell = true;
+    const Value content = get_cached_read_builtin().entry.function(call_, &cell, 1);
+    require(content != kSignal, "");  // The scalar tier may fill the cache for a later iteration.
+    return content;
   }
 
   void record_length(Profile::Site& site, int64_t length) {
@@ -177,7 +186,7 @@ class Profiler {
         record_position(site, arguments[1], arguments[0]);
         break;
       case BuiltinEffect::kReadsCell:
-        require_unshared_cell(arguments[0]);
+        if (const auto content = read_shared_cell(site, arguments[0])) return *content;
         break;
       case BuiltinEffect::kWritesObject:
         require(arguments[0].is_pointer());
@@ -285,9 +294,8 @@ class Profiler {
   Value load_global(Profile::Site& site, Instruction instruction, const Value* registers) {
     Value content = load_global_slot(registers, instruction.get_c());
     if (instruction.get_opcode() == Opcode::kLoadGlobal && is_variable_cell(content)) {
-      record_bits(site.reads_cell, true);
-      require_unshared_cell(content);
-      content = load_slot(content, 0);
+      const std::optional<Value> cached_content = read_shared_cell(site, content);
+      content = cached_content ? *cached_content : load_slot(content, 0);
     }
     require(content != kUnbound);
     return content;

@@ -41,7 +41,8 @@ struct Profile {
     uint64_t count = 0;
     /// Of the result, or of the content for kVectorSet.
     TypeSet types = 0;
-    bool reads_cell = false;    ///< A kLoadGlobal of an assigned variable.
+    bool reads_cell = false;    ///< Such as a kLoadGlobal of an assigned variable.
+    bool reads_shared_cell = false;  ///< Then it never reads an unshared one.
     bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
     ArrayUse array_use = ArrayUse::kUnknown;
     bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
@@ -83,6 +84,7 @@ struct Profile {
   std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.
   std::vector<TypeSet> register_types;
   uint64_t iteration_count = 0;
+  bool reads_shared_cell = false;
 };
 
 inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;

@@ -4,12 +4,13 @@
 #include <mutex>
 
 #include "objects/bound_object.h"
+#include "objects/cell_cache.h"
 #include "objects/cell_registry.h"
 
 namespace alate {
 
-/// Stands for an object on another node, or for one of this node that has been collected. It holds
-/// nothing of the object's state: src/node sends each operation to the home.
+/// Stands for an object on another node, or for one of this node that has been collected. src/node
+/// sends each operation to the home.
 class Proxy final : public BoundObject {
  public:
   /// Use BoundStore::intern_reference.
@@ -23,6 +24,9 @@ class Proxy final : public BoundObject {
   /// only while the collector is stopped.
   static void set_collection_listener(std::function<void(GlobalId)> listener);
 
+  /// Only for a cell.
+  CellCache& get_cell_cache() const { return cell_cache_; }
+
   /// State of a higher layer, created on first use. Every call must name the same type.
   template <typename State>
   State& get_state() {
@@ -31,6 +35,7 @@ class Proxy final : public BoundObject {
   }
 
  private:
+  mutable CellCache cell_cache_;
   std::once_flag state_flag_;
   std::shared_ptr<void> state_;
   CellRegistration registration_{get_id()};

@@ -16,6 +16,8 @@
 
 namespace alate {
 
+class Speculation;
+
 /// What a suspended builtin waits for.
 struct Request : BlockAllocated {
   enum class Mobility : uint8_t { kFixed, kRestartable, kPortable };
@@ -90,6 +92,8 @@ struct ProcessExtension {
   size_t attachment_bytes = 0;
   size_t namespace_bytes = 0;  ///< What the compiler keeps for its top level.
   std::shared_ptr<void> critical_section;
+  std::shared_ptr<Speculation> speculation;
+  size_t checkpoint_bytes = 0;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.
   Duration clock_offset{};
 };
@@ -129,6 +133,7 @@ struct ProcessFlags {
   bool was_preempted : 1 = false;     ///< In its last activation.
   /// Its current `recv` has taken every message that arrived before the deadline.
   bool has_taken_final_messages : 1 = false;
+  bool is_speculating : 1 = false;  ///< Its Speculation is active, or is about to be.
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.
@@ -233,7 +238,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     const ProcessExtension* extension = find_extension();
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
            watch_count_.load(std::memory_order_relaxed) * MemoryShare::kWatchBytes +
-           (extension == nullptr ? 0 : extension->namespace_bytes + extension->attachment_bytes);
+           (extension == nullptr ? 0 : extension->namespace_bytes + extension->attachment_bytes + extension->checkpoint_bytes);
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();

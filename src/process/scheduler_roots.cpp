@@ -1,6 +1,7 @@
 // The scheduler's services for the node collector.
 
 #include "process/messaging/flow_control.h"
+#include "process/speculation/speculation.h"
 #include "process/workers/watchdog.h"
 #include "process/workers/worker.h"
 
@@ -64,6 +65,7 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     guard.unlock();
     Mailbox::visit_messages(newest, visitor.visit_message);
     process.mailbox.visit_taken(visitor.visit_message);
+    if (process.flags.is_speculating) process.find_extension()->speculation->visit_roots(visitor);
     const bool needs_collection =
         visitor.visit_fiber(process.fiber, process.mailbox.get_heap_root()) &&
         !process.flags.is_collected;

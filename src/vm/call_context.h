@@ -17,6 +17,10 @@ class MachineHost : public RootScanner {
   /// with RunStatus::kYielded.
   virtual bool should_yield() = 0;
 
+  /// Called at the head of a compiled loop that reads shared cells, while the process is not
+  /// speculating. It may start to, but leaves the frames and the heap's objects in place.
+  virtual void prepare_cached_reads() {}
+
   /// Visits the Values in the running process's heap that the host holds, if any.
   void scan_roots(Collector& /*collector*/) override {}
 
@@ -33,6 +37,7 @@ class CallContext {
     kRaiseError,
     kSuspend,
     kYield,
+    kConfirm,
     kCollectAndRetry,
     kCollectAndReturn,
     kCopySegment,
@@ -52,6 +57,8 @@ class CallContext {
   [[nodiscard]] Value suspend() { return make_request(Request::kSuspend); }
   /// Ends Machine::run with kYielded. The next run executes this call again.
   [[nodiscard]] Value yield_and_retry() { return make_request(Request::kYield); }
+  /// Ends Machine::run with kNeedsConfirmation. The next run executes this call again.
+  [[nodiscard]] Value confirm_and_retry() { return make_request(Request::kConfirm); }
   /// Collects, then executes this call again with no other process in between.
   [[nodiscard]] Value collect_and_retry(CollectionKind kind = CollectionKind::kMinor) {
     collection_kind_ = kind;
@@ -105,6 +112,10 @@ class CallContext {
 
   /// Turns the C++ exception that is being handled into a request, and returns kSignal.
   Value handle_current_exception() noexcept;
+
+  /// Whether the running process may yet be rolled back, so that it must have no effect; see
+  /// process/speculation/speculation.h.
+  bool is_speculating = false;
 
  protected:
   explicit CallContext(MachineHost& host) : host_(host) {}

@@ -131,6 +131,8 @@ struct Adapter {
 
   static Value invoke(CallContext& call, const Value* arguments, size_t count) noexcept {
     constexpr std::index_sequence_for<Parameters...> kIndexes;
+    if (call.is_speculating && !traits.allows_speculation) [[unlikely]]
+      return call.confirm_and_retry();
     try {
       if constexpr (std::is_void_v<Result>) {
         apply(call, arguments, count, kIndexes);

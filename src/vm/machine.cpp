@@ -131,6 +131,12 @@ void Machine::discard() {
   std::exchange(fiber_, nullptr)->clear_frames();
 }
 
+void Machine::clear_fiber() {
+  Fiber& fiber = *fiber_;
+  discard();
+  attach(fiber);
+}
+
 void Machine::start(Value procedure, Value arguments) {
   stack_.clear();
   operand_ = kFalse;
@@ -253,6 +259,7 @@ RunStatus Machine::run_steps(NativeTier::Result result) {
       case Step::kSignal:
         if (request_ == Request::kSuspend) return RunStatus::kSuspended;
         if (request_ == Request::kYield) return RunStatus::kYielded;
+        if (request_ == Request::kConfirm) return RunStatus::kNeedsConfirmation;
         if (request_ == Request::kFinish) return RunStatus::kFinished;
         if (request_ == Request::kFail) return RunStatus::kFailed;
         step = handle_request();

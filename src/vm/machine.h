@@ -15,6 +15,7 @@ enum class RunStatus : uint8_t {
   kFailed,     ///< No handler caught Machine::get_result().
   kSuspended,  ///< A built-in procedure called CallContext::suspend.
   kYielded,    ///< The process is still runnable.
+  kNeedsConfirmation,  ///< Only while CallContext::is_speculating.
 };
 
 /// Runs one Fiber at a time. Each worker owns one; not thread-safe. An activation is:
@@ -61,6 +62,8 @@ class Machine final : public CallContext, private RootScanner {
   bool is_attached() const { return fiber_ != nullptr; }
   /// Frees the fiber's heap and frames, and detaches.
   void discard();
+  /// As discard, but the empty fiber stays attached.
+  void clear_fiber();
 
   /// Makes the next run call `procedure` with the list `arguments`, in place of any frames that the
   /// fiber has. The heap and the dynamic registers are kept.

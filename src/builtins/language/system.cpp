@@ -57,12 +57,12 @@ Value list_features(Heap& heap) {
 
 constexpr Builtin kSystemBuiltins[] = {
     {"(current-second)", "Returns the seconds since 1970-01-01 00:00 UTC.",
-     invoke_builtin<get_current_second>},
+     invoke_builtin<get_current_second>, BuiltinEffect::kObserves},
     {"(current-jiffy)",
      "Returns a count of microseconds that follows the system clock, but never decreases on one "
      "node.",
-     invoke_builtin<get_current_jiffy>},
-    {"(jiffies-per-second)", "Returns 1000000.", invoke_builtin<get_jiffies_per_second>},
+     invoke_builtin<get_current_jiffy>, BuiltinEffect::kObserves},
+    {"(jiffies-per-second)", "Returns 1000000.", invoke_builtin<get_jiffies_per_second>, BuiltinEffect::kObserves},
     {"(get-environment-variable name)",
      "Returns the value of an environment variable of this node, or #f.",
      invoke_builtin<get_environment_variable>},

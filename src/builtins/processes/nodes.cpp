@@ -132,7 +132,7 @@ constexpr Builtin kNodeBuiltins[] = {
      "that reaches no server raises a node-down error.",
      invoke_builtin<list_nodes>},
     {"(current-node)", "Returns the name of the node that runs this process.",
-     invoke_builtin<get_local_node_name>},
+     invoke_builtin<get_local_node_name>, BuiltinEffect::kObserves},
     {"(node-of pid-or-bound-value)",
      "Returns the node that runs a process (the last one known if it has exited or is "
      "unreachable), or the home of a box, port or weak table.",

@@ -41,7 +41,7 @@ struct CellRef : BoxRef {
 
 Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);
-  const CellState state = read_cell_at_home(call, cell);
+  const CellState state = read_cell_state(call, cell);
   switch_receipts_for_read(call.get_heap(), state.content);
   if (state.content != kSignal) log.record_read(state.version);
   return apply_message_views(call, cell.get_value(), state.content);
@@ -297,6 +297,7 @@ SharedCell& get_home_cell(BoxRef box) {
 /// Returns #f if `box` is not, or after a migration no longer, a shared box at its home.
 Value begin_update(CallContext& call, CellRef box) {
   if (!is_shared_cell(box)) return kFalse;
+  if (call.is_speculating) return call.confirm_and_retry();
   BoundObject& target = BoundObject::from_value(box).resolve_moves();
   if (target.is_proxy()) return has_started_request() ? wait_until_ready(call, target) : kFalse;
   auto& cell = static_cast<SharedCell&>(target);

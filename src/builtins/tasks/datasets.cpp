@@ -276,7 +276,7 @@ constexpr Builtin kDatasetBuiltins[] = {
      invoke_builtin<put_dataset>},
     {"(dataset-ref name)",
      "Returns the dataset's read-only value: in place on a holder, fetched and cached elsewhere.",
-     invoke_builtin<get_dataset>},
+     invoke_builtin<get_dataset>, BuiltinEffect::kObserves},
     {"(dataset-nodes name)", "Returns the sorted names of the live nodes that hold the dataset.",
      invoke_builtin<list_holders>},
     {"(dataset-drop! name)", "Frees the dataset. Only the user who put it may do so.",

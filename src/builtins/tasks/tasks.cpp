@@ -395,7 +395,7 @@ constexpr Builtin kTaskBuiltins[] = {
      invoke_builtin<raise_for_task>},
     {"(%track-handler-call! object)",
      "Ends the `error-task-index` of an object that is raised anew.",
-     invoke_builtin<track_handler_call>},
+     invoke_builtin<track_handler_call>, BuiltinEffect::kObserves},
     {"(%call-at-home object proc [deadline])",
      "Calls `proc` at the home of a node-bound object, with the seconds until any `deadline`.",
      invoke_builtin<call_at_object_home>},

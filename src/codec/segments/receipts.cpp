@@ -271,11 +271,14 @@ void switch_receipts_for_send(Heap& heap, Value value) {
   switch_receipts_for_store(heap, {root, copy.get_words()}, kCellContent);
 }
 
+bool may_switch_for_read(const Heap& heap) {
+  return has_captured_receipts(heap) &&
+         heap.find_segment_use()->checked_copy_count != get_receipt_copy_count();
+}
+
 bool schedule_switch_for_read(Heap& heap, Value content) {
-  if (!content.is_pointer() || !has_captured_receipts(heap)) return false;
-  const uint64_t copy_count = get_receipt_copy_count();
-  if (std::exchange(heap.get_segment_use().checked_copy_count, copy_count) == copy_count)
-    return false;
+  if (!content.is_pointer() || !may_switch_for_read(heap)) return false;
+  heap.get_segment_use().checked_copy_count = get_receipt_copy_count();
   const bool has_copy =
       std::ranges::any_of(ReceiptTable(get_adopted_capture(heap)).ids, [](const auto& entry) {
         return has_receipt_copy(*entry.first, get_copy_id(entry.second, kTaskCapture));

@@ -58,6 +58,9 @@ void switch_receipts_for_store(Heap& heap, const FlatGraph& graph, SegmentKind k
 /// would not know the receipt ids.
 void switch_receipts_for_send(Heap& heap, Value value);
 
+/// False if schedule_switch_for_read would certainly return false.
+bool may_switch_for_read(const Heap& heap);
+
 /// For a `content` that the process has read. Returns whether its next collection switches it to
 /// the copies. That collection must then precede any other use of the heap.
 bool schedule_switch_for_read(Heap& heap, Value content);

@@ -103,6 +103,11 @@ Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a
   return Term::make_tagged(result, types);
 }
 
+const Builtin& get_cached_read_builtin() {
+  static const Builtin* const builtin = find_builtin("%read-cached-cell");
+  return *builtin;
+}
+
 bool is_variable_literal(Value constant) {
   return constant.is_immediate_float() || constant.is_pair() ||
          (constant.is_object() && !is_node_object(constant));

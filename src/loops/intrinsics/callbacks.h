@@ -10,6 +10,9 @@ namespace alate::loops {
 Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
                   NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode);
 
+/// Returns the content that the running process has cached for a shared cell, and logs one read.
+const Builtin& get_cached_read_builtin();
+
 /// Whether the constant is a float, a string, a list or the like.
 bool is_variable_literal(Value constant);
 /// Whether the two differ at most in names, source positions and such literals.

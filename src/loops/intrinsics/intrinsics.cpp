@@ -169,7 +169,7 @@ Term read_holder(IntrinsicCall& call) {
   return call.model.load_slot(call.state, content, kPairType, 0, call.site.types);
 }
 
-/// A compiled loop reads no shared cell, so its own read sets are empty.
+/// The read sets of a compiled loop are empty: see the translation of Opcode::kIsEq.
 Term join_read_sets(IntrinsicCall& call) {
   if (call.arguments[1] == make_constant_term(call.graph, kNull)) return call.arguments[0];
   call.graph.add_check(test_null(call).get_node());

@@ -66,6 +66,8 @@ bool CompiledNest::fits_stack(Machine& machine) const {
 }
 
 CompiledNest::Run CompiledNest::run_loop(Machine& machine) const {
+  if (profile_.reads_shared_cell && !machine.is_speculating)
+    machine.get_host().prepare_cached_reads();
   thread_local workspace::Words buffer;
   uint64_t* const words =
       workspace::reserve_words(buffer, spill_word_count_ + workspace_size_) + spill_word_count_;

@@ -134,6 +134,12 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
         return parameters;
       }
       return load_dynamic_register(c, site.types);
+    case Opcode::kIsEq:
+      // A batch logs its reads of shared cells before its first iteration.
+      if (profile_.reads_shared_cell && operands[0] == operands[1] && operands[0].is_tagged() &&
+          graph_[operands[0].get_node()].opcode == Operation::kCall)
+        throw Unsupported{"reads a shared cell for a value that it may store in a cell"};
+      return call_builtin(site, state, get_primitive_builtin(opcode), operands);
     case Opcode::kMakeClosure:
       return make_closure(scope, instruction, state);
     case Opcode::kSetFree:

@@ -261,6 +261,16 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
 
 Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,
                             const Profile::Site& site) {
+  if (site.reads_shared_cell) {
+    if (!cell.is_tagged() || !graph_.is_invariant(cell.get_node()))
+      throw Unsupported{"reads a different shared box in each iteration"};
+    graph_.add_check(test_type(
+        state, cell,
+        type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
+    return add_callback(graph_, callbacks::kCallUnaryBuiltin, site.types, cell.get_node(),
+                        cell.get_node(),
+                        graph_.add_constant(reinterpret_cast<int64_t>(&get_cached_read_builtin())));
+  }
   const Term content = load_slot(state, cell, type, 0, site.types);
   if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
   return content;

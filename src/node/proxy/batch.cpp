@@ -43,11 +43,13 @@ void answer_with_value(Heap& heap, OperationResult result, std::span<const Reque
 }
 
 /// Answers with a CellState as Answer::data. A content that is a pointer is in Answer::message.
-void answer_with_version(Heap& heap, const BoundObject& proxy, OperationResult result,
+void answer_with_version(Heap& heap, const BoundObject& proxy, OperationKind kind, OperationResult result,
                          std::span<const RequestToken> tokens) {
   if (!result.value.is_pair()) throw DecodeError("a returned content has no version");
   const CellState state{freeze_content(heap, get_car(result.value), proxy),
                         get_cdr(result.value).get_fixnum()};
+  if (kind == OperationKind::kRead && proxy.is_proxy())
+    static_cast<const Proxy&>(proxy).get_cell_cache().record_reply(state);
   for (const RequestToken& token : tokens) {
     Answer answer{.data = state};
     if (state.content.is_pointer())
@@ -67,7 +69,7 @@ void answer_waiters(Heap& heap, const BoundObject& proxy, OperationKind kind,
   }
   if (result.is_raised || kind == OperationKind::kUpdate || proxy.get_type() == ObjectType::kPort)
     return answer_with_value(heap, result, tokens);
-  if (returns_version(kind)) return answer_with_version(heap, proxy, result, tokens);
+  if (returns_version(kind)) return answer_with_version(heap, proxy, kind, result, tokens);
   answer_with_value(heap, {freeze_content(heap, result.value, proxy)}, tokens);
 }
 

@@ -32,12 +32,10 @@ std::optional<CellCombiner::EncodedBatch> CellCombiner::encode_batch(OperationBa
 
 void CellCombiner::complete_batch(const BoundReference& proxy, const OperationBatch& batch,
                                   const ProxyReply& reply) {
-  has_written_ |= batch.has_writes();
   if (reply.status == ProxyReply::Status::kTooLarge && batch.has_writes())
     return split_refused_batch(BoundObject::from_reference(proxy), batch, reply);
   if (turn_ == Turn::kInOrder)
     max_write_count_ = std::max(max_write_count_, 2 * batch.get_write_count() + 1);
-  if (reply.status == ProxyReply::Status::kApplied && !has_written_) count_repeated_reply(reply);
   batch.complete(BoundObject::from_reference(proxy), reply);
 }
 
@@ -52,15 +50,6 @@ void CellCombiner::split_refused_batch(const BoundObject& proxy, OperationBatch 
   }
   // The caller of complete_batch() sends the next request.
   std::ignore = queue_operation([&](OperationBatch& queued) { queued.prepend_operations(batch); });
-}
-
-void CellCombiner::count_repeated_reply(const ProxyReply& reply) {
-  constexpr size_t kReadLoopLength = 200;
-  if (repeated_reply_count_ == kReadLoopLength) return;
-  const size_t hash = std::hash<Bytes>()(reply.payload.bytes);
-  repeated_reply_count_ =
-      hash == std::exchange(last_reply_hash_, hash) ? repeated_reply_count_ + 1 : 0;
-  if (repeated_reply_count_ == kReadLoopLength) has_read_loop_notice_ = true;
 }
 
 }  // namespace alate

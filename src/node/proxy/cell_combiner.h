@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "cluster/proxy/request_combiner.h"
 #include "node/proxy/batch.h"
 #include "process/spin_lock.h"
@@ -16,12 +14,6 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
   /// `proxy` owns this combiner.
   void submit_operation(Proxy& proxy, const Operation& operation, RequestToken token);
 
-  /// Returns true once, when many consecutive requests have only read the same value.
-  bool take_read_loop_notice() {
-    return has_read_loop_notice_.load(std::memory_order_relaxed) &&
-           has_read_loop_notice_.exchange(false);
-  }
-
  private:
   // These run under the NodeLock.
   OperationBatch extract_batch(OperationBatch& queued) override;
@@ -30,17 +22,12 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
                       const ProxyReply& reply) override;
   /// The home had no memory for `batch`, and applied none of it. Only a single write fails.
   void split_refused_batch(const BoundObject& proxy, OperationBatch batch, const ProxyReply& reply);
-  void count_repeated_reply(const ProxyReply& reply);
 
   size_t max_write_count_ = SIZE_MAX;  ///< Per request. A refusal halves it.
   /// A home refuses a large write only after seconds, so the small operations that have waited
   /// meanwhile get the next request. They are concurrent with the writes that they overtake.
   enum class Turn : uint8_t { kInOrder, kSmallOperationsNext, kSmallOperationsSent };
   Turn turn_ = Turn::kInOrder;
-  bool has_written_ = false;
-  size_t last_reply_hash_ = 0;
-  size_t repeated_reply_count_ = 0;
-  std::atomic<bool> has_read_loop_notice_ = false;
 };
 
 }  // namespace alate

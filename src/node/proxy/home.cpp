@@ -1,6 +1,7 @@
 #include "node/proxy/home.h"
 
 #include "base/log.h"
+#include "cluster/proxy/version_reader.h"
 #include "heap/condition.h"
 #include "node/node.h"
 #include "node/proxy/home_call.h"
@@ -123,6 +124,7 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   ByteReader details(request.details);
   const auto kind = details.read_fixed<RequestKind>();
   if (kind == RequestKind::kCall) return start_home_call(service_, request, details);
+  if (kind == RequestKind::kVersion) return send_version(request);
   if (kind == RequestKind::kWithdrawal) {
     const NodeLock lock;
     withdraw_operation(details.read_fixed<GlobalId>());
@@ -156,6 +158,16 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
     return send_results(request, heap, *results, operations.size() + combined_read_count);
   park_request(request,
                details.is_at_end() ? std::nullopt : std::optional(details.read_fixed<GlobalId>()));
+}
+
+void ProxyHome::send_version(const ProxyRequest& request) {
+  BoundObject& cell = BoundObject::from_reference(request.object);
+  if (!is_shared_cell(cell.get_value())) throw DecodeError("only a cell has a version");
+  const NodeLock lock;
+  if (&cell.resolve_moves() != &cell) return service_.refuse_request(request);
+  service_.send_reply(
+      request, VersionReader::encode_reply(static_cast<SharedCell&>(cell).get_state().version));
+  count_cell_operations(cell, 1);
 }
 
 void ProxyHome::retry_after_reclaim(const ProxyRequest& request, const MemorySharePtr& share) {

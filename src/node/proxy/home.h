@@ -21,6 +21,7 @@ class ProxyHome {
     kUpdates,     ///< Then the details of UpdateRunner::start_updates.
     kWithdrawal,  ///< Then the id of an update or a waiting request. It has no payload.
     kCall,        ///< Then an OwnerId. The payload is a thunk; see home_call.h.
+    kVersion,     ///< Of a cell; see VersionReader. It has no payload.
   };
 
   ProxyHome(Endpoint& endpoint, ProxyService& service, RequestService& requests, Transfer& transfer)
@@ -36,6 +37,7 @@ class ProxyHome {
   void offload_request(const ProxyRequest& request);
   /// Needs no lock. With `must_be_brief`, long work goes to offload_request instead.
   void apply_request(const ProxyRequest& request, bool must_be_brief);
+  void send_version(const ProxyRequest& request);
   void retry_after_reclaim(const ProxyRequest& request, const MemorySharePtr& share);
   /// Dispatches `request` again once its object is ready, unless it has been withdrawn by `id`.
   void park_request(const ProxyRequest& request, std::optional<GlobalId> id);

@@ -1,7 +1,5 @@
 #include "node/proxy/operations.h"
 
-#include <fmt/format.h>
-
 #include "bytecode/named_procedure.h"
 #include "cluster/membership/membership.h"
 #include "codec/segments/freeze.h"
@@ -21,6 +19,7 @@
 #include "process/accounting/memory_charge.h"
 #include "process/file_flush.h"
 #include "process/scheduler.h"
+#include "process/speculation/speculation.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -45,24 +44,6 @@ bool has_effect_permission(const BoundObject& object) {
   return get_current_owner().may_cause_effects() || object.creator == get_current_creator();
 }
 
-/// Tells the client, once per variable, that a loop pays a round trip for each read.
-void report_read_loop(const Proxy& variable) {
-  const std::string text = fmt::format(
-      "alate: the variable {0} is assigned with set!, so each read from another node is a round "
-      "trip to its home. If it does not change, use define in place of set!, or read it once "
-      "outside the loop: (let (({0} {0})) ...)\n",
-      variable.get_name());
-  const auto writer = static_cast<int64_t>(std::hash<std::string>()(text));
-  BoundObject& port = get_console_port(StandardStream::kError);
-  if (!port.is_proxy()) {
-    static_cast<ConsolePort&>(port).try_write_once(text, writer, 0, /*may_wait=*/false);
-    return;
-  }
-  const NodeLock lock;
-  get_node().get_component<ProxyComponent>().get_console_relay().write_text(
-      {port.get_reference(), text, writer}, [] {});
-}
-
 void send_single_request(Heap& heap, BoundObject& proxy, const Operation& operation,
                          RequestToken token) {
   const Payload payload = encode_operations(heap, {&operation, 1});
@@ -82,13 +63,12 @@ void send_single_request(Heap& heap, BoundObject& proxy, const Operation& operat
 
 void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, RequestToken token) {
   if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
+  if (operation.has_effect()) proxy.get_cell_cache().discard_content();
   // In a combiner, an update could wait behind a write that waits for that update.
   if (!is_shared_cell(proxy.get_value()) || !can_suspend())
     return send_single_request(heap, proxy, operation, token);
   auto& combiners = proxy.get_state<CellCombiners>();
   CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
-  if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable)
-    report_read_loop(proxy);
   combiner.submit_operation(proxy, operation, token);
 }
 
@@ -210,6 +190,7 @@ Value wait_until_ready(CallContext& call, BoundObject& object) {
 
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation) {
   Heap& heap = call.get_heap();
+  if (call.is_speculating) return call.confirm_and_retry();
   if (operation.has_effect() && !may_change(object)) return call.suspend();
   if (object.get_type() != ObjectType::kPort && !has_started_request()) {
     // Another node may read the change at any time.
@@ -245,7 +226,9 @@ Value return_content(CallContext& call, Value content) {
                                                             : content;
 }
 
-CellState read_cell_at_home(CallContext& call, BoundObject& original) {
+CellState read_cell_state(CallContext& call, BoundObject& original) {
+  if (const std::optional<CellState> state = Speculation::find_cached_state(original)) return *state;
+  if (Speculation::request_checkpoint(original)) return {call.suspend()};
   BoundObject& cell = original.resolve_moves();
   if (!cell.is_proxy() && (&cell == &original || !has_started_request())) {
     count_cell_operations(cell, 1);
@@ -330,6 +313,7 @@ Value flush_console(CallContext& call, BoundObject& port) {
 }
 
 Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments) {
+  if (call.is_speculating) return call.confirm_and_retry();
   if (!may_change(box)) return call.suspend();
   BoundObject& target = box.resolve_moves();
   if (!target.is_proxy() && !has_started_request()) return kAbsent;
@@ -343,6 +327,7 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
     OwnerId owner = get_current_owner().get_id();
     owner.leave_task();  // The caller has claimed the effect.
     auto& proxy = static_cast<Proxy&>(target);
+    proxy.get_cell_cache().discard_content();
     if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
     auto& combiners = proxy.get_state<CellCombiners>();
     (is_resumable(proxy) ? combiners.resumable_updates : combiners.plain_updates)

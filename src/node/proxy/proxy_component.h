@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/proxy/version_reader.h"
 #include "node/node.h"
 #include "node/proxy/console_relay.h"
 #include "node/proxy/home.h"
@@ -19,7 +20,11 @@ class ProxyComponent {
   JobLogRelay& get_job_log_relay() { return job_log_relay_; }
 
  private:
+  /// Implements Speculation::VersionQuery. Thread-safe.
+  void query_version(BoundObject& cell, VersionReader::Callback on_done);
+
   ProxyService service_;
+  VersionReader version_reader_;
   ProxyHome home_;
   ConsoleRelay console_relay_;
   JobLogRelay job_log_relay_;

@@ -106,6 +106,11 @@ class Mailbox {
   void visit_taken(const Visitor& visit) const { visit_messages(taken_, visit); }
   /// The list of the messages that are already in the heap.
   Value get_heap_root() const { return first_entry_; }
+  /// `entries` is a copy of that list.
+  void replace_heap_root(Value entries) {
+    for (first_entry_ = entries; entries.is_pair(); entries = get_cdr(entries))
+      last_entry_ = entries;
+  }
   void scan_roots(Collector& collector) {
     if (first_entry_.is_null()) return;
     collector.visit(first_entry_);

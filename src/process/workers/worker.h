@@ -116,6 +116,7 @@ class Worker final : public MachineHost, public CallLimits {
 
  private:
   bool should_yield() override;
+  void prepare_cached_reads() override;
   void scan_roots(Collector& collector) override;
   void check_overdue_call() override;
   size_t get_temporary_limit() override;
@@ -123,6 +124,8 @@ class Worker final : public MachineHost, public CallLimits {
   /// Returns the next process to run, claimed, or null.
   Process* claim_next_process();
   void run_process(Process& process);
+  /// Machine::run, which never returns a result or an error that depends on an unconfirmed read.
+  RunStatus run_machine(Process& process);
   /// Needs the lock of `handoff_source_`.
   Process* take_handoff() {
     Process* process = handoff_.load(std::memory_order_relaxed);

@@ -6,6 +6,7 @@
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
 #include "process/process_exit.h"
+#include "process/speculation/speculation.h"
 #include "process/workers/worker.h"
 #include "value/allocation_count.h"
 
@@ -21,6 +22,10 @@ bool can_pause(const Process& process) {
          !process.flags.must_exit && !process.is_in_critical_section() &&
          !process.flags.defers_migration &&
          (!process.request || process.request->mobility != Request::Mobility::kFixed);
+}
+
+Speculation& get_speculation(const Process& process) {
+  return *process.find_extension()->speculation;
 }
 
 }  // namespace
@@ -60,6 +65,15 @@ void Worker::cancel_handoff() {
   runtime_.release_claim(*claimed);
 }
 
+RunStatus Worker::run_machine(Process& process) {
+  if (process.flags.is_speculating) [[unlikely]]
+    return get_speculation(process).continue_process(std::nullopt);
+  const RunStatus status = machine_.run();
+  if (process.flags.is_speculating) [[unlikely]]
+    return get_speculation(process).continue_process(status);
+  return status;
+}
+
 [[gnu::flatten]] void Worker::run_process(Process& process) {
   process_ = &process;
   SharedCell::running_pid = process.get_pid();
@@ -74,7 +88,7 @@ void Worker::cancel_handoff() {
     return detach_process(process, false);
 
   may_hand_off_ = true;
-  const RunStatus status = machine_.run();
+  const RunStatus status = run_machine(process);
   may_hand_off_ = false;
   send_buffer_.close_buffer(runtime_);
   if (has_buffered_signals) runtime_.transport->flush_signals();
@@ -116,6 +130,12 @@ void Worker::cancel_handoff() {
   const CallLimits::Scope unlimited(nullptr);
   std::unique_lock guard(process.lock);
   ProcessExtension& extension = process.get_extension();
+  if (process.flags.is_speculating && (process.flags.must_exit || !extension.actions.empty() ||
+                                       process.flags.migration_phase != MigrationPhase::kNone)) {
+    guard.unlock();
+    get_speculation(process).settle_immediately();
+    guard.lock();
+  }
   while (!extension.actions.empty() || can_pause(process)) {
     const std::vector<ProcessAction> actions = std::exchange(extension.actions, {});
     std::function<void(PauseStatus)> on_paused;
@@ -214,9 +234,13 @@ bool Worker::should_yield() {
   if (process_->is_in_critical_section() &&
       std::exchange(extended_activation_, activation_count_) != activation_count_)
     return false;
-  return is_preemption_due(Clock::now()) || meter_.is_under_review() ||
-         process_->has_interrupt.load(std::memory_order_relaxed);
+  const Instant now = Clock::now();
+  return is_preemption_due(now) || meter_.is_under_review() ||
+         process_->has_interrupt.load(std::memory_order_relaxed) ||
+         (machine_.is_speculating && get_speculation(*process_).is_confirmation_due(now));
 }
+
+void Worker::prepare_cached_reads() { Speculation::take_checkpoint_if_worthwhile(); }
 
 void Worker::scan_roots(Collector& collector) {
   process_->mailbox.scan_roots(collector);
