@@ -314,7 +314,7 @@ def test_loops_see_and_update_shared_cells(alate):
         (parallel-map add-all! (iota 4))
         (write total)""")
     assert result.stdout == "(100000.0)(200000.0)(400000.0)16000.0"
-    assert re.search(r"loop in kernel .*reads a shared variable or box", result.stderr)
+    assert re.search(r"loop in kernel .*: vectorized", result.stderr)
 
 
 def test_iteration_after_an_exit_may_never_end(alate):

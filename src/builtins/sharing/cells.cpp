@@ -17,6 +17,7 @@
 #include "objects/shared_cell.h"
 #include "process/file_flush.h"
 #include "process/scheduler.h"
+#include "process/speculation/speculation.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -38,6 +39,13 @@ struct CellRef : BoxRef {
   using BoxRef::BoxRef;
   static bool matches(Value value) { return is_private_cell(value) || is_shared_cell(value); }
 };
+
+/// The content of the result may be kSignal.
+CellState read_cell_state(CallContext& call, BoundObject& cell) {
+  if (const std::optional<CellState> state = Speculation::find_cached_state(cell)) return *state;
+  if (Speculation::request_checkpoint(cell)) return {call.suspend()};
+  return read_cell_at_home(call, cell);
+}
 
 Value read_shared_cell(CallContext& call, BoundObject& cell) {
   CellAccessLog log(call, cell);

@@ -19,7 +19,6 @@
 #include "process/accounting/memory_charge.h"
 #include "process/file_flush.h"
 #include "process/scheduler.h"
-#include "process/speculation/speculation.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -226,9 +225,7 @@ Value return_content(CallContext& call, Value content) {
                                                             : content;
 }
 
-CellState read_cell_state(CallContext& call, BoundObject& original) {
-  if (const std::optional<CellState> state = Speculation::find_cached_state(original)) return *state;
-  if (Speculation::request_checkpoint(original)) return {call.suspend()};
+CellState read_cell_at_home(CallContext& call, BoundObject& original) {
   BoundObject& cell = original.resolve_moves();
   if (!cell.is_proxy() && (&cell == &original || !has_started_request())) {
     count_cell_operations(cell, 1);

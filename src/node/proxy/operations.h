@@ -19,8 +19,8 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
 /// codec/segments/receipts.h.
 Value return_content(CallContext& call, Value content);
 
-/// Reads a shared cell, at its home or speculatively. The content of the result may be kSignal.
-CellState read_cell_state(CallContext& call, BoundObject& original);
+/// The content of the result may be kSignal.
+CellState read_cell_at_home(CallContext& call, BoundObject& original);
 
 /// Executes the built-in procedure again when `object`, at its home, may be ready. Call it also
 /// while has_started_request().

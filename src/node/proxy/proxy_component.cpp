@@ -26,6 +26,7 @@ ProxyComponent::ProxyComponent(Node& node)
   auto& statistics = node.get_component<StatisticsComponent>();
   statistics.add_statistic("proxy-requests-served",
                            [this] { return service_.get_served_request_count(); });
+  statistics.add_statistic("read-rollbacks", Speculation::get_rollback_count);
   statistics.add_statistic("exported-objects", [&] { return references.list_exports().size(); });
 }
 

@@ -34,6 +34,7 @@ enum class Mode : uint8_t {
 
 Mode mode = Mode::kOff;
 Speculation::VersionQuery query_version;
+std::atomic<uint64_t> rollback_count = 0;
 
 Mode read_mode() {
   const char* value = std::getenv("ALATE_SPECULATION");
@@ -85,6 +86,8 @@ void Speculation::install_version_query(VersionQuery query) {
   mode = read_mode();
   query_version = std::move(query);
 }
+
+uint64_t Speculation::get_rollback_count() { return rollback_count; }
 
 std::optional<CellState> Speculation::find_cached_state(BoundObject& cell, int64_t read_count) {
   Worker& worker = Worker::get_current();
@@ -265,6 +268,7 @@ void Speculation::apply_verdict(Verdict verdict) {
   if (verdict == Verdict::kUnchanged && !is_rollback_forced()) {
     budget_.record_commit(byte_count, saved_cost_);
   } else {
+    ++rollback_count;
     cancel_request();
     checkpoint_->restore_process(machine, process_.mailbox);
     budget_.record_rollback(byte_count);

@@ -39,6 +39,9 @@ class Speculation {
   /// ALATE_SPECULATION.
   static void install_version_query(VersionQuery query);
 
+  /// Of all processes of this node. Thread-safe.
+  static uint64_t get_rollback_count();
+
   explicit Speculation(Process& process) : process_(process) {}
 
   // For a built-in procedure that reads the shared `cell`, in the running process.

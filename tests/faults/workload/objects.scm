@@ -2,7 +2,7 @@
 ;;; A constructor returns methods (operation procedure); the first one only reads. A procedure takes
 ;;; the value to write.
 
-;; Returns the last of several reads, each of which is a request to the cell's home.
+;; Returns the last of several reads, of which most may be cached.
 (define (read-repeatedly cell)
   (do ((index 0 (+ index 1)) (content #f (unbox cell))) ((= index 20) content)))
 
@@ -84,6 +84,15 @@
                            (overwrite-cell! (lambda () variable)
                                             (lambda () (set! variable content)))))))))
 
+;; Writes are rare, so most reads are cached and some are rolled back.
+(define (make-setting-methods)
+  (let ((cell (box 0)))
+    (define (read-in-loop value)
+      (do ((index 0 (+ index 1)) (content #f (unbox cell))) ((= index 500) content)))
+    `(,@(make-list 4 `(register-read ,read-in-loop))
+      ,@(make-list 2 `(register-read ,(lambda (value) (unbox cell))))
+      (register-swap ,(lambda (value) (box-swap! cell value))))))
+
 (define (make-weak-table-methods)
   (let ((table (make-weak-table))
         (key (make-ref)))
@@ -94,7 +103,8 @@
   `((counter ,make-counter-methods) (input-port ,make-input-port-methods)
     (list-cell ,make-list-cell-methods) (output-port ,make-output-port-methods)
     (register ,make-register-methods) (variable ,make-variable-methods)
-    (weak-table ,make-weak-table-methods) (digit-counter ,make-digit-counter-methods)))
+    (weak-table ,make-weak-table-methods) (digit-counter ,make-digit-counter-methods)
+    (setting ,make-setting-methods)))
 
 ;; Returns the methods, or #f. The process that creates the object exits.
 (define (create-object! actor home make-methods)

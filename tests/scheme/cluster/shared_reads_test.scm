@@ -1,4 +1,4 @@
-;; Every read of a shared cell is served by its home, so no process observes a stale content.
+;; The home serves or confirms every read of a shared cell, so no process observes a stale content.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -19,11 +19,13 @@
     (set! curve (make-vector 100000 round))
     (check-equal (parallel-sum (lambda (index) (vector-ref curve index)) (iota 10)) (* 10 round))))
 
-;; The home serves each read of a loop.
+;; The home serves or confirms each read that an interaction follows.
 (let* ((home (get-server 0))
        (cell (run-on home (lambda () (box 1))))
        (old-count (get-statistic 'proxy-requests-served home)))
-  (check-equal (do ((index 0 (+ index 1)) (sum 0 (+ sum (unbox cell)))) ((= index 300) sum)) 300)
+  (check-equal (do ((index 0 (+ index 1)) (sum 0 (+ sum (recv)))) ((= index 300) sum)
+                 (send (self) (unbox cell)))
+               300)
   (check-true (>= (get-statistic 'proxy-requests-served home) (+ old-count 300))))
 
 ;; A task sees a write once it has learned of it in any way.

@@ -65,6 +65,7 @@ class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
       world.cell_history.record_result(index, reply.status, read_version());
     }
     const uint64_t version = read_version();
+    if (is_applied) cells_.cached_versions_[get_handle(proxy).get_id()] = version;
     for (const size_t index : batch.reads) {
       world.cell_history.record_result(index, reply.status, version);
     }
@@ -98,12 +99,24 @@ ModelCells::ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memo
       migration_(node.endpoint, node.membership, transfer, memory.get_references(), service_,
                  *this) {}
 
-void ModelCells::start_operation(const BoundReference& cell, bool is_write) {
+void ModelCells::start_operation(const BoundReference& cell, bool is_write, bool may_use_cache) {
   const BoundReference successor = get_handle(cell).get_successor();
   const size_t index =
       world_.cell_history.record_start(node_, get_handle(cell).get_id(),
                                        get_handle(successor ? successor : cell).get_id(), is_write);
+  const auto cached = cached_versions_.find(get_handle(cell).get_id());
+  if (may_use_cache && !is_write && cached != cached_versions_.end())
+    return confirm_read(cell, index, cached->second);
   continue_operation(cell, index, is_write);
+}
+
+void ModelCells::confirm_read(const BoundReference& cell, size_t index, uint64_t cached_version) {
+  version_reader_.read_version(cell, [=, this](std::optional<int64_t> version) {
+    const bool is_confirmed = version == static_cast<int64_t>(cached_version);
+    ++confirmation_counts_[is_confirmed ? "confirmed reads" : "rollbacks"];
+    if (!is_confirmed) return continue_operation(cell, index, /*is_write=*/false);
+    world_.cell_history.record_result(index, ProxyReply::Status::kApplied, cached_version);
+  });
 }
 
 void ModelCells::continue_operation(const BoundReference& cell, size_t index, bool is_write) {
@@ -140,8 +153,12 @@ void ModelCells::handle_request(ProxyRequest&& request) {
 }
 
 void ModelCells::apply_request(const ProxyRequest& request) {
-  check_payload(world_.history, request.payload.bytes, request.payload.dependencies);
   ModelCellState& state = ModelMemory::get_cell_state(request.object);
+  if (!request.details.empty()) {
+    return service_.send_reply(request,
+                               VersionReader::encode_reply(static_cast<int64_t>(state.version)));
+  }
+  check_payload(world_.history, request.payload.bytes, request.payload.dependencies);
   ByteReader reader(request.payload.bytes);
   Bytes versions;
   for (const size_t index : read_fixed_list<size_t>(reader)) {

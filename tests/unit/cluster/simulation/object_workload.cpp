@@ -9,8 +9,8 @@ enum class Action : uint8_t { kRead, kReadAndWrite, kShare, kBroadcast, kDrop, k
 
 class ObjectWorkload final : public Workload {
  public:
-  ObjectWorkload(Simulation& simulation, const FaultInjector& faults)
-      : Workload(simulation, faults) {
+  ObjectWorkload(Simulation& simulation, const FaultInjector& faults, bool caches_reads)
+      : Workload(simulation, faults), caches_reads_(caches_reads) {
     for (int count = 0; count < 5; ++count) actions_.push_back(network_.draw_enumerator<Action>());
   }
 
@@ -67,9 +67,9 @@ class ObjectWorkload final : public Workload {
       const bool is_at_home = network_.draw_boolean(0.2);
       ModelNode& caller = is_at_home ? *world_.nodes.at(id.node) : node;
       const bool is_write = is_at_home || network_.draw_boolean(write_probability);
-      const auto start = [=, &caller] {
+      const auto start = [=, this, &caller] {
         const BoundReference cell = caller.get_memory().find_reference(id);
-        if (cell != nullptr) caller.get_cells().start_operation(cell, is_write);
+        if (cell != nullptr) caller.get_cells().start_operation(cell, is_write, caches_reads_);
       };
       network_.schedule_event(
           network_.draw_duration({}, 2 * network_.conditions.max_delay),
@@ -77,6 +77,7 @@ class ObjectWorkload final : public Workload {
     }
   }
 
+  const bool caches_reads_;
   std::vector<Action> actions_ = {Action::kRead, Action::kReadAndWrite, Action::kShare};
 };
 
@@ -84,7 +85,12 @@ class ObjectWorkload final : public Workload {
 
 std::unique_ptr<Workload> make_object_workload(Simulation& simulation,
                                                const FaultInjector& faults) {
-  return std::make_unique<ObjectWorkload>(simulation, faults);
+  return std::make_unique<ObjectWorkload>(simulation, faults, /*caches_reads=*/false);
+}
+
+std::unique_ptr<Workload> make_cached_read_workload(Simulation& simulation,
+                                                    const FaultInjector& faults) {
+  return std::make_unique<ObjectWorkload>(simulation, faults, /*caches_reads=*/true);
 }
 
 }  // namespace alate

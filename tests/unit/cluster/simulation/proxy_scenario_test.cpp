@@ -26,6 +26,65 @@ TEST_F(ProxyScenario, RequestForACollectedCellIsRefused) {
   EXPECT_EQ(status, ProxyReply::Status::kNotApplied);
 }
 
+/// The first client reads the version of a cell of the first server. A round trip takes 4 ms.
+class VersionScenario : public ScriptedScenario {
+ protected:
+  VersionScenario() {
+    home_.share_payload(reader_, seal_payload({}, {{}, {cell_}}));
+    network_.run_for(1s);
+  }
+
+  void read_version(const VersionReader::Callback& callback) {
+    network_.run_on_node(reader_.get_node(), [&] {
+      version_reader_.read_version(reader_.get_memory().find_reference(get_handle(cell_).get_id()),
+                                   callback);
+    });
+  }
+
+  /// Returns the version that a read gets which follows a write, while an earlier reply travels.
+  std::optional<int64_t> read_behind_reply() {
+    const uint64_t served_count = count_served_requests();
+    read_version([](std::optional<int64_t>) {});
+    network_.run_until([&] { return count_served_requests() > served_count; });
+    network_.run_for(1900us);
+    read_version([](std::optional<int64_t>) {});
+    home_.get_cells().start_operation(cell_, /*is_write=*/true);
+    std::optional<int64_t> result;
+    read_version([&](std::optional<int64_t> version) { result = version; });
+    network_.run_for(30s);
+    return result;
+  }
+
+  uint64_t count_served_requests() {
+    return home_.get_cells().get_service().get_served_request_count();
+  }
+
+  ModelNode& reader_ = get_node(first_client_);
+  ModelNode& home_ = get_node(get_server(0));
+  const BoundReference cell_ = home_.get_memory().create_cell();
+  VersionReader version_reader_{reader_.get_cells().get_service(), "version"};
+};
+
+TEST_F(VersionScenario, ReadDoesNotShareAnEarlierRequest) {
+  EXPECT_EQ(read_behind_reply(), 1);
+  disabled_safeguard = Safeguard::kReadFreshness;
+  const std::optional<int64_t> stale_version = read_behind_reply();
+  disabled_safeguard = Safeguard::kNone;
+  EXPECT_EQ(stale_version, 1);
+}
+
+TEST_F(VersionScenario, ContinuousReadsShareFewRequests) {
+  constexpr int kReadCount = 20'000;
+  int answer_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    read_version([&](std::optional<int64_t> version) { answer_count += version == 0; });
+    network_.run_for(50us);
+  }
+  network_.run_for(30s);
+  EXPECT_EQ(answer_count, kReadCount);
+  EXPECT_LT(count_served_requests(), 300);  // The reads take 250 round trips.
+}
+
 TEST_F(ProxyScenario, FailedWriteIsNotAppliedAfterALaterOne) {
   ModelNode& writer = get_node(first_client_);
   ModelNode& home = get_node(get_server(0));

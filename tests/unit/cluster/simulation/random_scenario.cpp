@@ -48,12 +48,13 @@ class RandomScenario {
     if (seed % 4 == 0) world_.max_handoff_delay = 30ms;  // As behind a stalled worker.
   }
 
-  ScenarioResult run_and_check() {
+  ScenarioResult run_and_check(bool caches_reads) {
     for (size_t count = network_.draw_integer(3); count > 0; --count)
       world_.owning_client = simulation_.add_client();
     network_.run_for(100ms);
     schedule_reconnection();
     FaultInjector faults(simulation_);
+    if (caches_reads) workloads_.push_back(make_cached_read_workload(simulation_, faults));
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
     faults.schedule_faults(load_duration);
@@ -127,7 +128,7 @@ class RandomScenario {
     uint64_t moved_cell_count = 0;
     for (const auto& node : simulation_.get_nodes())
       moved_cell_count += node->get_cells().get_migration().get_arrival_count();
-    return {world_.history.get_violation(),
+    ScenarioResult result{world_.history.get_violation(),
             network_.get_trace_hash(),
             {{"messages", world_.delivery_count},
              {"migrations", count_migrations()},
@@ -137,6 +138,11 @@ class RandomScenario {
              {"dataset operations", world_.dataset_operation_count},
              {"jobs", world_.job_count},
              {"node-down reports", world_.node_down_count}}};
+    for (const auto& node : simulation_.get_nodes()) {
+      for (const auto& [name, count] : node->get_cells().get_confirmation_counts())
+        result.event_counts[name] += count;
+    }
+    return result;
   }
 
   Simulation simulation_;
@@ -152,7 +158,7 @@ class RandomScenario {
 ScenarioResult run_random_scenario(const ScenarioOptions& options) {
   const size_t server_count =
       options.node_count != 0 ? options.node_count : 3 + mix_bits(options.seed) % 6;
-  return RandomScenario(options.seed, server_count).run_and_check();
+  return RandomScenario(options.seed, server_count).run_and_check(options.caches_reads);
 }
 
 }  // namespace alate

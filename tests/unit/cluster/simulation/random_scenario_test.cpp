@@ -37,6 +37,17 @@ TEST(RandomScenarioTest, LargerClusterKeepsEveryPromise) {
   }
 }
 
+TEST(RandomScenarioTest, CachedReadsKeepEveryPromise) {
+  std::map<std::string, uint64_t> event_counts;
+  for (uint64_t seed = 0; seed < kSeedsPerCase; ++seed) {
+    const ScenarioResult result = run_random_scenario({.seed = seed, .caches_reads = true});
+    EXPECT_EQ(result.violation, "") << seed;
+    for (const auto& [name, count] : result.event_counts) event_counts[name] += count;
+  }
+  for (const char* name : {"confirmed reads", "rollbacks", "moved cells", "node-down reports"})
+    EXPECT_GT(event_counts[name], 100) << name;
+}
+
 bool is_detected_without(Safeguard safeguard, std::string_view violation) {
   disabled_safeguard = safeguard;
   bool is_detected = false;

@@ -38,6 +38,9 @@ class Workload {
 std::unique_ptr<Workload> make_signal_workload(Simulation& simulation, const FaultInjector& faults);
 /// Nodes that share, read, write and drop cells and blobs.
 std::unique_ptr<Workload> make_object_workload(Simulation& simulation, const FaultInjector& faults);
+/// The same, but a read returns the node's cached version once the home has confirmed it.
+std::unique_ptr<Workload> make_cached_read_workload(Simulation& simulation,
+                                                    const FaultInjector& faults);
 /// Maps with and without effects, nested tasks, remote processes and cancellations.
 std::unique_ptr<Workload> make_task_workload(Simulation& simulation, const FaultInjector& faults);
 /// Puts that race for a name, reads, tasks on datasets, and drops.
