@@ -46,8 +46,9 @@ class VersionScenario : public ScriptedScenario {
     const uint64_t served_count = count_served_requests();
     read_version([](std::optional<int64_t>) {});
     network_.run_until([&] { return count_served_requests() > served_count; });
-    network_.run_for(1900us);
+    network_.run_for(1800us);
     read_version([](std::optional<int64_t>) {});
+    network_.run_for(100us);  // That request leaves, so the next one is delayed.
     home_.get_cells().start_operation(cell_, /*is_write=*/true);
     std::optional<int64_t> result;
     read_version([&](std::optional<int64_t> version) { result = version; });
