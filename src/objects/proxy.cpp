@@ -19,6 +19,12 @@ Proxy::~Proxy() {
   if (collection_listener) collection_listener(get_id());
 }
 
+std::optional<CellState> find_latest_state(BoundObject& cell) {
+  BoundObject& target = cell.resolve_moves();
+  if (target.is_proxy()) return static_cast<Proxy&>(target).get_cell_cache().find_state();
+  return static_cast<SharedCell&>(target).get_state();
+}
+
 void Proxy::set_collection_listener(std::function<void(GlobalId)> listener) {
   collection_listener = std::move(listener);
 }

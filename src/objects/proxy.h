@@ -41,4 +41,7 @@ class Proxy final : public BoundObject {
   CellRegistration registration_{get_id()};
 };
 
+/// The present state of the shared `cell` at its home, and elsewhere that of its CellCache.
+std::optional<CellState> find_latest_state(BoundObject& cell);
+
 }  // namespace alate

@@ -122,14 +122,15 @@ def test_exports_are_released_after_the_last_holder(cluster):
     wait_until(lambda: repl.evaluate("(count-exports)") == "0")
 
 
-def test_a_remote_read_loop_is_reported_once(cluster):
+def test_a_remote_read_loop_shares_few_requests(cluster):
     result = cluster.run_program("""
         (define rate 0)
         (set! rate 2)
         (display (parallel-map (lambda (count) (fold + 0 (map (lambda (x) rate) (iota count))))
-                               '(500 600 700)))""")
-    assert result.stdout == "(1000 1200 1400)"
-    assert result.stderr.count("the variable rate is assigned") == 1
+                               '(500 600 700)))
+        (display (< (cdr (assq 'proxy-requests-served (node-stats))) 200))""")
+    assert result.stdout == "(1000 1200 1400)#t"
+    assert result.stderr == ""
 
 
 def test_a_task_that_only_reads_a_cell_learns_that_its_home_has_failed(cluster):

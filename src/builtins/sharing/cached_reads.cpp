@@ -1,7 +1,8 @@
-// The built-in procedures that only the runtime calls, for process/speculation/speculation.h.
+#include "builtins/sharing/cached_reads.h"
 
 #include "builtins/sharing/view_transfer.h"
 #include "codec/segments/receipts.h"
+#include "node/proxy/operations.h"
 #include "node/race_checks/cell_access_log.h"
 #include "process/speculation/speculation.h"
 #include "vm/invoke_builtin.h"
@@ -9,28 +10,54 @@
 namespace alate {
 namespace {
 
-/// One call serves a batch of about this many iterations.
+/// One read by a compiled loop serves about this many iterations.
 constexpr int64_t kReadsPerBatch = 64;
 
-/// A compiled loop treats kSignal as a case for the scalar tier, so this makes no request.
-Value read_cached_cell(CallContext& call, Value cell) {
-  if (!is_shared_cell(cell)) return kSignal;
-  BoundObject& object = BoundObject::from_value(cell);
-  const std::optional<CellState> state = Speculation::find_cached_state(object, kReadsPerBatch);
-  if (!state || state->content == kUnbound ||
-      (state->content.is_pointer() && may_switch_for_read(call.get_heap())))
+[[gnu::noinline]] Value read_without_cache(CallContext& call, BoundObject& cell) {
+  if (Speculation::request_checkpoint(cell)) return call.suspend();
+  CellAccessLog log(call, cell);
+  const CellState state = read_cell_at_home(call, cell);
+  switch_receipts_for_read(call.get_heap(), state.content);
+  if (state.content != kSignal) log.record_read(state.version);
+  return apply_message_views(call, cell.get_value(), state.content);
+}
+
+[[gnu::noinline]] void log_first_read(CallContext& call, CachedRead& read) {
+  CellAccessLog log(call, *read.cell);
+  switch_receipts_for_read(call.get_heap(), read.state.content);
+  log.record_read(read.state.version);
+  read.log = std::make_shared<CellAccessLog>(log);
+  read.log_epoch = call.get_heap().get_young_epoch();
+}
+
+Value use_cached_read(CallContext& call, CachedRead& read, int64_t read_count) {
+  if (read.log_epoch != call.get_heap().get_young_epoch() ||
+      !static_cast<CellAccessLog*>(read.log.get())->try_repeat_read(read.state.version))
+    log_first_read(call, read);
+  read.read_count += read_count;
+  const Value content = read.state.content;
+  return content.is_pointer() ? apply_message_views(call, read.cell->get_value(), content)
+                              : content;
+}
+
+/// A compiled loop leaves the iteration to the scalar tier after kSignal, and ignores any request.
+Value read_cell_for_batch(CallContext& call, Value cell) {
+  CachedRead* read =
+      is_shared_cell(cell) ? Speculation::obtain_cached_read(BoundObject::from_value(cell)) : nullptr;
+  if (read == nullptr || read->state.content == kUnbound ||
+      (read->state.content.is_pointer() && may_switch_for_read(call.get_heap())))
     return kSignal;
-  CellAccessLog(call, object).record_read(state->version);
-  return apply_message_views(call, cell, state->content);
+  return use_cached_read(call, *read, kReadsPerBatch);
 }
 
 Value end_process(CallContext& call, Value value, bool has_failed) {
   return has_failed ? call.fail(value) : call.finish(value);
 }
 
+/// Only the runtime calls these.
 constexpr Builtin kCachedReadBuiltins[] = {
     {"(%read-cached-cell cell)", "Reads a shared cell for one batch of a compiled loop.",
-     invoke_builtin<read_cached_cell>, BuiltinEffect::kObserves},
+     invoke_builtin<read_cell_for_batch>, BuiltinEffect::kObserves},
     {"(%end-process value failed?)", "Ends the process, which has returned or raised `value`.",
      invoke_builtin<end_process>},
 };
@@ -38,4 +65,11 @@ constexpr Builtin kCachedReadBuiltins[] = {
 const BuiltinTopic kTopic("Boxes", kCachedReadBuiltins);
 
 }  // namespace
+
+Value read_shared_cell(CallContext& call, Value cell) {
+  BoundObject& object = BoundObject::from_value(cell);
+  CachedRead* read = Speculation::obtain_cached_read(object);
+  return read != nullptr ? use_cached_read(call, *read, 1) : read_without_cache(call, object);
+}
+
 }  // namespace alate

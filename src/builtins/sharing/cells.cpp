@@ -1,6 +1,7 @@
 #include "builtins/data/random.h"
 #include "builtins/race_checks/data_snapshot.h"
 #include "builtins/race_checks/effect_analysis.h"
+#include "builtins/sharing/cached_reads.h"
 #include "builtins/sharing/view_transfer.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
@@ -17,7 +18,6 @@
 #include "objects/shared_cell.h"
 #include "process/file_flush.h"
 #include "process/scheduler.h"
-#include "process/speculation/speculation.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -40,23 +40,7 @@ struct CellRef : BoxRef {
   static bool matches(Value value) { return is_private_cell(value) || is_shared_cell(value); }
 };
 
-/// The content of the result may be kSignal.
-CellState read_cell_state(CallContext& call, BoundObject& cell) {
-  if (const std::optional<CellState> state = Speculation::find_cached_state(cell)) return *state;
-  if (Speculation::request_checkpoint(cell)) return {call.suspend()};
-  return read_cell_at_home(call, cell);
-}
-
-Value read_shared_cell(CallContext& call, BoundObject& cell) {
-  CellAccessLog log(call, cell);
-  const CellState state = read_cell_state(call, cell);
-  switch_receipts_for_read(call.get_heap(), state.content);
-  if (state.content != kSignal) log.record_read(state.version);
-  return apply_message_views(call, cell.get_value(), state.content);
-}
-
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
-  if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
   const Value versioned_result = perform_operation(call, cell, operation);
   if (versioned_result == kSignal) return kSignal;
@@ -68,27 +52,34 @@ Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation
   return return_content(call, apply_message_views(call, cell.get_value(), result));
 }
 
+[[noreturn]] void throw_unbound_error(Value variable) {
+  throw SchemeError("unbound variable",
+                    {is_shared_cell(variable)
+                         ? intern_symbol(BoundObject::from_value(variable).get_name())
+                         : load_slot(variable, 1)});
+}
+
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
   Value result;
   if (is_shared_cell(cell)) {
     result = apply_to_shared_cell(call, BoundObject::from_value(cell), operation);
   } else {
-    const Value content = operation.kind == kRead ? read_private_cell(cell) : load_slot(cell, 0);
-    const CellTransition transition = compute_transition(call.get_heap(), {content}, operation);
+    const CellTransition transition =
+        compute_transition(call.get_heap(), {load_slot(cell, 0)}, operation);
     call.get_heap().store_slot(cell, 0, transition.state.content);
     result = transition.result;
   }
-  if (result != kUnbound || BoxRef::matches(cell)) return result;
-  throw SchemeError("unbound variable",
-                    {is_shared_cell(cell) ? intern_symbol(BoundObject::from_value(cell).get_name())
-                                          : load_slot(cell, 1)});
+  if (result == kUnbound && !BoxRef::matches(cell)) throw_unbound_error(cell);
+  return result;
 }
 
 Value make_box(Heap& heap, Value content) { return heap.make_object(ObjectType::kBox, {content}); }
 
-Value read_cell(CallContext& call, CellRef cell) {
-  return has_type(cell, ObjectType::kBox) ? read_private_cell(cell)
-                                          : apply_to_cell(call, cell, {kRead});
+Value read_cell(CallContext& call, Value cell) {
+  const Value content = is_shared_cell(cell) ? read_shared_cell(call, cell)
+                                             : read_private_cell(convert_argument<CellRef>(cell));
+  if (content == kUnbound && !BoxRef::matches(cell)) throw_unbound_error(cell);
+  return content;
 }
 
 /// For the unshared path of an atomic form, which is no read.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "builtins/sharing/cell_hints.h"
 #include "builtins/sharing/view_transfer.h"
 #include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
@@ -15,6 +16,10 @@ namespace alate {
 namespace {
 
 Value get_views_tag() { return intern_permanent_symbol("%views"); }
+Value get_hints_tag() {
+  static const Value tag = intern_permanent_symbol("%cell-hints");
+  return tag;
+}
 
 constexpr size_t kMaxNameElementCount = 1000;
 
@@ -91,11 +96,11 @@ Payload encode_task_procedure(CallContext& call, Value procedure, Value paramete
                          is_stored ? ViewReceiver::kDetachedProcess : ViewReceiver::kProcess);
   switch_receipts_for_send(heap, parameters);
   const Value frozen = freeze_task_procedure(heap, procedure);
-  return encode_value(heap,
-                      views.is_null() ? heap.make_list({frozen, parameters})
-                                      : heap.make_list({frozen, parameters, get_views_tag(),
-                                                        freeze_views(heap, views)}),
-                      {.keeps_read_only = true});
+  std::vector<Value> fields = {frozen, parameters};
+  if (!views.is_null()) fields.insert(fields.end(), {get_views_tag(), freeze_views(heap, views)});
+  const Value hints = is_stored ? kNull : list_cell_hints(heap, heap.make_pair(frozen, parameters));
+  if (!hints.is_null()) fields.insert(fields.end(), {get_hints_tag(), hints});
+  return encode_value(heap, heap.make_list(fields), {.keeps_read_only = true});
 }
 
 Value install_task_procedure(CallContext& call, const Payload& payload) {
@@ -104,7 +109,13 @@ Value install_task_procedure(CallContext& call, const Payload& payload) {
   // The thunk of a stored job may have further fields, which are unused.
   if (fields.size() < 2) throw_type_error("a task's procedure and context", start);
   call.set_dynamic(DynamicRegister::kParameters, fields[1]);
-  if (fields.size() == 4 && fields[2] == get_views_tag()) install_start_views(call, fields[3]);
+  for (size_t index = 2; index + 1 < fields.size(); index += 2) {
+    if (fields[index] == get_hints_tag()) {
+      install_cell_hints(call.get_heap(), fields[index + 1]);
+    } else if (fields[index] == get_views_tag()) {
+      install_start_views(call, fields[index + 1]);
+    }
+  }
   adopt_capture(call.get_heap(), fields[0]);
   return fields[0];
 }

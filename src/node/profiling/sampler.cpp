@@ -78,15 +78,19 @@ void Sampler::record_sample(Machine& machine) {
   }
 }
 
+std::shared_ptr<void> Sampler::measure_wait(std::string subject) {
+  return {nullptr, [account = &get_current_owner().get_account(), subject = std::move(subject),
+                    start_time = Clock::now()](void*) {
+            const std::lock_guard lock(sampler_mutex);
+            for (Sampler* sampler : get_detailed_samplers()) {
+              if (sampler->account_.get() == account)
+                sampler->waits_.add_row(kWait, subject, {Clock::now() - start_time, 1});
+            }
+          }};
+}
+
 void Sampler::measure_request(std::string subject) {
-  set_request_state({nullptr, [account = &get_current_owner().get_account(),
-                               subject = std::move(subject), start_time = Clock::now()](void*) {
-                       const std::lock_guard lock(sampler_mutex);
-                       for (Sampler* sampler : get_detailed_samplers()) {
-                         if (sampler->account_.get() == account)
-                           sampler->waits_.add_row(kWait, subject, {Clock::now() - start_time, 1});
-                       }
-                     }});
+  set_request_state(measure_wait(std::move(subject)));
 }
 
 Profile Sampler::compute_profile() const {

@@ -25,8 +25,9 @@ class Sampler {
   Profile compute_profile() const;
 
   static bool is_any_active();
-  /// Counts the time until the running process's request ends as a wait for `subject`. It uses
-  /// set_request_state.
+  /// Counts the time until the result is released as a wait of the running process for `subject`.
+  static std::shared_ptr<void> measure_wait(std::string subject);
+  /// The same until its request ends. It uses set_request_state.
   static void measure_request(std::string subject);
 
  private:

@@ -3,6 +3,7 @@
 #include "cluster/membership/reconnection.h"
 #include "node/components/statistics_component.h"
 #include "node/components/transfer_component.h"
+#include "node/profiling/sampler.h"
 #include "node/proxy/reference_component.h"
 #include "objects/proxy.h"
 #include "process/speculation/speculation.h"
@@ -31,6 +32,13 @@ ProxyComponent::ProxyComponent(Node& node)
 }
 
 void ProxyComponent::query_version(BoundObject& cell, VersionReader::Callback on_done) {
+  if (Sampler::is_any_active()) {
+    on_done = [on_done, wait = Sampler::measure_wait(cell.get_subject())](
+                  std::optional<int64_t> version) mutable {
+      wait.reset();
+      on_done(version);
+    };
+  }
   post_to_node([this, reference = cell.get_reference(), on_done = std::move(on_done)]() mutable {
     const Endpoint& endpoint = service_.get_endpoint();
     // The reader holds the proxy, and so its cache, during the callback.

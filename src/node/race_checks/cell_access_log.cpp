@@ -334,6 +334,13 @@ void CellAccessLog::record_read(int64_t version) {
   set_last_read();
 }
 
+[[gnu::flatten]] bool CellAccessLog::try_repeat_read(int64_t version) {
+  const void* hashes = load_slot(table_, Table::kRecentHashes).get_address() + 1;
+  if (hashes != recent_hashes_.data()) return false;
+  record_read(version);
+  return true;
+}
+
 void CellAccessLog::record_result(int64_t version) {
   entry_->observe_version(version);
   entry_->append_read(version - entry_->own_write_count, advance_read_clock(call_));

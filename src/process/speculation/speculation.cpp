@@ -53,11 +53,6 @@ bool is_rollback_forced() {
 /// `target` is a result of BoundObject::resolve_moves, here and below.
 CellCache& get_cache(BoundObject& target) { return static_cast<Proxy&>(target).get_cell_cache(); }
 
-std::optional<CellState> find_latest_state(BoundObject& target) {
-  if (target.is_proxy()) return get_cache(target).find_state();
-  return static_cast<SharedCell&>(target).get_state();
-}
-
 int64_t get_read_cost(const BoundObject& target) {
   return target.is_proxy() || mode == Mode::kRollback ? SpeculationBudget::kRemoteReadCost
                                                       : SpeculationBudget::kLocalReadCost;
@@ -89,25 +84,9 @@ void Speculation::install_version_query(VersionQuery query) {
 
 uint64_t Speculation::get_rollback_count() { return rollback_count; }
 
-std::optional<CellState> Speculation::find_cached_state(BoundObject& cell, int64_t read_count) {
-  Worker& worker = Worker::get_current();
-  if (!worker.get_machine().is_speculating) return std::nullopt;
-  Speculation& speculation = *worker.get_process().find_extension()->speculation;
-  for (const CachedRead& read : speculation.reads_) {
-    if (read.cell != &cell) continue;
-    speculation.saved_cost_ += read_count * read.read_cost;
-    return read.state;
-  }
+CachedRead* Speculation::add_cached_read(BoundObject& cell) {
   // A read at the home must take its answer.
-  const CachedRead* read = has_started_request() ? nullptr : speculation.add_cached_read(cell);
-  if (read == nullptr) return std::nullopt;
-  // The confirmation costs as much as one read.
-  speculation.saved_cost_ += (read_count - 1) * read->read_cost;
-  return read->state;
-}
-
-const Speculation::CachedRead* Speculation::add_cached_read(BoundObject& cell) {
-  if (reads_.size() == kMaxCachedCellCount) return nullptr;
+  if (reads_.size() == kMaxCachedCellCount || has_started_request()) return nullptr;
   BoundObject& target = cell.resolve_moves();
   const std::optional<CellState> state = find_latest_state(target);
   if (!state) return nullptr;
@@ -117,6 +96,12 @@ const Speculation::CachedRead* Speculation::add_cached_read(BoundObject& cell) {
   }
   mark_if_collecting(cell.get_value());
   return &reads_.emplace_back(CachedRead{&cell, *state, get_read_cost(target)});
+}
+
+void Speculation::set_running(bool is_running) {
+  Worker::get_current().get_machine().is_speculating = is_running;
+  running_speculation_ = is_running ? this : nullptr;
+  for (CachedRead& read : reads_) read.log_epoch = 0;
 }
 
 Speculation* Speculation::obtain_for_checkpoint() {
@@ -159,7 +144,8 @@ void Speculation::take_checkpoint() {
   const int64_t max_bytes =
       std::min(budget_.get_max_checkpoint_bytes(), get_available_bytes(worker));
   checkpoint_ = Checkpoint::capture_process(worker.get_machine(), process_.mailbox, max_bytes);
-  worker.get_machine().is_speculating = process_.flags.is_speculating = checkpoint_.has_value();
+  process_.flags.is_speculating = checkpoint_.has_value();
+  set_running(checkpoint_.has_value());
   if (!checkpoint_) return budget_.record_failed_checkpoint(max_bytes);
   const size_t byte_count = checkpoint_->get_message().get_size();
   process_.find_extension()->checkpoint_bytes = byte_count;
@@ -192,13 +178,13 @@ RunStatus Speculation::continue_process(std::optional<RunStatus> status) {
     if (confirmation_) {
       const Verdict verdict = get_verdict();
       if (verdict == Verdict::kPending) {
-        machine.is_speculating = false;
+        set_running(false);
         return RunStatus::kSuspended;
       }
       apply_verdict(verdict);
     }
     const bool is_descheduled = status == RunStatus::kYielded || status == RunStatus::kSuspended;
-    machine.is_speculating = process_.flags.is_speculating && !is_descheduled;
+    set_running(process_.flags.is_speculating && !is_descheduled);
     if (is_descheduled) return *status;
   }
 }
@@ -229,17 +215,17 @@ bool Speculation::has_outdated_read() const {
 void Speculation::start_confirmation() {
   const auto confirmation = confirmation_ = std::make_shared<Confirmation>();
   confirmation->has_failed = has_outdated_read();
-  for (const auto& [cell, state, read_cost] : reads_) {
+  for (const CachedRead& read : reads_) {
     if (confirmation->has_failed) return;
-    BoundObject& target = cell->resolve_moves();
+    BoundObject& target = read.cell->resolve_moves();
     if (!target.is_proxy()) {
-      if (static_cast<SharedCell&>(target).get_state().version != state.version)
+      if (static_cast<SharedCell&>(target).get_state().version != read.state.version)
         confirmation->has_failed = true;
       continue;
     }
     ++confirmation->pending_count;
     query_version(target, [confirmation, pid = process_.get_pid(),
-                           expected_version = state.version](std::optional<int64_t> version) {
+                           expected_version = read.state.version](std::optional<int64_t> version) {
       if (version != expected_version) confirmation->has_failed = true;
       if (--confirmation->pending_count == 0 || confirmation->has_failed)
         get_runtime().wake_process(pid);
@@ -266,7 +252,9 @@ void Speculation::apply_verdict(Verdict verdict) {
   Machine& machine = Worker::get_current().get_machine();
   const auto byte_count = static_cast<int64_t>(checkpoint_->get_message().get_size());
   if (verdict == Verdict::kUnchanged && !is_rollback_forced()) {
-    budget_.record_commit(byte_count, saved_cost_);
+    int64_t saved_cost = 0;  // The confirmation has cost one read of each cell.
+    for (const CachedRead& read : reads_) saved_cost += (read.read_count - 1) * read.read_cost;
+    budget_.record_commit(byte_count, saved_cost);
   } else {
     ++rollback_count;
     cancel_request();
@@ -277,9 +265,9 @@ void Speculation::apply_verdict(Verdict verdict) {
   checkpoint_.reset();
   reads_.clear();
   confirmation_.reset();
-  saved_cost_ = 0;
   process_.find_extension()->checkpoint_bytes = 0;
-  machine.is_speculating = process_.flags.is_speculating = false;
+  process_.flags.is_speculating = false;
+  set_running(false);
 }
 
 void Speculation::visit_roots(const Scheduler::RootVisitor& visitor) const {

@@ -14,6 +14,18 @@ namespace alate {
 
 class Process;
 
+/// The state of one cell that a speculating process uses.
+struct CachedRead {
+  BoundObject* cell;
+  CellState state;
+  int64_t read_cost;  ///< For the SpeculationBudget, as is the next.
+  int64_t read_count = 0;
+  /// The reader's view of its record of `cell`, which is valid while Heap::get_young_epoch returns
+  /// `log_epoch`.
+  std::shared_ptr<void> log;
+  int64_t log_epoch = 0;
+};
+
 /// Lets one process compute ahead with cached contents of shared cells. It is *active* from a
 /// checkpoint until the next commit or rollback.
 ///
@@ -46,10 +58,16 @@ class Speculation {
 
   // For a built-in procedure that reads the shared `cell`, in the running process.
 
-  /// Returns nothing unless the process is active and can cache `cell`. The result stands for
-  /// `read_count` reads.
-  static std::optional<CellState> find_cached_state(BoundObject& cell, int64_t read_count = 1);
-  /// For a read that find_cached_state has not served. If this returns true, the built-in procedure
+  /// Returns null unless the process is active and can cache `cell`.
+  static CachedRead* obtain_cached_read(BoundObject& cell) {
+    Speculation* const speculation = running_speculation_;
+    if (speculation == nullptr) return nullptr;
+    for (CachedRead& read : speculation->reads_) {
+      if (read.cell == &cell) return &read;
+    }
+    return speculation->add_cached_read(cell);
+  }
+  /// For a read that obtain_cached_read has not served. If this returns true, the built-in procedure
   /// must suspend, and is executed again after a checkpoint. Otherwise it reads at the home.
   static bool request_checkpoint(BoundObject& cell);
 
@@ -68,17 +86,14 @@ class Speculation {
   void visit_roots(const Scheduler::RootVisitor& visitor) const;
 
  private:
-  struct CachedRead {
-    BoundObject* cell;
-    CellState state;
-    int64_t read_cost;  ///< For the SpeculationBudget.
-  };
   struct Confirmation;
   enum class Verdict : uint8_t { kPending, kUnchanged, kChanged };
 
   /// Returns null if the running process may not start to speculate.
   static Speculation* obtain_for_checkpoint();
-  const CachedRead* add_cached_read(BoundObject& cell);
+  CachedRead* add_cached_read(BoundObject& cell);
+  /// Says whether the Machine is about to run the process while it is active.
+  void set_running(bool is_running);
   void take_checkpoint();
   void start_confirmation();
   Verdict get_verdict() const;
@@ -89,12 +104,13 @@ class Speculation {
   /// Makes the exit that `status` reports happen again, after a confirmation.
   static void defer_exit(RunStatus status);
 
+  static inline thread_local constinit Speculation* running_speculation_ = nullptr;
+
   Process& process_;
   SpeculationBudget budget_;
   std::optional<Checkpoint> checkpoint_;
   boost::container::small_vector<CachedRead, 2> reads_;
   std::shared_ptr<Confirmation> confirmation_;  ///< The one that the process waits for.
-  int64_t saved_cost_ = 0;
   Instant checkpoint_time_;
   /// From the checkpoint to the periodic confirmation. It grows while those succeed.
   Duration confirmation_interval_{};
