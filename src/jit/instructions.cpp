@@ -50,7 +50,7 @@ bool compile_global_load(Compiler& compiler, int result, size_t index) {
     emit_object_test(compiler.code, compiler.state.load_gpr(content), ObjectType::kSharedVariable);
     compiler.retry_if(Condition::kNZ);
     emit_builtin_call(compiler, get_primitive_builtin(Opcode::kVariableRef).entry,
-                         {{{content}}, result});
+                      {{{content}}, result});
     return true;
   } else if (sample == compiler.samples[closure] && compiler.get_attempt() == 0) {
     compiler.code.cmp(compiler.state.load_gpr(content), compiler.state.load_gpr(closure));

@@ -41,9 +41,9 @@ struct Profile {
     uint64_t count = 0;
     /// Of the result, or of the content for kVectorSet.
     TypeSet types = 0;
-    bool reads_cell = false;    ///< Such as a kLoadGlobal of an assigned variable.
+    bool reads_cell = false;         ///< Such as a kLoadGlobal of an assigned variable.
     bool reads_shared_cell = false;  ///< Then it never reads an unshared one.
-    bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
+    bool is_self_call = false;       ///< A kTailCall of the running closure, which is a back edge.
     ArrayUse array_use = ArrayUse::kUnknown;
     bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.

@@ -238,7 +238,9 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     const ProcessExtension* extension = find_extension();
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
            watch_count_.load(std::memory_order_relaxed) * MemoryShare::kWatchBytes +
-           (extension == nullptr ? 0 : extension->namespace_bytes + extension->attachment_bytes + extension->checkpoint_bytes);
+           (extension == nullptr ? 0
+                                 : extension->namespace_bytes + extension->attachment_bytes +
+                                       extension->checkpoint_bytes);
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();

@@ -11,10 +11,10 @@
 namespace alate {
 
 enum class RunStatus : uint8_t {
-  kFinished,   ///< The first procedure returned Machine::get_result().
-  kFailed,     ///< No handler caught Machine::get_result().
-  kSuspended,  ///< A built-in procedure called CallContext::suspend.
-  kYielded,    ///< The process is still runnable.
+  kFinished,           ///< The first procedure returned Machine::get_result().
+  kFailed,             ///< No handler caught Machine::get_result().
+  kSuspended,          ///< A built-in procedure called CallContext::suspend.
+  kYielded,            ///< The process is still runnable.
   kNeedsConfirmation,  ///< Only while CallContext::is_speculating.
 };
 

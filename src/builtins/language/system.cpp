@@ -62,7 +62,8 @@ constexpr Builtin kSystemBuiltins[] = {
      "Returns a count of microseconds that follows the system clock, but never decreases on one "
      "node.",
      invoke_builtin<get_current_jiffy>, BuiltinEffect::kObserves},
-    {"(jiffies-per-second)", "Returns 1000000.", invoke_builtin<get_jiffies_per_second>, BuiltinEffect::kObserves},
+    {"(jiffies-per-second)", "Returns 1000000.", invoke_builtin<get_jiffies_per_second>,
+     BuiltinEffect::kObserves},
     {"(get-environment-variable name)",
      "Returns the value of an environment variable of this node, or #f.",
      invoke_builtin<get_environment_variable>},

@@ -32,7 +32,7 @@ constexpr int64_t kReadsPerBatch = 64;
 
 Value use_cached_read(CallContext& call, CachedRead& read, int64_t read_count) {
   if (read.log_epoch != call.get_heap().get_young_epoch() ||
-      !static_cast<CellAccessLog*>(read.log.get())->try_repeat_read(read.state.version))
+      !static_cast<CellAccessLog*>(read.log.get())->try_repeat_read())
     log_first_read(call, read);
   read.read_count += read_count;
   const Value content = read.state.content;
@@ -42,8 +42,9 @@ Value use_cached_read(CallContext& call, CachedRead& read, int64_t read_count) {
 
 /// A compiled loop leaves the iteration to the scalar tier after kSignal, and ignores any request.
 Value read_cell_for_batch(CallContext& call, Value cell) {
-  CachedRead* read =
-      is_shared_cell(cell) ? Speculation::obtain_cached_read(BoundObject::from_value(cell)) : nullptr;
+  CachedRead* read = is_shared_cell(cell)
+                         ? Speculation::obtain_cached_read(BoundObject::from_value(cell))
+                         : nullptr;
   if (read == nullptr || read->state.content == kUnbound ||
       (read->state.content.is_pointer() && may_switch_for_read(call.get_heap())))
     return kSignal;
@@ -66,7 +67,7 @@ const BuiltinTopic kTopic("Boxes", kCachedReadBuiltins);
 
 }  // namespace
 
-Value read_shared_cell(CallContext& call, Value cell) {
+[[gnu::flatten]] Value read_shared_cell(CallContext& call, Value cell) {
   BoundObject& object = BoundObject::from_value(cell);
   CachedRead* read = Speculation::obtain_cached_read(object);
   return read != nullptr ? use_cached_read(call, *read, 1) : read_without_cache(call, object);

@@ -53,10 +53,10 @@ Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation
 }
 
 [[noreturn]] void throw_unbound_error(Value variable) {
-  throw SchemeError("unbound variable",
-                    {is_shared_cell(variable)
-                         ? intern_symbol(BoundObject::from_value(variable).get_name())
-                         : load_slot(variable, 1)});
+  throw SchemeError(
+      "unbound variable",
+      {is_shared_cell(variable) ? intern_symbol(BoundObject::from_value(variable).get_name())
+                                : load_slot(variable, 1)});
 }
 
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {

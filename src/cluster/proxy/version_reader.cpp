@@ -32,9 +32,9 @@ void VersionReader::read_version(const BoundReference& cell, Callback callback) 
   if (demand.timer) return;
   const Duration spacing =
       std::max(kMinRequestSpacing, (now - demand.start_time) / kDemandTimePerSpacing);
-  demand.timer = endpoint.start_timer(
-      std::max(demand.last_send_time + spacing - now, Duration::zero()),
-      [this, id] { send_request(id); });
+  demand.timer =
+      endpoint.start_timer(std::max(demand.last_send_time + spacing - now, Duration::zero()),
+                           [this, id] { send_request(id); });
 }
 
 void VersionReader::send_request(GlobalId id) {
@@ -44,11 +44,10 @@ void VersionReader::send_request(GlobalId id) {
   demand.last_send_time = endpoint.get_now();
   ++demand.request_count;
   const BoundReference successor = get_handle(demand.cell).get_successor();
-  service_.send_request(successor ? get_handle(successor).get_id() : id, request_details_, {},
-                        [this, id, callbacks = std::exchange(demand.queued_callbacks, {})](
-                            const ProxyReply& reply) mutable {
-                          handle_reply(id, std::move(callbacks), reply);
-                        });
+  service_.send_request(
+      successor ? get_handle(successor).get_id() : id, request_details_, {},
+      [this, id, callbacks = std::exchange(demand.queued_callbacks, {})](
+          const ProxyReply& reply) mutable { handle_reply(id, std::move(callbacks), reply); });
 }
 
 void VersionReader::handle_reply(GlobalId id, std::vector<Callback> callbacks,

@@ -264,9 +264,9 @@ Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType typ
   if (site.reads_shared_cell) {
     if (!cell.is_tagged() || !graph_.is_invariant(cell.get_node()))
       throw Unsupported{"reads a different shared box in each iteration"};
-    graph_.add_check(test_type(
-        state, cell,
-        type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
+    graph_.add_check(
+        test_type(state, cell,
+                  type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
     return add_callback(graph_, callbacks::kCallUnaryBuiltin, site.types, cell.get_node(),
                         cell.get_node(),
                         graph_.add_constant(reinterpret_cast<int64_t>(&get_cached_read_builtin())));

@@ -43,8 +43,8 @@ void answer_with_value(Heap& heap, OperationResult result, std::span<const Reque
 }
 
 /// Answers with a CellState as Answer::data. A content that is a pointer is in Answer::message.
-void answer_with_version(Heap& heap, const BoundObject& proxy, OperationKind kind, OperationResult result,
-                         std::span<const RequestToken> tokens) {
+void answer_with_version(Heap& heap, const BoundObject& proxy, OperationKind kind,
+                         OperationResult result, std::span<const RequestToken> tokens) {
   if (!result.value.is_pair()) throw DecodeError("a returned content has no version");
   const CellState state{freeze_content(heap, get_car(result.value), proxy),
                         get_cdr(result.value).get_fixnum()};

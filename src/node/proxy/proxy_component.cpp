@@ -43,17 +43,17 @@ void ProxyComponent::query_version(BoundObject& cell, VersionReader::Callback on
     const Endpoint& endpoint = service_.get_endpoint();
     // The reader holds the proxy, and so its cache, during the callback.
     CellCache& cache = static_cast<Proxy&>(BoundObject::from_reference(reference)).get_cell_cache();
-    version_reader_.read_version(
-        reference, [&cache, &endpoint, start_time = endpoint.get_now(),
-                    on_done = std::move(on_done)](std::optional<int64_t> version) {
-          if (version) {
-            cache.record_reply({kAbsent, *version});
-            cache.record_round_trip(endpoint.get_now() - start_time);
-          } else {
-            cache.discard_content();
-          }
-          on_done(version);
-        });
+    version_reader_.read_version(reference,
+                                 [&cache, &endpoint, start_time = endpoint.get_now(),
+                                  on_done = std::move(on_done)](std::optional<int64_t> version) {
+                                   if (version) {
+                                     cache.record_reply({kAbsent, *version});
+                                     cache.record_round_trip(endpoint.get_now() - start_time);
+                                   } else {
+                                     cache.discard_content();
+                                   }
+                                   on_done(version);
+                                 });
   });
 }
 

@@ -334,10 +334,16 @@ void CellAccessLog::record_read(int64_t version) {
   set_last_read();
 }
 
-[[gnu::flatten]] bool CellAccessLog::try_repeat_read(int64_t version) {
+[[gnu::flatten]] bool CellAccessLog::try_repeat_read() {
   const void* hashes = load_slot(table_, Table::kRecentHashes).get_address() + 1;
-  if (hashes != recent_hashes_.data()) return false;
-  record_read(version);
+  Entry& entry = *entry_;
+  if (hashes != recent_hashes_.data() || entry.first_read_time == 0 ||
+      entry.exported_read_time == 0)
+    return false;
+  const int64_t time = advance_read_clock(call_);
+  get_recent_hash(recent_hashes_, time) = entry.cell_hash;
+  entry.last_read_time = time;
+  entry.append_read(entry.foreign_write_count, time);
   return true;
 }
 

@@ -52,9 +52,9 @@ class CellAccessLog {
   CellAccessLog(CallContext& call, const BoundObject& cell);
 
   void record_read(int64_t version);
-  /// As record_read, in a later call, if no collection and no interaction has intervened. Returns
-  /// false, with no effect, if the table has moved.
-  bool try_repeat_read(int64_t version);
+  /// Repeats record_read in a later call, if no collection and no interaction has intervened.
+  /// Returns false, with no effect, if that needs a new CellAccessLog.
+  bool try_repeat_read();
   /// The process's own write has returned a content of `version`.
   void record_result(int64_t version);
   /// Makes the latest read or result the last read.

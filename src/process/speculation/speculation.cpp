@@ -151,8 +151,8 @@ void Speculation::take_checkpoint() {
   process_.find_extension()->checkpoint_bytes = byte_count;
   checkpoint_time_ = Clock::now();
   // A copy takes about a nanosecond per byte.
-  confirmation_interval_ = std::max({confirmation_interval_, kMinConfirmationInterval,
-                                     Duration(kIntervalPerCost * byte_count)});
+  confirmation_interval_ = std::max(
+      {confirmation_interval_, kMinConfirmationInterval, Duration(kIntervalPerCost * byte_count)});
 }
 
 RunStatus Speculation::continue_process(std::optional<RunStatus> status) {

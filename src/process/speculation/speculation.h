@@ -35,7 +35,8 @@ struct CachedRead {
 ///    versions, in answer to requests that leave after the last cached read.
 /// 3. Versions never decrease. So if each equals the cached one, every cached read has returned
 ///    what the home held at that moment, and the process *commits*.
-/// 4. Otherwise it *rolls back* to the checkpoint, as it does before it is inspected, moved, stopped
+/// 4. Otherwise it *rolls back* to the checkpoint, as it does before it is inspected, moved,
+/// stopped
 ///    or killed. Its next read goes to the home.
 ///
 /// Safety uses no clock. A periodic confirmation ends a loop that waits for a write, and bounds the
@@ -45,8 +46,8 @@ struct CachedRead {
 class Speculation {
  public:
   /// Passes the version of the proxy `cell` to `on_done`, on any thread; see VersionReader.
-  using VersionQuery = std::function<void(BoundObject& cell,
-                                          std::function<void(std::optional<int64_t>)> on_done)>;
+  using VersionQuery =
+      std::function<void(BoundObject& cell, std::function<void(std::optional<int64_t>)> on_done)>;
   /// Call it before any process runs. Throws std::invalid_argument for an invalid
   /// ALATE_SPECULATION.
   static void install_version_query(VersionQuery query);
@@ -67,8 +68,9 @@ class Speculation {
     }
     return speculation->add_cached_read(cell);
   }
-  /// For a read that obtain_cached_read has not served. If this returns true, the built-in procedure
-  /// must suspend, and is executed again after a checkpoint. Otherwise it reads at the home.
+  /// For a read that obtain_cached_read has not served. If this returns true, the built-in
+  /// procedure must suspend, and is executed again after a checkpoint. Otherwise it reads at the
+  /// home.
   static bool request_checkpoint(BoundObject& cell);
 
   // For the worker.

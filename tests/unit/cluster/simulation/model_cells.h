@@ -14,8 +14,8 @@ class ModelCells final : private CellMigrationHost {
  public:
   ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memory, Transfer& transfer);
 
-  /// Reads `cell`, or replaces its content. CellHistory gets the result. With `may_use_cache`, a read
-  /// first asks the home to confirm the version that this node has last read.
+  /// Reads `cell`, or replaces its content. CellHistory gets the result. With `may_use_cache`, a
+  /// read first asks the home to confirm the version that this node has last read.
   void start_operation(const BoundReference& cell, bool is_write, bool may_use_cache = false);
   /// Makes the next request wait for `delay` at this node.
   void delay_next_request(Duration delay) { next_delay_ = delay; }

@@ -129,15 +129,15 @@ class RandomScenario {
     for (const auto& node : simulation_.get_nodes())
       moved_cell_count += node->get_cells().get_migration().get_arrival_count();
     ScenarioResult result{world_.history.get_violation(),
-            network_.get_trace_hash(),
-            {{"messages", world_.delivery_count},
-             {"migrations", count_migrations()},
-             {"cell operations", world_.cell_history.get_operation_count()},
-             {"moved cells", moved_cell_count},
-             {"tasks", world_.task_count},
-             {"dataset operations", world_.dataset_operation_count},
-             {"jobs", world_.job_count},
-             {"node-down reports", world_.node_down_count}}};
+                          network_.get_trace_hash(),
+                          {{"messages", world_.delivery_count},
+                           {"migrations", count_migrations()},
+                           {"cell operations", world_.cell_history.get_operation_count()},
+                           {"moved cells", moved_cell_count},
+                           {"tasks", world_.task_count},
+                           {"dataset operations", world_.dataset_operation_count},
+                           {"jobs", world_.job_count},
+                           {"node-down reports", world_.node_down_count}}};
     for (const auto& node : simulation_.get_nodes()) {
       for (const auto& [name, count] : node->get_cells().get_confirmation_counts())
         result.event_counts[name] += count;

@@ -9,7 +9,7 @@ namespace alate {
 
 struct ScenarioOptions {
   uint64_t seed = 0;
-  size_t node_count = 0;  ///< Of servers. Zero lets the seed choose from 3 to 8.
+  size_t node_count = 0;      ///< Of servers. Zero lets the seed choose from 3 to 8.
   bool caches_reads = false;  ///< Runs only the cells' workload, with speculative reads.
 };
 
