@@ -23,7 +23,7 @@ struct OperationContext {
 class BoundObject : public NodeObject, public BoundHandle {
  public:
   /// Properties of a port that its proxies know too.
-  enum Flag : uint8_t { kInput = 1, kOutput = 2, kBinary = 4, kConsole = 8 };
+  enum Flag : uint8_t { kInput = 1, kOutput = 2, kBinary = 4, kConsole = 8, kSocket = 16 };
 
   static bool is_bound_type(ObjectType type) {
     return type >= ObjectType::kSharedBox && type <= ObjectType::kTask;

@@ -55,6 +55,11 @@ InputPort& InputPort::open(const std::string& path, bool is_binary) {
   return *new InputPort(descriptor, path, is_binary);
 }
 
+InputPort& InputPort::create_for_socket(int descriptor, std::string_view name, bool is_binary) {
+  count_external_allocation(kFileDescriptorCost);
+  return *new InputPort(kInput | kSocket | (is_binary ? kBinary : 0), descriptor, name);
+}
+
 InputPort::~InputPort() { InputPort::close(); }
 
 void InputPort::save_state(ByteWriter& state) const {
@@ -72,7 +77,10 @@ void InputPort::load_state(ByteReader& state) {
 
 void InputPort::close() {
   if (descriptor_ == STDIN_FILENO) return;  // The REPL takes back the buffered input.
-  if (descriptor_ > STDIN_FILENO) ::close(descriptor_);
+  if (descriptor_ > STDIN_FILENO) {
+    end_descriptor_waits(descriptor_, Readiness::kReadable);
+    if (!has_flag(kSocket)) ::close(descriptor_);
+  }
   descriptor_ = -1;
   Bytes().swap(buffer_);
   offset_ = 0;
@@ -86,6 +94,7 @@ std::optional<Value> InputPort::transfer(const OperationContext& context,
     if (const auto result = read_buffered(context.heap, operation, is_at_end)) return result;
     if (is_at_end) return kEof;
     if (!is_readable(descriptor_)) {
+      trim_buffer();
       return operation.kind == OperationKind::kIsReady ? std::optional(kFalse) : std::nullopt;
     }
   }
@@ -175,6 +184,14 @@ std::optional<Value> InputPort::read_datum(Heap& heap, bool is_at_end) {
   }
 }
 
+void InputPort::trim_buffer() {
+  constexpr size_t kMaxCopiedSize = 4096;
+  if (get_unread().size() > kMaxCopiedSize) return;
+  Bytes(get_unread()).swap(buffer_);
+  offset_ = 0;
+  set_buffer_size(buffer_.capacity());
+}
+
 bool InputPort::fill_buffer(const Heap& heap) {
   buffer_.erase(0, std::exchange(offset_, 0));
   const size_t old_size = buffer_.size();
@@ -209,7 +226,7 @@ Bytes InputPort::exchange_unread(Bytes text, bool skips_blank_line) {
 
 void InputPort::call_when_ready(std::function<void()>&& callback) {
   const std::lock_guard lock(mutex_);
-  call_when_polled(descriptor_, POLLIN, std::move(callback));
+  call_when_polled(descriptor_, Readiness::kReadable, std::move(callback));
 }
 
 }  // namespace alate

@@ -14,6 +14,8 @@ class InputPort final : public Port {
             std::optional<uint64_t> permanent_serial = std::nullopt);
   /// Throws a file error. A text file's byte order mark is skipped.
   static InputPort& open(const std::string& path, bool is_binary);
+  /// See set_reservation.
+  static InputPort& create_for_socket(int descriptor, std::string_view name, bool is_binary);
   ~InputPort() override;
 
   void call_when_ready(std::function<void()>&& callback) override;
@@ -37,6 +39,9 @@ class InputPort final : public Port {
   }
 
  private:
+  InputPort(uint8_t flags, int descriptor, std::string_view name)
+      : Port(flags, name), descriptor_(descriptor) {}
+
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;
   void close() override;
@@ -50,6 +55,8 @@ class InputPort final : public Port {
   std::optional<Value> read_datum(Heap& heap, bool is_at_end);
   /// Returns false at the end of the input.
   bool fill_buffer(const Heap& heap);
+  /// Frees most of the buffer of a port that waits for input.
+  void trim_buffer();
   ByteView get_unread() const { return ByteView(buffer_).substr(offset_); }
 
   int descriptor_ = -1;

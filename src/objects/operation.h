@@ -37,6 +37,8 @@ enum class OperationKind : uint8_t {
   kInsert,  ///< (key, value)
   kRemove,  ///< (key)
   kAddToken,
+
+  kAccept,  ///< (whether the ports are binary), for a listener; returns two values.
 };
 
 /// One atomic step on a node-bound object, at its home.

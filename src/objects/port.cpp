@@ -1,10 +1,8 @@
 #include "objects/port.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <system_error>
-#include <thread>
 
 #include "value/error.h"
 
@@ -18,7 +16,7 @@ std::optional<Value> Port::apply(const OperationContext& context, const Operatio
   if (has_flag(kConsole) || !is_open_) return kUnspecified;
   if (!prepare_close()) return std::nullopt;
   is_open_ = false;
-  reservation_.reset();
+  const std::shared_ptr<void> reservation = std::move(reservation_);
   close();
   return kUnspecified;
 }
@@ -31,18 +29,12 @@ void Port::throw_system_error(std::string_view action) const {
   throw_file_error(action, get_name());
 }
 
-void Port::call_when_polled(int descriptor, int16_t events, std::function<void()>&& callback) {
-  ready_callbacks_.push_back(std::move(callback));
-  if (ready_callbacks_.size() > 1) return;
-  std::thread([this, descriptor, events, pinned = Pinned(*this)] {
-    constexpr int kTimeoutMs = 1000;
-    pollfd request = {.fd = descriptor, .events = events};
-    poll(&request, 1, kTimeoutMs);
-    std::unique_lock lock(mutex_);
-    const auto callbacks = std::exchange(ready_callbacks_, {});
-    lock.unlock();
-    for (const auto& ready_callback : callbacks) ready_callback();
-  }).detach();
+void Port::call_when_polled(int descriptor, Readiness readiness,
+                            std::function<void()>&& callback) const {
+  // The callback of a request that has been abandoned keeps the port alive until the timeout. A
+  // node may have thousands of idle sockets.
+  const std::chrono::seconds timeout(has_flag(kSocket) ? 10 : 1);
+  call_when_descriptor_ready(descriptor, readiness, timeout, std::move(callback));
 }
 
 std::string describe_file_error(std::string_view action, std::string_view path, int error) {

@@ -3,9 +3,9 @@
 #include <cerrno>
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "base/adaptive_mutex.h"
+#include "base/descriptor_poller.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -15,6 +15,7 @@ class Port : public BoundObject {
  public:
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) final;
   /// `reservation` is destroyed when the port is closed or collected. Call it before any operation.
+  /// That of a socket's port owns the descriptor.
   void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
   size_t get_memory_size() const final { return BoundObject::get_memory_size() + buffer_size_; }
 
@@ -49,13 +50,14 @@ class Port : public BoundObject {
     const size_t previous_size = buffer_size_.exchange(size);
     if (size > previous_size) count_external_allocation(size - previous_size);
   }
+  std::shared_ptr<void> get_reservation() const { return reservation_; }
   bool is_open() const { return is_open_; }
   void require_open() const;
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;
-  /// Adds `callback` to those that another thread calls once `descriptor` has one of the poll
-  /// `events`, or after a second, so that they notice if the port has been closed. Needs `mutex_`.
-  void call_when_polled(int descriptor, int16_t events, std::function<void()>&& callback);
+  /// As call_when_descriptor_ready. Needs `mutex_`, so that `descriptor` is not being closed.
+  void call_when_polled(int descriptor, Readiness readiness,
+                        std::function<void()>&& callback) const;
 
   AdaptiveMutex mutex_;
 
@@ -63,7 +65,6 @@ class Port : public BoundObject {
   bool is_open_ = true;
   std::atomic<size_t> buffer_size_ = 0;
   std::shared_ptr<void> reservation_;
-  std::vector<std::function<void()>> ready_callbacks_;
 };
 
 /// The message for the errno `error`, such as "cannot open PATH: No such file or directory".

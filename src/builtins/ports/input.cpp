@@ -21,7 +21,10 @@ Value read_from_port(CallContext& call, std::optional<Value> port) {
     return element;
   }
   call.get_heap().charge_fuel(16);
-  return perform_operation(call, get_input_port(call, port, kMode), {kKind});
+  BoundObject& object = get_input_port(call, port, kMode);
+  // What a socket has ready depends on when it is asked, so even a peek is an effect.
+  if (object.has_flag(BoundObject::kSocket) && !may_change(object)) return call.suspend();
+  return perform_operation(call, object, {kKind});
 }
 
 template <PortMode kMode>

@@ -63,6 +63,7 @@ Value write_bytevector(CallContext& call, BytevectorRef bytes, PortArgument port
 Value flush_port(CallContext& call, PortArgument port) {
   BoundObject& object = get_output_port(call, port, PortMode::kAny);
   if (object.has_flag(BoundObject::kConsole)) return flush_console(call, object);
+  if (object.has_flag(BoundObject::kSocket) && !may_change(object)) return call.suspend();
   return perform_operation(call, object, {OperationKind::kFlush});
 }
 

@@ -84,7 +84,7 @@ const std::string& check_path(const std::string& path) {
 /// the unreachable ports. It also ends a request that an earlier execution of the call has begun.
 bool await_file_descriptor() {
   if (has_started_request()) return take_answer().has_value();
-  if (has_free_file_descriptor(get_current_owner().get_account()) || !can_suspend() ||
+  if (has_free_file_descriptor(get_current_owner().get_account().get_share()) || !can_suspend() ||
       !get_runtime().request_census)
     return true;
   const auto start = [](RequestToken token) {
@@ -107,7 +107,8 @@ template <bool kIsBinary>
 Value open_input_file(CallContext& call, const std::string& path) {
   if (is_client_path(path)) return open_client_file_copy(call, check_path(path), kIsBinary);
   if (!await_file_descriptor()) return call.suspend();
-  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
+  std::shared_ptr<void> reservation =
+      reserve_file_descriptor(get_current_owner().get_account().get_share());
   Port& port = InputPort::open(check_path(path), kIsBinary);
   port.set_reservation(std::move(reservation));
   return adopt_object(port);
@@ -120,7 +121,8 @@ Value open_output_file(CallContext& call, const std::string& path) {
                           FileAccess::kChange);
   }
   if (!acquire_effect_permission() || !await_file_descriptor()) return call.suspend();
-  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
+  std::shared_ptr<void> reservation =
+      reserve_file_descriptor(get_current_owner().get_account().get_share());
   const GlobalId job_task = get_current_owner().get_id().get_job_task();
   if (Port* port = FileOutputPort::try_open(check_path(path), kIsBinary,
                                             get_global_id(get_current_pid()), job_task)) {

@@ -18,13 +18,12 @@ int64_t get_max_file_count() {
 
 }  // namespace
 
-bool has_free_file_descriptor(Account& account) {
-  return account.get_share().open_file_count < get_max_file_count() - total_file_count;
+bool has_free_file_descriptor(MemoryShare& share) {
+  return share.open_file_count < 3 * (get_max_file_count() - total_file_count);
 }
 
-std::shared_ptr<void> reserve_file_descriptor(Account& account) {
-  MemoryShare& share = account.get_share();
-  if (!has_free_file_descriptor(account)) {
+std::shared_ptr<void> reserve_file_descriptor(MemoryShare& share) {
+  if (!has_free_file_descriptor(share)) {
     throw SchemeError(
         ErrorKind::kLimit,
         fmt::format("this client has {} open files, which is its share of the node's ulimit -n",

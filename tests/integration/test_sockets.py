@@ -1,0 +1,205 @@
+"""TCP ports, against sockets of this test process on the loopback address."""
+
+import os
+import socket
+import struct
+import threading
+
+import pytest
+
+from harness import DEFAULT_TIMEOUT, wait_until
+
+ECHO_SERVER = """
+(define listener (tcp-listen 0))
+(define (echo-lines input output)
+  (let ((line (read-line input)))
+    (cond ((eof-object? line) (close-port output) (close-port input))
+          (else (write-string (string-append line "\\n") output)
+                (flush-output-port output)
+                (echo-lines input output)))))
+(define server
+  (spawn (lambda ()
+           (let loop ()
+             (let-values (((input output) (tcp-accept listener)))
+               (spawn (lambda () (echo-lines input output))))
+             (loop)))))
+(tcp-listener-port listener)"""
+
+
+@pytest.fixture
+def listener():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(DEFAULT_TIMEOUT)
+        yield server
+
+
+def format_connect(listener, mode="", host="127.0.0.1"):
+    return f'(tcp-connect "{host}" {listener.getsockname()[1]} {mode})'
+
+
+def accept_peer(listener):
+    peer, _ = listener.accept()
+    peer.settimeout(DEFAULT_TIMEOUT)
+    return peer
+
+
+def connect_repl(repl, listener, **keywords):
+    repl.evaluate(f"(define-values (input output) {format_connect(listener, **keywords)})")
+    return accept_peer(listener)
+
+
+def connect_peer(port):
+    return socket.create_connection(("127.0.0.1", int(port)), DEFAULT_TIMEOUT)
+
+
+def get_error_message(repl, expression):
+    return repl.evaluate(
+        f"(guard (error ((file-error? error) (error-object-message error))) {expression})")
+
+
+def test_closing_the_output_port_half_closes(alate, listener):
+    repl = alate.start_repl()
+    with connect_repl(repl, listener, host="localhost") as peer:
+        repl.evaluate('(write-string "λ" output) (write \'(1 2) output) (close-port output)')
+        assert peer.makefile().read() == "λ(1 2)"
+        peer.sendall("é\r\n(a b) rest".encode())
+    assert repl.evaluate("(list (read-line input) (read input))") == '("é" (a b))'
+    assert repl.evaluate("(read-string 99 input)") == '" rest"'
+    assert repl.evaluate("(eof-object? (read-char input))") == "#t"
+
+
+def test_binary_ports_carry_more_than_the_buffers_hold(alate, listener):
+    repl = alate.start_repl()
+    data = os.urandom(20 << 20)
+    with connect_repl(repl, listener, mode="'binary") as peer:
+        repl.send_input("""(let loop ((bytes (read-bytevector 100000 input)))
+                             (cond ((eof-object? bytes) (close-port output))
+                                   (else (write-bytevector bytes output)
+                                         (loop (read-bytevector 100000 input)))))""")
+
+        def send_data():
+            peer.sendall(data)
+            peer.shutdown(socket.SHUT_WR)
+
+        threading.Thread(target=send_data).start()
+        assert peer.makefile("rb").read() == data
+
+
+def test_output_arrives_without_a_flush_and_at_exit(alate, listener):
+    repl = alate.start_repl()
+    with connect_repl(repl, listener) as peer:
+        repl.evaluate('(write-string "first\\n" output)')
+        stream = peer.makefile()
+        assert stream.readline() == "first\n"
+        repl.send_input("(begin (write-string (make-string 9000000 #\\a) output) (exit))")
+        assert stream.read() == "a" * 9000000
+
+
+def test_feed_is_read_through_a_proxy_and_across_migrations(cluster, listener):
+    repl = cluster.start_repl()
+    repl.evaluate(f"""
+      (define caller (self))
+      (define reader
+        (spawn 'n0 (lambda ()
+          (let-values (((input output) {format_connect(listener)}))
+            (let loop ((lines '()))
+              (let ((line (read-line input)))
+                (if (eof-object? line)
+                    (send caller (list (current-node) (map string->number (reverse lines))))
+                    (begin (write-string (string-append line "\\n") output)
+                           (loop (cons line lines))))))))))""")
+    with accept_peer(listener) as peer, peer.makefile() as echoes:
+        for index, node in enumerate(["n1", "n2", "n0", "n1"]):
+            repl.evaluate(f"(define mover (spawn (lambda () (migrate! reader '{node}) "
+                          "(send caller 'moved))))")
+            for number in range(100 * index, 100 * index + 100):
+                peer.sendall(f"{number}\n".encode())
+                assert echoes.readline() == f"{number}\n"
+            assert repl.evaluate("(recv ('moved 'moved))") == "moved"
+    assert repl.evaluate("(recv ((node numbers) (list node (equal? numbers (iota 400)))))") == (
+        "(n1 #t)")
+
+
+def test_listener_of_another_node_accepts_and_closes(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("(define listener (await (async 'n1 (lambda () (tcp-listen 0 'binary)))))")
+    port = repl.evaluate("(tcp-listener-port listener)")
+    with connect_peer(port) as peer:
+        peer.sendall(b"\xff")
+        assert repl.evaluate("""(let-values (((input output) (tcp-accept listener)))
+                                  (write-u8 7 output)
+                                  (read-u8 input))""") == "255"
+        assert peer.recv(1) == b"\7"
+    repl.evaluate("(close-port listener)")
+    with pytest.raises(ConnectionRefusedError):
+        connect_peer(port)
+
+
+def test_idle_connections_take_no_thread_and_block_no_worker(alate):
+    repl = alate.start_repl("--threads=1")
+    port = repl.evaluate(ECHO_SERVER).split()[-1]
+    peers = [connect_peer(port) for _ in range(300)]
+    for index, peer in enumerate(peers):
+        peer.sendall(f"{index}\n".encode())
+        assert peer.makefile().readline() == f"{index}\n"
+    assert len(os.listdir(f"/proc/{repl.process.pid}/task")) < 40
+    for peer in peers:
+        peer.close()
+    wait_until(lambda: len(os.listdir(f"/proc/{repl.process.pid}/fd")) < 100)
+
+
+def test_closing_a_port_ends_the_waits_for_it(alate, listener):
+    repl = alate.start_repl()
+    with connect_repl(repl, listener):
+        for port, wait in [("input", "read-line"), ("(tcp-listen 0)", "tcp-accept")]:
+            assert "closed" in get_error_message(repl, f"""
+              (let ((port {port})) (spawn (lambda () (sleep 0.1) (close-port port))) ({wait} port))""")
+
+
+def test_connection_of_a_killed_process_closes(alate, listener):
+    repl = alate.start_repl()
+    repl.evaluate(f"""(define reader (spawn (lambda ()
+                        (let-values (((input output) {format_connect(listener)})) (read input)))))""")
+    with accept_peer(listener) as peer:
+        repl.evaluate("(kill reader)")
+        assert peer.recv(1) == b""
+
+
+def test_failures_name_the_address(alate, listener):
+    repl = alate.start_repl()
+    port = listener.getsockname()[1]
+    assert f"listen on 127.0.0.1:{port}: Address already in use" in get_error_message(
+        repl, f"(tcp-listen {port})")
+    free_port = alate.allocate_ports()
+    assert f"connect to 127.0.0.1:{free_port}: Connection refused" in get_error_message(
+        repl, f'(tcp-connect "127.0.0.1" {free_port})')
+    with connect_repl(repl, listener) as peer:
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert f"read from 127.0.0.1:{port}: Connection reset" in get_error_message(
+        repl, "(read-line input)")
+    assert "Broken pipe" in get_error_message(repl, "(write 1 output) (flush-output-port output)")
+    repl.send_input("(exit)")
+    assert repl.process.wait(DEFAULT_TIMEOUT) == 0
+
+
+@pytest.mark.parametrize("expression, message", [
+    ('(tcp-connect "127.0.0.1" 0)', "port number"), ("(tcp-listen 65536)", "port number"),
+    ("(tcp-listen 0 'text)", "symbol binary"), ('(tcp-listen 0 "")', "a host"),
+    ("(tcp-accept (current-input-port))", "a listener"),
+    ("(read-line (tcp-listen 0))", "input port")])
+def test_bad_arguments_raise(alate, expression, message):
+    assert message in alate.run_client("eval", expression, check=False).stderr
+
+
+def test_task_that_has_connected_is_not_run_again(cluster, listener):
+    repl = cluster.start_repl()
+    repl.evaluate(f"""(define task (async (lambda ()
+                        (let-values (((input output) {format_connect(listener)}))
+                          (format output "~a~%" (current-node))
+                          (read-line input)))))""")
+    with accept_peer(listener) as peer:
+        cluster.kill_node(peer.makefile().readline().strip())
+        assert repl.evaluate("(guard (error (#t (node-down-error? error))) (await task))") == "#t"
+    listener.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        listener.accept()
