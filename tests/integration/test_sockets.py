@@ -153,13 +153,16 @@ def test_closing_a_port_ends_the_waits_for_it(alate, listener):
     with connect_repl(repl, listener):
         for port, wait in [("input", "read-line"), ("(tcp-listen 0)", "tcp-accept")]:
             assert "closed" in get_error_message(repl, f"""
-              (let ((port {port})) (spawn (lambda () (sleep 0.1) (close-port port))) ({wait} port))""")
+              (let ((port {port}))
+                (spawn (lambda () (sleep 0.1) (close-port port)))
+                ({wait} port))""")
 
 
 def test_connection_of_a_killed_process_closes(alate, listener):
     repl = alate.start_repl()
     repl.evaluate(f"""(define reader (spawn (lambda ()
-                        (let-values (((input output) {format_connect(listener)})) (read input)))))""")
+                        (let-values (((input output) {format_connect(listener)}))
+                          (read input)))))""")
     with accept_peer(listener) as peer:
         repl.evaluate("(kill reader)")
         assert peer.recv(1) == b""
