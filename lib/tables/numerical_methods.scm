@@ -40,14 +40,61 @@
             (car step)
             (loop (f64vector-append results (f64vector (evaluate-function step)))))))))
 
+;;; Returns the value at the float `x` of a result of %pack-curve. The search takes the same steps
+;;; for each `x`, so the lanes of a vectorized caller stay together.
+(define (%evaluate-curve curve x cubic?)
+  (let* ((size (quotient (f64vector-length curve) 3))
+         (first-x (f64vector-ref curve 0))
+         (last-x (f64vector-ref curve (- size 1))))
+    (unless (<= first-x x last-x)
+      (error (%format "interpolate: ~a is outside the range of xs, [~a, ~a]"
+                      (list x first-x last-x))))
+    (let search ((index 0) (left-x first-x) (count (- size 1)))
+      (if (> count 1)
+          (let* ((half (quotient count 2)) (middle-x (f64vector-ref curve (+ index half))))
+            (search (if (<= middle-x x) (+ index half) index)
+                    (if (<= middle-x x) middle-x left-x)
+                    (- count half)))
+          (let* ((left-y (f64vector-ref curve (+ index size)))
+                 (right-y (f64vector-ref curve (+ index size 1)))
+                 (width (- (f64vector-ref curve (+ index 1)) left-x))
+                 (offset (- x left-x))
+                 (linear-y (+ (* (/ (- right-y left-y) width) offset) left-y))
+                 (y (if cubic?
+                        (- linear-y
+                           (* (/ (* offset (- width offset)) (* 6.0 width))
+                              (+ (* (- (* 2.0 width) offset)
+                                    (f64vector-ref curve (+ index size size)))
+                                 (* (+ width offset) (f64vector-ref curve (+ index size size 1))))))
+                        linear-y)))
+            (cond ((= x left-x) left-y)
+                  ((= x last-x) right-y)
+                  ((and (finite? y) (finite? width)) y)
+                  (else (error (%format "interpolate: a float overflows at ~a" (list x))))))))))
+
+;;; Returns `sequence`, without reading its elements.
+(define (%check-sequence-type caller sequence)
+  (if (or (f64vector? sequence) (pair? sequence)) sequence (%sequence->vector caller sequence)))
+
+;;; Returns `points` if it is a finite float, and otherwise as an f64vector.
+(define (%check-points caller points)
+  (cond ((not (number? points)) (%pack-finite-numbers caller points))
+        ((finite? points) points)
+        (else (%raise-argument-error caller "a finite number" points))))
+
 ;; Returns the value at `x`, a number or a sequence of numbers, of the curve through the points
 ;; `xs` and `ys`. `method` is linear, or cubic for a natural cubic spline. Raises unless `xs` is
 ;; strictly increasing and `x` is within its range.
 (define (interpolate xs ys x #!optional (method 'linear))
   (unless (memq method '(linear cubic))
     (%raise-argument-error 'interpolate "the method linear or cubic" method))
-  (let ((results (%interpolate (%pack-finite-numbers 'interpolate xs)
-                               (%pack-finite-numbers 'interpolate ys)
-                               (%pack-finite-numbers 'interpolate (if (number? x) (vector x) x))
-                               (eq? method 'cubic))))
-    (if (number? x) (f64vector-ref results 0) (%convert-row-like x results))))
+  (let ((results (let* ((xs (%check-sequence-type 'interpolate xs))
+                        (ys (%check-sequence-type 'interpolate ys))
+                        (points (%check-points 'interpolate (if (number? x) (inexact x) x)))
+                        (cubic? (eq? method 'cubic))
+                        (curve (%pack-curve xs ys cubic?)))
+                   (if (number? points)
+                       (%evaluate-curve curve points cubic?)
+                       (f64vector-map (lambda (point) (%evaluate-curve curve point cubic?))
+                                      points)))))
+    (if (number? x) results (%convert-row-like x results))))

@@ -35,8 +35,15 @@ const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   if (!settings.is_eager &&
       costs.estimate_gain(workspace::kColumnCapacity) <
           kMinRelativeGain * workspace::kColumnCapacity * costs.scalar_iteration) {
-    throw Unsupported{"has too little work that is independent of the previous iteration"};
+    if (!loop.fallback_reason.empty()) throw Unsupported{loop.fallback_reason};
+    throw Unsupported{loop.uses_lane_heap
+                          ? "spends most of its time in calls that run one lane at a time"
+                          : "has too little work that is independent of the previous iteration"};
   }
+  // Such a loop does little but fill long vectors, which its inner loops do faster.
+  constexpr double kMinCostPerOwnedStore = 5;
+  if (!settings.is_eager && costs.scalar_iteration < kMinCostPerOwnedStore * loop.owned_store_count)
+    throw Unsupported{"has long inner loops that store into new objects in memory"};
   return create(std::move(profile), std::move(loop));
 }
 

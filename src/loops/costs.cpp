@@ -29,6 +29,7 @@ double get_scalar_cost(Operation operation) {
       return 4;
     case kPow:
     case kCall:
+    case kCallCached:
       return 12;
     default:
       return operation >= kSin && operation <= kAtan2 ? 8 : 0.15;
@@ -40,6 +41,9 @@ double get_vector_cost(Operation operation, int vector_width) {
     case kLoad:
     case kStore:
       return 0.4;
+    case kStoreOwned:
+    case kCallCached:
+      return 1;
     case kMultiply:
     case kFloatToInteger:
       return vector_width == 8 ? 0.1 : 0.5;  // AVX2 has no instruction for these.

@@ -5,21 +5,32 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "data/arithmetic.h"
+#include "loops/fallback/evaluator.h"
+#include "loops/fallback/pure_instructions.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/scratch_detector.h"
 #include "objects/shared_cell.h"
 #include "value/record_type.h"
-#include "vm/fast_arithmetic.h"
-#include "vm/instruction_semantics.h"
 
 namespace alate::loops {
 namespace {
 
 constexpr ptrdiff_t kMaxAllocatedWords = 1 << 20;
 constexpr int kMaxCallDepth = 24;
+constexpr int kMaxFoldedDepth = 500;
 constexpr size_t kMaxScopeCount = 1000;
+/// The result of a call that has jumped to the continuation of an outer one.
+constexpr Value kEscaped = kForwarded;
+
+/// Thrown for a call that cannot be inlined, but that the Evaluator may be able to run.
+struct InliningObstacle : Unsupported {
+  const Code* recursive_code = nullptr;  ///< Its outermost call is to blame.
+};
+
+bool is_library_code(const Code& code) { return code.get_definition().file.is_false(); }
 
 class Profiler {
  public:
@@ -51,7 +62,7 @@ class Profiler {
     head_ = head;
     const int64_t initial_count = remaining_count_;
     members_ = find_loop_members(code, head);
-    const Value parameters = call_.get_dynamic(DynamicRegister::kParameters);
+    const DynamicState dynamic_state = save_dynamic_state();
     try {
       result_.is_complete = resume_frames(frame, positions, 0) == kTrue;
       if (result_.is_complete && starts_at_head)
@@ -62,7 +73,7 @@ class Profiler {
       result_.obstacle = "raises an error";
     }
     for (const auto& [word, content] : boost::adaptors::reverse(undo_log_)) *word = content;
-    call_.set_dynamic(DynamicRegister::kParameters, parameters);
+    restore_dynamic_state(dynamic_state);
     for (Profile::Scope& scope : profile_.scopes) {
       for (Profile::Site& site : scope.sites) record_pass_count(site);
     }
@@ -77,8 +88,29 @@ class Profiler {
       throw Unsupported{reason};
   }
 
+  static void require_inlining(bool condition, const char* reason, const Code* code = nullptr) {
+    if (!condition) [[unlikely]]
+      throw InliningObstacle{{reason}, code};
+  }
+
+  /// The handlers, parameters and winders.
+  using DynamicState = std::array<Value, 3>;
+
+  DynamicState save_dynamic_state() const {
+    DynamicState state;
+    for (size_t index = 0; index < state.size(); ++index)
+      state[index] = call_.get_dynamic(static_cast<DynamicRegister>(index));
+    return state;
+  }
+
+  void restore_dynamic_state(const DynamicState& state) {
+    for (size_t index = 0; index < state.size(); ++index)
+      call_.set_dynamic(static_cast<DynamicRegister>(index), state[index]);
+  }
+
   int add_scope(const Code& code) {
-    require(profile_.scopes.size() < kMaxScopeCount, "makes too many different calls");
+    require_inlining(profile_.scopes.size() < kMaxScopeCount, "makes too many different calls",
+                     &code);
     profile_.scopes.push_back(
         {&code, std::vector<Profile::Site>(code.get_definition().instructions.size())});
     return static_cast<int>(profile_.scopes.size() - 1);
@@ -110,10 +142,31 @@ class Profiler {
            (has_type(value, ObjectType::kVector) || has_type(value, ObjectType::kF64Vector));
   }
 
+  void record_write(Value object) {
+    oldest_write_ = std::min(oldest_write_, is_new_object(object) ? object.get_bits() : 0);
+  }
+
+  /// Returns `run()`, and records what it has changed, allocated and cost.
+  [[gnu::always_inline]] Value record_effects(Profile::Site& site, const auto& run) {
+    const Value* const top = heap_.registers.top;
+    const int64_t remaining_count = remaining_count_;
+    const uint64_t previous_write = std::exchange(oldest_write_, UINT64_MAX);
+    const Value result = run();
+    if (oldest_write_ < std::bit_cast<uint64_t>(top))
+      record_bits(oldest_write_ == 0 ? site.has_effects : site.changes_new_objects, true);
+    oldest_write_ = std::min(oldest_write_, previous_write);
+    site.work += remaining_count - remaining_count_;
+    if (result.is_pointer() && result.get_address() >= top && is_new_object(result) &&
+        !is_number(result))
+      record_bits(site.returns_new_object, true);
+    return result;
+  }
+
   /// Saves words [begin, end) of `object`, counting any header.
   void save_words(Value object, size_t begin, size_t end) {
     require(!is_in_shared_space(object), "stores into data that is shared or read-only");
     Value* const words = object.get_address();
+    record_write(object);
     if (is_new_object(object)) return;
     end = std::min(end, object.is_pair() ? 2 : get_header(object).get_word_count());
     require(end <= begin + kMaxPrivateWordCount, "overwrites a long vector in each iteration");
@@ -170,11 +223,43 @@ class Profiler {
     }
   }
 
+  /// A rare case must not make a site opaque, and so slow, in the iterations that avoid it.
+  bool is_new_site(const Profile::Site& site) const {
+    return site.is_opaque || site.first_iteration == profile_.iteration_count;
+  }
+
+  /// For a mutator without an intrinsic. Returns false if it must be skipped for lack of an undo.
+  bool prepare_opaque_store(Value target) {
+    constexpr size_t kMaxSavedWordCount = 16;
+    require(target.is_object());
+    record_bits(profile_.has_opaque_stores, true);
+    const bool is_undoable =
+        is_new_object(target) || (!has_type(target, ObjectType::kHashTable) &&
+                                  get_header(target).get_word_count() <= kMaxSavedWordCount);
+    save_words(target, 0, is_undoable ? SIZE_MAX : 0);
+    return is_undoable;
+  }
+
   Value call_builtin(Profile::Site& site, const Builtin& builtin,
                      std::span<const Value> arguments) {
-    if (find_intrinsic(builtin) == nullptr)
+    return record_effects(site, [&] { return run_builtin(site, builtin, arguments); });
+  }
+
+  Value run_builtin(Profile::Site& site, const Builtin& builtin, std::span<const Value> arguments) {
+    const bool has_intrinsic = find_intrinsic(builtin) != nullptr;
+    const BuiltinAccess access = get_builtin_access(builtin);
+    if (!has_intrinsic && access == BuiltinAccess::kUnknown)
       throw Unsupported{fmt::format("calls {}", builtin.get_name())};
-    switch (builtin.effect) {
+    require_inlining(access != BuiltinAccess::kWatchesFlags, "sorts with its own comparison");
+    const bool is_opaque_store = !has_intrinsic && is_mutator(access);
+    if (is_opaque_store && !prepare_opaque_store(arguments[0]))
+      return access == BuiltinAccess::kWritesTable ? kTrue : kUnspecified;
+    if (access == BuiltinAccess::kComparesKey && has_intrinsic && is_new_site(site) &&
+        !is_atomic_key(arguments[has_type(arguments[0], ObjectType::kHashTable)]))
+      record_bits(site.is_opaque, true);
+    if (!arguments.empty() && has_type(arguments[0], ObjectType::kMultipleValues))
+      record_bits(site.spreads_values, true);
+    switch (is_opaque_store ? BuiltinEffect::kComputes : builtin.effect) {
       case BuiltinEffect::kAllocatesArray:
         require(arguments[0].is_fixnum());
         record_length(site, arguments[0].get_fixnum());
@@ -209,7 +294,14 @@ class Profiler {
     const Value result = builtin.entry.function(call_, arguments.data(), arguments.size());
     remaining_count_ -= fuel - heap_.registers.fuel;
     require(result != kSignal);
-    require(!has_type(result, ObjectType::kBignum), "computes with integers of over 63 bits");
+    const auto is_bignum = [](Value value) { return has_type(value, ObjectType::kBignum); };
+    if (is_bignum(result)) {
+      require_inlining(site.is_opaque || (is_new_site(site) && site.count <= 4),
+                       "computes with integers of over 63 bits");
+      record_bits(site.is_opaque, true);
+    } else if (is_new_site(site) && std::ranges::any_of(arguments, is_bignum)) {
+      record_bits(site.is_opaque, true);
+    }
     return result;
   }
 
@@ -234,8 +326,9 @@ class Profiler {
       if (has_variable_literals) return callee.scope_index;
     }
     constexpr size_t kMaxCalleeCount = 8;
-    require(site.callees.size() < (allows_new_callees_ ? kMaxCalleeCount : 1),
-            "calls too many different procedures from one call site");
+    constexpr const char* kReason = "calls too many different procedures from one call site";
+    require(allows_new_callees_ || site.callees.empty(), kReason);
+    require_inlining(site.callees.size() < kMaxCalleeCount, kReason);
     result_.has_grown = true;
     std::vector<const Code*> clauses;
     while (body != nullptr && body != (clauses.empty() ? code : clauses.back())) {
@@ -247,8 +340,115 @@ class Profiler {
     return site.callees.back().scope_index;
   }
 
+  /// Discards what the profile has about the callees of `site`.
+  void clear_callees(Profile::Site& site) {
+    for (const Profile::Callee& callee : std::exchange(site.callees, {})) {
+      if (callee.scope_index < 0) continue;
+      for (Profile::Site& inner : profile_.scopes[callee.scope_index].sites) {
+        clear_callees(inner);
+        inner = {};
+      }
+    }
+    result_.has_grown = true;
+  }
+
+  Value evaluate_call(Value callee, std::span<const Value> arguments, const std::string& reason) {
+    std::vector<Value> operands = {callee};
+    operands.insert(operands.end(), arguments.begin(), arguments.end());
+    heap_.registers.fuel = 0;
+    const WriteSet no_writes;
+    Evaluator evaluator(call_, initial_registers_.top, no_writes, -remaining_count_);
+    const Value result =
+        evaluator.call_procedure(operands, call_.get_dynamic(DynamicRegister::kParameters));
+    remaining_count_ += heap_.registers.fuel;
+    result_.is_truncated = remaining_count_ <= 0;
+    if (result == kSignal) throw Unsupported{reason};
+    if (evaluator.has_changed_older_object())
+      oldest_write_ = std::min(oldest_write_, std::bit_cast<uint64_t>(initial_registers_.top));
+    return result;
+  }
+
+  /// Whether an outer call than that of `callee` at `depth` should become opaque instead.
+  bool blames_caller(const Code* recursive_code, int depth, Value callee) const {
+    const auto get_code = [&](int index) { return &ClosureRef(frames_[index][0]).get_code(); };
+    for (int index = 1; index <= depth; ++index) {
+      if (get_code(index) == recursive_code) return true;
+    }
+    return depth > 0 && is_library_code(*get_code(depth)) && callee.is_closure() &&
+           is_library_code(ClosureRef(callee).get_code());
+  }
+
+  /// Inlines the call if possible, and otherwise folds its recursion or makes it opaque.
+  Value run_call(Profile::Site& site, int depth, Value callee, std::span<const Value> arguments) {
+    if (site.is_opaque)
+      return evaluate_call(callee, arguments, "makes a call that cannot be inlined");
+    const DynamicState dynamic_state = save_dynamic_state();
+    const int folded_depth = folded_depth_;
+    const int64_t remaining_count = remaining_count_;
+    for (bool folds_recursion = false;; folds_recursion = true) {
+      try {
+        return inline_call(site, depth, callee, arguments, folds_recursion);
+      } catch (const InliningObstacle& obstacle) {
+        const bool is_recursive =
+            callee.is_closure() &&
+            obstacle.recursive_code ==
+                &select_clause(ClosureRef(callee), arguments.size()).get_code();
+        const bool may_fold = is_recursive && !folds_recursion && !has_folded_callee(site);
+        if (blames_caller(obstacle.recursive_code, depth, may_fold ? kFalse : callee) ||
+            !(may_fold || is_new_site(site)))
+          throw;
+        restore_dynamic_state(dynamic_state);
+        folded_depth_ = folded_depth;
+        remaining_count_ = remaining_count;
+        std::erase_if(captures_, [depth](const Capture& capture) { return capture.depth > depth; });
+        clear_callees(site);
+        if (may_fold) continue;
+        site.is_opaque = true;
+        return evaluate_call(callee, arguments, obstacle.reason);
+      }
+    }
+  }
+
+  bool has_folded_callee(const Profile::Site& site) const {
+    return std::ranges::any_of(site.callees, [&](const Profile::Callee& callee) {
+      return callee.scope_index >= 0 && profile_.scopes[callee.scope_index].folds_recursion;
+    });
+  }
+
   Value call_procedure(Profile::Site& site, int depth, Value callee,
                        std::span<const Value> arguments) {
+    return record_effects(site, [&] { return run_call(site, depth, callee, arguments); });
+  }
+
+  /// Runs the recursive call at `site` of the frame at `depth`, whose `scope` folds it.
+  Value fold_call(Profile::Scope& scope, Profile::Site& site, int depth,
+                  std::span<const Value> operands) {
+    require_inlining(depth < kMaxFoldedDepth &&
+                         (site.is_recursive_call ||
+                          std::ranges::none_of(scope.sites, &Profile::Site::is_recursive_call)),
+                     "recurses too deeply", scope.code);
+    record_bits(site.is_recursive_call, true);
+    copy_registers(operands.data(), operands.size(), reserve_frame(depth + 1, *scope.code));
+    ++folded_depth_;
+    const Value result = run_callee(scope, depth + 1, /*is_recursion=*/true);
+    --folded_depth_;
+    return result;
+  }
+
+  Value* reserve_frame(int depth, const Code& code) {
+    if (std::ssize(frames_) <= depth) frames_.resize(depth + 1);
+    if (frames_[depth].size() < code.register_count) frames_[depth].resize(code.register_count);
+    return frames_[depth].data();
+  }
+
+  Value run_callee(Profile::Scope& scope, int depth, bool is_recursion = false) {
+    const Value result = run_frame(scope, depth, 0, is_recursion);
+    while (!captures_.empty() && captures_.back().depth >= depth) captures_.pop_back();
+    return result;
+  }
+
+  Value inline_call(Profile::Site& site, int depth, Value callee, std::span<const Value> arguments,
+                    bool folds_recursion) {
     if (ParameterRef::matches(callee) && arguments.empty()) {
       record_callee(site, callee, nullptr);
       record_position(site, call_.get_dynamic(DynamicRegister::kParameters), load_slot(callee, 0));
@@ -261,22 +461,22 @@ class Profiler {
     require(code.accepts(arguments.size()));
     if (code.builtin != nullptr) {
       record_callee(site, callee, nullptr);
-      return call_builtin(site, *code.builtin, arguments);
+      return run_builtin(site, *code.builtin, arguments);
     }
 
-    require(depth + 1 < kMaxCallDepth, "recurses too deeply");
+    require_inlining(depth + 1 - folded_depth_ < kMaxCallDepth, "recurses too deeply", &code);
     // As in a backtracking search. Each depth would need its own compilation.
     require(depth > 0 || &code != profile_.scopes[0].code, "calls the procedure that contains it");
     const int scope_index = record_callee(site, callee, &code);
     const size_t required_count = code.get_definition().required_count;
-    std::vector<Value>& registers = frames_[depth + 1];
-    if (registers.size() < code.register_count) registers.resize(code.register_count);
+    profile_.scopes[scope_index].folds_recursion |= folds_recursion;
+    Value* const registers = reserve_frame(depth + 1, code);
     registers[0] = clause;
-    copy_registers(arguments.data(), required_count, registers.data() + 1);
+    copy_registers(arguments.data(), required_count, registers + 1);
     if (code.get_definition().has_rest) {
       registers[1 + required_count] = heap_.make_list(arguments.subspan(required_count));
     }
-    return run_frame(profile_.scopes[scope_index], depth + 1, 0);
+    return run_callee(profile_.scopes[scope_index], depth + 1);
   }
 
   Value apply_procedure(Profile::Site& site, int depth, Value callee, Value list) {
@@ -286,7 +486,7 @@ class Profiler {
       record_type(site.argument_types[arguments.size()], get_car(list));
       arguments.push_back(get_car(list));
     }
-    require(list.is_null(), "applies a procedure to a long list");
+    require_inlining(list.is_null(), "applies a procedure to a long list");
     site.last_length = arguments.size();
     return call_procedure(site, depth, callee, arguments);
   }
@@ -326,49 +526,28 @@ class Profiler {
     const int64_t c = instruction.get_c();
     switch (instruction.get_opcode()) {
       // clang-format off
-      case Opcode::kMove: return *b;
-      case Opcode::kLoadConstant: return code.constants[c];
-      case Opcode::kLoadInteger: return Value::from_fixnum(c);
-      case Opcode::kLoadFree: return ClosureRef(registers[0]).get_free_variable(c);
       case Opcode::kLoadGlobal:
       case Opcode::kLoadGlobalCell: return load_global(site, instruction, registers);
       case Opcode::kLoadDynamic: return call_.get_dynamic(static_cast<DynamicRegister>(c));
-      case Opcode::kMakeClosure: return make_closure(heap_, ClosureRef(registers[0]), c, b);
-      case Opcode::kMakeVariable: return make_variable(heap_, *b, code.constants[c]);
-      case Opcode::kMakeRecord: return make_record(heap_, code.constants[c], b);
       case Opcode::kRecordRef: return load_slot(*b, get_field_slot(*b, c));
       case Opcode::kCall: return call_procedure(site, depth, *b, {b + 1, b + 1 + c});
-      case Opcode::kAddInteger: return try_add(heap_, *b, Value::from_fixnum(c));
-      case Opcode::kAdd: return try_add(heap_, *b, registers[c]);
-      case Opcode::kSubtract: return try_subtract(heap_, *b, registers[c]);
-      case Opcode::kMultiply: return try_multiply(heap_, *b, registers[c]);
-      case Opcode::kDivide: return combine_floats(heap_, *b, registers[c], std::divides());
-      case Opcode::kNumberEqual: return try_compare(*b, registers[c], std::equal_to());
-      case Opcode::kLess: return try_compare(*b, registers[c], std::less());
-      case Opcode::kLessOrEqual: return try_compare(*b, registers[c], std::less_equal());
-      case Opcode::kGreater: return try_compare(*b, registers[c], std::greater());
-      case Opcode::kGreaterOrEqual: return try_compare(*b, registers[c], std::greater_equal());
-      case Opcode::kIsEq: return Value::from_boolean(*b == registers[c]);
-      case Opcode::kIsPair: return Value::from_boolean(b->is_pair());
-      case Opcode::kIsNull: return Value::from_boolean(b->is_null());
-      case Opcode::kNot: return Value::from_boolean(b->is_false());
       case Opcode::kCar: return b->is_pair() ? get_car(*b) : kSignal;
       case Opcode::kCdr: return b->is_pair() ? get_cdr(*b) : kSignal;
       // clang-format on
-      case Opcode::kIsRecord:
-        return Value::from_boolean(RecordRef::matches(*b) &&
-                                   is_record_type_accepted(load_slot(*b, 0), code.constants[c]));
       case Opcode::kSetFree:
         require(a->is_closure() && heap_.is_young(*a) &&
                 a->get_address() >= initial_registers_.top &&
                 static_cast<size_t>(c) < ClosureRef(*a).get_free_count());
+        site.changes_new_objects = true;
         initialize_slot(*a, ClosureRef::kFirstFreeSlot + c, *b);
         return kUnspecified;
       case Opcode::kRecordSet: {
         const size_t slot = get_field_slot(*a, c);
-        save_words(*a, slot + 1, slot + 2);
-        heap_.store_slot(*a, slot, *b);
-        return kUnspecified;
+        return record_effects(site, [&] {
+          save_words(*a, slot + 1, slot + 2);
+          heap_.store_slot(*a, slot, *b);
+          return kUnspecified;
+        });
       }
       case Opcode::kVectorRef:
         return record_load<VectorRef>(*b, registers[c]) ? load_slot(*b, registers[c].get_fixnum())
@@ -384,16 +563,23 @@ class Profiler {
         return call_builtin(site, get_called_builtin(code, operand), {b, operand.argument_count});
       }
       case Opcode::kStoreDynamic:
-        if (static_cast<DynamicRegister>(c) == DynamicRegister::kParameters) {
-          call_.set_dynamic(DynamicRegister::kParameters, *a);
-          return kUnspecified;
-        }
-        [[fallthrough]];
+        require(c < std::ssize(DynamicState()), "changes the state of its process");
+        call_.set_dynamic(static_cast<DynamicRegister>(c), *a);
+        return kUnspecified;
       case Opcode::kCaptureFrames:
-      case Opcode::kReturnToFrames:
-        throw Unsupported{"uses a continuation, guard or dynamic-wind"};
+        require(depth > 0, "uses a continuation");
+        captures_.push_back({allocate_object_unchecked(heap_, ObjectType::kFrames, 0), depth});
+        return captures_.back().frames;
+      case Opcode::kReturnToFrames: {
+        const auto capture = std::ranges::find(captures_, *a, &Capture::frames);
+        require(capture != captures_.end(),
+                "resumes a continuation that has returned, or that leaves the loop");
+        escaping_value_ = *b;
+        escape_depth_ = capture->depth;
+        return kEscaped;
+      }
       default:
-        return kSignal;
+        return evaluate_pure_instruction(heap_, code, instruction, registers);
     }
   }
 
@@ -401,27 +587,31 @@ class Profiler {
   Value resume_frames(const Value* frame, std::span<const Profile::Position> positions, int depth) {
     auto [scope_index, index] = positions[depth];
     Profile::Scope& scope = profile_.scopes[scope_index];
-    frames_[depth].assign(frame, frame + scope.code->register_count);
+    std::copy_n(frame, scope.code->register_count, reserve_frame(depth, *scope.code));
     if (depth + 1 < std::ssize(positions)) {
       const Instruction call = scope.code->instructions[index];
       const Value result = resume_frames(frame + call.get_b(), positions, depth + 1);
+      captures_.clear();
       record_type(scope.sites[index++].types, frames_[depth][call.get_a()] = result);
     }
     return run_frame(scope, depth, index);
   }
 
   /// Returns the frame's result. The frame at depth 0 returns whether it reached `head_` again.
-  Value run_frame(Profile::Scope& scope, int depth, int start) {
+  Value run_frame(Profile::Scope& scope, int depth, int start, bool is_back_edge = false) {
     Value* const registers = frames_[depth].data();
     const Code& code = ClosureRef(registers[0]).get_code();
-    bool is_back_edge = false;
+    bool has_recursed = false;
     for (int index = start;;) {
       if (depth == 0 && is_back_edge && index == head_) return kTrue;
       if (depth == 0 && !members_[index]) return kFalse;
       const Instruction instruction = code.instructions[index];
       const Opcode opcode = instruction.get_opcode();
       Profile::Site& site = scope.sites[index];
-      if (site.count++ == 0) result_.has_grown = true;
+      if (site.count++ == 0) {
+        result_.has_grown = true;
+        site.first_iteration = profile_.iteration_count;
+      }
       --remaining_count_;
       if (index == 0 || opcode == Opcode::kLoop) {
         result_.is_truncated = remaining_count_ <= 0 ||
@@ -463,17 +653,30 @@ class Profiler {
           result = apply_procedure(site, depth, a, *b);
           break;
         default:
-          result = evaluate_instruction(site, depth, code, instruction, registers);
+          if (opcode == Opcode::kCall && scope.folds_recursion && *b == registers[0] &&
+              std::cmp_equal(c, code.fixed_arity)) {
+            require_inlining(!std::exchange(has_recursed, true), "recurses too deeply", &code);
+            result = fold_call(scope, site, depth, {b, b + 1 + c});
+          } else {
+            result = evaluate_instruction(site, depth, code, instruction, registers);
+          }
+          if (result == kEscaped) break;
           if (result == kSignal) result = run_primitive(site, instruction, registers);
           if (get_opcode_info(opcode).operands[0] == Operand::kWrite)
             record_type(site.types, a = result);
           ++index;
           continue;
       }
+      if (result == kEscaped) return depth == escape_depth_ ? escaping_value_ : result;
       record_type(site.types, result);
       return result;
     }
   }
+
+  struct Capture {
+    Value frames;
+    int depth;  ///< Of the frame that returns to them.
+  };
 
   CallContext& call_;
   Heap& heap_;
@@ -485,7 +688,13 @@ class Profiler {
   int64_t remaining_count_;
   int head_ = 0;
   std::vector<bool> members_;
-  std::vector<Value> frames_[kMaxCallDepth];
+  std::vector<std::vector<Value>> frames_;
+  int folded_depth_ = 0;  ///< The number of frames that fold_call has entered.
+  std::vector<Capture> captures_;
+  Value escaping_value_ = kFalse;  ///< For kEscaped, as is the next.
+  int escape_depth_ = 0;
+  /// The lowest object that the current call has changed, or 0 for an existing one.
+  uint64_t oldest_write_ = UINT64_MAX;
   std::vector<std::pair<Value*, Value>> undo_log_;
 };
 

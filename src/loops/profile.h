@@ -44,6 +44,16 @@ struct Profile {
     bool reads_cell = false;         ///< Such as a kLoadGlobal of an assigned variable.
     bool reads_shared_cell = false;  ///< Then it never reads an unshared one.
     bool is_self_call = false;       ///< A kTailCall of the running closure, which is a back edge.
+    bool is_recursive_call = false;  ///< See Scope::folds_recursion.
+    /// A call that only the Evaluator has completed, or for which an intrinsic does not suffice.
+    bool is_opaque = false;
+    bool has_effects = false;  ///< It changes an object that existed before the iteration.
+    /// It changes an object that the iteration has made before it.
+    bool changes_new_objects = false;
+    bool returns_new_object = false;
+    bool spreads_values = false;   ///< The first argument is a kMultipleValues object.
+    uint64_t work = 0;             ///< The instructions and the fuel of all of its calls.
+    uint64_t first_iteration = 0;  ///< Profile::iteration_count when it was first executed.
     ArrayUse array_use = ArrayUse::kUnknown;
     bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
@@ -64,6 +74,9 @@ struct Profile {
     std::vector<Site> sites;  ///< One per instruction.
     /// It also stands for any Code for which has_same_structure holds.
     bool has_variable_literals = false;
+    /// It stands for all depths of a recursion, in which one kCall calls the running closure at
+    /// most once per frame. The passes of instruction 0 count the depth.
+    bool folds_recursion = false;
   };
 
   struct Position {
@@ -85,6 +98,7 @@ struct Profile {
   std::vector<TypeSet> register_types;
   uint64_t iteration_count = 0;
   bool reads_shared_cell = false;
+  bool has_opaque_stores = false;  ///< By a built-in procedure that has no intrinsic.
 };
 
 inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;

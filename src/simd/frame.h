@@ -34,6 +34,21 @@ struct RandomWords {
   uint64_t count = 0;
 };
 
+/// The results of a kCallCached in the lanes of `masks`.
+struct CachedCall {
+  struct Key {
+    friend bool operator==(const Key&, const Key&) = default;
+
+    const void* step = nullptr;
+    uint64_t run_count = 0;  ///< It identifies the batch, together with the next.
+    int64_t begin = 0;
+    std::array<uint64_t, 4> inputs{};  ///< 0 for a varying one
+  };
+
+  alignas(64) uint64_t results[kMaxLaneCount];
+  uint64_t masks[kMaxLaneCount];
+};
+
 /// The working memory of one thread. Only the pages that a kernel uses become resident.
 struct Frame {
   Invocation* invocation = nullptr;
@@ -49,6 +64,9 @@ struct Frame {
   uint64_t lanes[kChunkLaneCount];
   std::array<RandomBlocks, 4> random_blocks;  ///< One block for each lane
   RandomWords random_words;
+  uint64_t run_count = 0;
+  std::array<CachedCall::Key, 128> cached_keys;
+  std::array<CachedCall, 128> cached_calls;
 };
 
 }  // namespace alate::simd

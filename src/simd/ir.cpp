@@ -25,14 +25,16 @@ constexpr std::string_view kOpcodeNames[] = {
     "sqrt", "floor", "ceiling", "truncate", "round", "integer_to_float", "float_to_integer",
     "exp", "log", "sin", "cos", "tan", "asin", "acos", "atan", "normal_cdf", "normal_quantile",
     "pow", "atan2", "random_word",
-    "check", "load", "load_consecutive", "load_descending", "load_private", "store_private", "call",
+    "check", "load", "load_consecutive", "load_descending", "load_private", "store_private",
+    "store_owned", "call", "call_cached",
     "store", "store_consecutive", "store_descending", "reduce",
     "body", "if", "end_if", "loop", "phi", "end_loop", "while", "any"};
 // clang-format on
 static_assert(std::size(kOpcodeNames) == kOpcodeCount);
 
 bool is_always_varying(Opcode opcode) {
-  return opcode == kIteration || is_consecutive(opcode) || is_private_access(opcode);
+  return opcode == kIteration || opcode == kStoreOwned || is_consecutive(opcode) ||
+         is_private_access(opcode);
 }
 
 /// Words are untyped, so the notation is a guess from the magnitude.

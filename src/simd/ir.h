@@ -31,7 +31,8 @@ using ValueId = int32_t;
 inline constexpr ValueId kNoValue = -1;
 inline constexpr uint64_t kTrueMask = ~uint64_t{0};
 
-/// A function without effects. `context` is Invocation::context.
+/// A function whose effects, if any, are limited to memory that its iteration owns.
+/// `context` is Invocation::context.
 using Callback = uint64_t (*)(void* context, uint64_t a, uint64_t b, uint64_t c);
 
 /// `a`, `b` and `c` are the operands. Arithmetic is defined for all inputs, and needs no mask.
@@ -103,7 +104,13 @@ enum class Opcode : uint8_t {
   kLoadDescending,   ///< The word at a - 8 * iteration + immediate, for a uniform a
   kLoadPrivate,      ///< Word a of the lane's private memory. A uniform a must always be in range.
   kStorePrivate,     ///< Stores b there. Not an effect: private memory lasts for one iteration.
-  kCall,             ///< The Callback at the address `immediate`, applied to a, b and c
+  /// Stores c at a + 8 * b + immediate. Not an effect: the word must belong to one iteration, which
+  /// sees the store at once.
+  kStoreOwned,
+  kCall,  ///< The Callback at the address `immediate`, applied to a, b and c
+  /// As kCall, if the result depends only on the operands, of which the varying ones keep their
+  /// values throughout the iteration. The results for recent uniform operands are reused.
+  kCallCached,
 
   // Effects. Each processes its lanes in the order of their iterations.
   kStore,             ///< Stores c at a + 8 * b + immediate; b may be kNoValue
@@ -183,7 +190,8 @@ constexpr bool is_private_access(Opcode opcode) {
   return opcode == Opcode::kLoadPrivate || opcode == Opcode::kStorePrivate;
 }
 constexpr bool has_result(Opcode opcode) {
-  return (opcode < Opcode::kStore && opcode != Opcode::kCheck && opcode != Opcode::kStorePrivate) ||
+  return (opcode < Opcode::kStore && opcode != Opcode::kCheck && opcode != Opcode::kStorePrivate &&
+          opcode != Opcode::kStoreOwned) ||
          opcode == Opcode::kPhi;
 }
 
@@ -191,7 +199,7 @@ constexpr bool has_result(Opcode opcode) {
 uint64_t evaluate_arithmetic(Opcode opcode, uint64_t a, uint64_t b, uint64_t c, int64_t immediate);
 
 /// For each instruction, whether it is varying: an effect after kBody, kIteration,
-/// a consecutive or private access, or one with a varying operand. A varying `mask` does not
+/// a consecutive, private or owned access, or one with a varying operand. A varying `mask` does not
 /// count: a uniform load or check runs if the mask is true in any lane.
 std::vector<bool> find_varying_values(const Program& program);
 

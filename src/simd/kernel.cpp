@@ -94,6 +94,7 @@ Outcome Kernel::run(Invocation& invocation) const {
     frame = create_thread_frame();
   frame->invocation = &invocation;
   frame->lane_count = 1;
+  ++frame->run_count;
   invocation.failed_iteration = invocation.begin;
   return code_ ? code_->run(*frame, invocation) : interpret_plan(*plan_, *frame);
 }

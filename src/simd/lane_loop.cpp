@@ -307,10 +307,8 @@ class LaneLoop {
     code_.jnz(failure_);
   }
 
-  /// An inactive lane loads kZeroWord.
   void emit_gather(const Step& step, const x86::Vec& result,
                    const VectorEmitter::Operands& operands, const Mask& mask) {
-    static constexpr uint64_t kZeroWord = 0;
     const asmjit::Label done = code_.newLabel();
     if (mask) {
       code_.vxorpd(result, result, result);
@@ -324,11 +322,7 @@ class LaneLoop {
       code_.vpsllq(addresses, operands[1], 3);
       code_.vpaddq(addresses, addresses, operands[0]);
     }
-    if (mask) {
-      vectors_.broadcast_constant(result, reinterpret_cast<uint64_t>(&kZeroWord) - step.immediate);
-      vectors_.select_lanes(result, *mask, addresses, result);
-    }
-    vectors_.gather_lanes(result, mask ? result : addresses, static_cast<int32_t>(step.immediate));
+    vectors_.gather_lanes(result, addresses, static_cast<int32_t>(step.immediate), mask);
     code_.bind(done);
   }
 
@@ -343,7 +337,7 @@ class LaneLoop {
       terms = selected;
     }
     const x86::Xmm total = get_accumulator(step).xmm();
-    vectors_.store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, lanes)), terms);
+    vectors_.spill_lanes(terms);
     for (int offset = 0; offset < vectors_.get_register_size(); offset += 8) {
       code_.emit(get_encoding(step.reducer).scalar, total, total,
                  address_frame(offsetof(Frame, lanes) + offset));

@@ -55,7 +55,9 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
     case kLoadDescending: return get_word(a, -invocation.begin - lane, immediate);
     case kLoadPrivate: return invocation.private_memory[a * immediate + lane];
     case kStorePrivate: return invocation.private_memory[a * immediate + lane] = b;
+    case kCallCached:
     case kCall: return reinterpret_cast<Callback>(immediate)(invocation.context, a, b, c);
+    case kStoreOwned:
     case kStore: return get_word(a, b, immediate) = c;
     case kStoreConsecutive: return get_word(a, invocation.begin + lane, immediate) = b;
     case kStoreDescending: return get_word(a, -invocation.begin - lane, immediate) = b;
@@ -78,6 +80,36 @@ bool run_varying_access(const Step& step, Frame& frame) {
     if (has_result(kOpcode)) results[lane] = result;
   }
   if (has_result(kOpcode)) fill_padding(results, count);
+  return true;
+}
+
+bool run_cached_call(const Step& step, Frame& frame) {
+  CachedCall::Key key{&step, frame.run_count, frame.invocation->begin, {}};
+  uint64_t hash = reinterpret_cast<uint64_t>(&step);
+  for (size_t index = 0; index < step.sources.size(); ++index) {
+    if (!step.sources[index].is_varying) key.inputs[index] = frame.words[step.sources[index].index];
+    hash = (hash + key.inputs[index]) * 0x9E37'79B9'7F4A'7C15;
+  }
+  const int64_t count = pad_lane_count(frame.lane_count);
+  const uint64_t* masks = frame.words + step.sources.back().index;
+  const int64_t mask_count = step.sources.back().is_varying ? count : 0;
+  uint64_t* results = frame.words + step.destination.index;
+  // An entry is in one of two neighbors. A miss replaces a stale one if possible.
+  const size_t first = (hash >> 32) % frame.cached_keys.size();
+  for (const size_t index : {first, first ^ 1}) {
+    const CachedCall& entry = frame.cached_calls[index];
+    if (frame.cached_keys[index] != key || !std::equal(masks, masks + mask_count, entry.masks))
+      continue;
+    std::copy_n(entry.results, count, results);
+    return true;
+  }
+  const CachedCall::Key& previous = frame.cached_keys[first];
+  const size_t index =
+      first ^ size_t { previous.run_count == key.run_count&& previous.begin == key.begin };
+  std::copy_n(masks, mask_count, frame.cached_calls[index].masks);
+  run_varying_access<kCall>(step, frame);
+  frame.cached_keys[index] = key;
+  std::copy_n(results, count, frame.cached_calls[index].results);
   return true;
 }
 
@@ -208,6 +240,8 @@ Primitive select_variant(const Step& step) {
     return select_math_primitive(kOpcode);
   } else if constexpr (kOpcode >= kQuotient && kOpcode <= kModulo) {
     return select_division_primitive(step);
+  } else if constexpr (kOpcode == kCallCached) {
+    return run_cached_call;
   } else if constexpr (kOpcode == kRandomWord) {
     return select_random_primitive(step.instruction_set);
   } else if constexpr (is_arithmetic(kOpcode)) {

@@ -12,6 +12,13 @@ using x86::k1;
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
+/// On the Intel CPUs before AMX, microcode makes a gather several times slower than scalar loads.
+/// On AMD's they are equally fast. See journal/loop-short-blocks.md.
+bool has_fast_gather() {
+  static const bool is_fast = asmjit::CpuInfo::host().features().x86().hasAMX_TILE();
+  return is_fast;
+}
+
 }  // namespace
 
 bool has_vector_instructions(const Step& step) {
@@ -89,9 +96,28 @@ void VectorEmitter::store_lanes(const x86::Mem& destination, const x86::Vec& val
   }
 }
 
-void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& addresses,
-                                 int32_t offset) {
-  store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, lanes)), addresses);
+void VectorEmitter::spill_lanes(const x86::Vec& value) {
+  // Intel CPUs do not forward the upper half of a 64-byte store to a smaller load.
+  code_.vmovupd(x86::ptr(kFrameRegister, offsetof(Frame, lanes)), value.ymm());
+  if (has_avx512_)
+    code_.vextractf64x4(x86::ptr(kFrameRegister, offsetof(Frame, lanes) + 32), value, 1);
+}
+
+void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset,
+                                 const Mask& mask) {
+  if (has_avx512_ && has_fast_gather()) {
+    mask ? code_.vpmovq2m(x86::k2, *mask) : code_.kxnorw(x86::k2, x86::k0, x86::k0);
+    if (!mask) code_.vxorpd(result, result, result);  // It would wait for the previous content.
+    code_.xor_(x86::eax, x86::eax);
+    code_.k(x86::k2).vpgatherqq(result, x86::ptr(x86::rax, addresses, 0, offset));
+    return;
+  }
+  if (mask) {
+    static constexpr uint64_t kZeroWord = 0;
+    broadcast_constant(result, reinterpret_cast<uint64_t>(&kZeroWord) - offset);
+    select_lanes(result, *mask, addresses, result);
+  }
+  spill_lanes(mask ? result : addresses);
   for (size_t index = 0; index < static_cast<size_t>(get_register_size()) / 16; ++index) {
     const x86::Xmm pair = (index == 0 ? result : get_scratch()).xmm();
     code_.mov(x86::rax, address_frame(offsetof(Frame, lanes) + 16 * index));

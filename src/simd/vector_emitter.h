@@ -36,8 +36,12 @@ class VectorEmitter {
   void broadcast_uniform(const x86::Vec& result, ValueId value);
   void load_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask = {});
   void store_lanes(const x86::Mem& destination, const x86::Vec& value, const Mask& mask = {});
-  /// Uses scalar loads, which are as fast as a gather instruction. `result` may be `addresses`.
-  void gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset);
+  /// Stores `value` in Frame::lanes, for scalar loads.
+  void spill_lanes(const x86::Vec& value);
+  /// Loads the word at `offset` from each of `addresses`, which may be the scratch register. The
+  /// lanes outside `mask` keep the 0 that `result` must have.
+  void gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset,
+                    const Mask& mask);
   /// `result` may be `value`.
   void reverse_lanes(const x86::Vec& result, const x86::Vec& value);
   /// Sets a bit of eax for each true lane of `mask`.

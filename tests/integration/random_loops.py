@@ -27,6 +27,23 @@ PRELUDE = """
 (define (sum-all . numbers) (fold + 0 numbers))
 (define (converge x count) (if (or (= count 0) (< (abs x) 0.3)) x (converge (* x 0.6) (- count 1))))
 (define (power x count) (if (= count 0) 1 (* x (power x (- count 1)))))
+(define curve-xs '(-50 -1.0 0 0.5 50.0))
+(define curve-ys (vector 1.0 2.5 -1 0.25 3.0))
+(define ladder (iota 40 0.5 0.25))
+(define keyed-table (alist->hash-table '(((0 call) . 0.5) ((1 put) . 1.5) (#(1.5 1.5) . 2.5))))
+(define tally (make-hash-table))
+(define counters (make-s32vector 40 0))
+(define (clamp x) (max -40.0 (min 40.0 x)))
+(define (count-leaves depth)
+  (if (< depth 1) 1 (+ (count-leaves (- depth 1)) (count-leaves (- depth 30)))))
+(define (descend depth thunk) (if (= depth 0) (thunk) (car (list (climb (- depth 1) thunk)))))
+(define (climb depth thunk) (car (list (descend depth thunk))))
+(define (call-opaquely thunk) (descend 20 thunk))
+(define (make-counter) (let ((count 0.0)) (lambda (step) (set! count (+ count step)) count)))
+(define (classify value)
+  (fold (lambda (test bits) (+ bits bits (if test 1 0))) 0
+        (list (number? value) (boolean? value) (list? value) (procedure? value) (integer? value)
+              (vector? value) (char? value) (exact-integer? value) (point? value) (box? value))))
 (define (measure shape)
   (cond ((point? shape) (point-x shape)) (else (- (span-high shape) (span-low shape)))))
 
@@ -65,7 +82,8 @@ PRELUDE = """
                         (kernel size xs ys ns vs out points shapes kinds functions state cell
                                 generator (if (= round 6) 3 0.75) (- round 2))))))
         (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
-                     (point-n state) (unbox cell) (rng-uniform! generator) work slots))
+                     (point-n state) (unbox cell) (rng-uniform! generator) work slots
+                     (hash-table->alist tally) counters))
         (newline)))))
 """
 
@@ -143,11 +161,69 @@ FLOAT_FORMS = [
     "(do (($ 0 (+ $ 1))) ((= $ 4) (vector-ref slots 0)) |"
     " (when (or (< $ 2) B) (vector-set! slots $ F)))",
 ]
+# Lane calls, owned objects, choices, continuations and folded recursions.
+FALLBACK_FORMS = [
+    "(interpolate curve-xs curve-ys (clamp F))", "(interpolate curve-xs curve-ys (clamp N) 'cubic)",
+    "(interpolate '(-40 40) (list F N) (clamp F))", "(interpolate curve-xs work (clamp F))",
+    "(let ((x (atan F))) (find-root (lambda (y) (- (* y y y) x)) -2.0 2.0))",
+    "(standard-deviation (list F N 1.0))", "(quantile (f64vector F F F) 0.25)", "(median work)",
+    "(variance (f64vector-copy ys i (+ i 2)))", "(variance (list-tabulate 9 (lambda ($) | F)))",
+    "(car (sort (list F F 0.5) <))", "(log (abs F) 2)", "(inexact (gcd I 12))",
+    "(cdar (sort (list (cons F 1.0) (cons 0.5 F)) (lambda (a b) (< (car a) (car b)))))",
+    "(inexact (string-length (number->string N)))",
+    "(car (linear-solve '((2 1) (1 3)) (list F 1)))",
+    "(hash-table-ref/default keyed-table (list (modulo I 3) (vector-ref kinds i)) 0.0)",
+    "(if (equal? (list F slots) (list F (vector 0.5 0.5 0.5 0.5))) 1.0 F)",
+    "(let ((memo (make-hash-table))) (hash-table-set! memo I F) (when B (hash-table-set! memo 3 F))"
+    " (hash-table-ref/default memo 3 -1.0))",
+    "(call-opaquely (lambda () F))", "(call-opaquely (lambda () F))",
+    "(let ((@ F)) (call-opaquely (lambda () | (set! @ (+ @ F)))) @)",
+    "(let* ((a (list F)) (b (call-opaquely (lambda () (if B a (list 0.5))))))"
+    " (set-car! b F) (if (eq? a b) (car a) (- (car a))))",
+    "(call-opaquely (lambda () (call/cc (lambda (return) (when B (return F)) F))))",
+    "(parameterize ((scale F)) (call-opaquely scale))",
+    "(let ((a (make-vector 4 0))) (do (($ 0 (+ $ 1))) ((= $ 5)) | (let ((j (modulo I 4)))"
+    " (vector-set! a j (+ (vector-ref a j) N)))) (inexact (vector-ref a (modulo I 4))))",
+    "(let ((rows (vector-tabulate (lambda ($) | (make-f64vector 3 F)) 3)))"
+    " (do (($ 0 (+ $ 1))) ((= $ 3)) | (f64vector-set! (vector-ref rows (modulo I 3)) $ F))"
+    " (dot-product (vector-ref rows 0) (vector-ref rows (modulo I 3))))",
+    "(let* ((a (make-point F 0)) (b (make-point F 1)) (c (vector-ref (vector a b state)"
+    " (modulo I 3))))"
+    " (set-point-x! c (+ (point-x a) 1.0)) (- (point-x a) (point-x b) (point-x c)))",
+    "(let ((a (vector-append slots (vector F)))) (vector-fill! a F 1 3) (vector-ref a"
+    " (modulo I 5)))",
+    "(let ((counters (vector (make-counter) (make-counter))))"
+    " (do (($ 0 (+ $ 1)) (@ 0.0 | ((vector-ref counters (modulo I 2)) F))) ((= $ 4) @)))",
+    "(let ((p (and B (make-point F 1)))) (if p (point-x p) F))",
+    "(let ((p (cond (B (make-span F F)) (B F) (else state)))) (if (number? p) p (measure p)))",
+    "(let* ((a (make-point F 1)) (p (if B a 0.5))) (when (point? p) (set-point-x! p F))"
+    " (point-x a))",
+    "(let ((a (if B (list F) (vector F 1)))) (if (or B (pair? a)) (car a) (vector-ref a 0)))",
+    "((if B (let ((x F) (y F)) (lambda (z) (+ x y z))) (if B halve (lambda (z) F))) F)",
+    "(do (($ 0 (+ $ 1)) (best #f | (if (and best B) best (make-point F $)))) ((= $ 35)"
+    " (point-x best)))",
+    "(inexact (classify V))", "(guard (error (#t -1.0)) (when (> F 4.5) (raise 'high)) F)",
+    "(call/cc (lambda (return) (for-each (lambda (@) | (when B (return F))) ladder) F))",
+    "(call/cc (lambda (outer) (+ F (call/cc (lambda (inner) (when B (outer F)) (inner F))))))",
+    "(let ((@ F)) | (dynamic-wind (lambda () (set! @ (* 2 @))) (lambda () F) (lambda ()"
+    " (set! @ 1.0))))",
+    "(force (delay F))", "(fold-right (lambda (@ sum) | (+ (* 0.5 sum) F)) F ladder)",
+    "(let recur (($ (+ 20 (modulo I 30))) (@ F)) | (cond ((<= $ 0) @) ((="
+    " (modulo $ 7) 3) (recur (- $ 1) @))"
+    " (else (let ((p (cons F $))) (- (* 0.5 (recur (- $ 1) (sin @))) (car p))))))",
+    "(list-ref (let recur ((rest ladder)) (if (null? rest) '() (cons (* F (car rest))"
+    " (recur (cdr rest))))) (modulo I 40))", "(inexact (count-leaves (+ 25 (modulo I 9))))",
+    "(do (($ 0 (+ $ 1)) (a '() | (append a (list (make-point F $)))))"
+    " ((= $ 9) (fold (lambda (p sum) (+ (point-x p) (* 0.5 sum))) 0.0 a)))",
+    "(inexact (modulo (* (+ i 5) 6364136223846793005) 1009))",
+    "(let ((local (make-rng 5 i))) (+ F (rng-integer! local (+ 1 (modulo I 9)))))",
+]
 INTEGER_FORMS = [
     "(+ I I)", "(- I I)", "(* I I)", "(- I)", "(quotient I 3)", "(remainder I 7)", "(modulo I 5)",
     "(modulo I (- k 9))", "(quotient I (+ k 1))", "(abs I)", "(min I I)", "(max I I)", "(if B I I)",
     "(exact (floor F))", "(bitwise-and I 12)", "(bitwise-xor I I)", "(arithmetic-shift I 3)",
     "(call-with-values (lambda () (floor/ I (- k 9))) -)", "(floor-quotient I 4)",
+    "(rng-integer! generator 7)",
     "(arithmetic-shift I -2)", "(remainder (* I 40000000000000000) 1009)", "(square I)",
 ]
 NUMBER_FORMS = ["F", "F", "I", "(/ I 365)", "(/ I I)", "(if B 0 F)", "(* I third)", "(+ N N)",
@@ -161,6 +237,8 @@ TEST_FORMS = [
 VALUE_FORMS = ["F", "F", "N", "I", "B", "(list F N)", "(and B F)", "(vector I (cons F 'a))",
                "(if B (list F) '())", "(f64vector-tabulate (lambda ($) | F) 3)", "(f64vector F N)",
                "(list-tabulate (modulo I 12) (lambda ($) | F))",
+               "(list-tabulate (modulo I 12) (lambda ($) | (cons $ F)))", "(make-list 2 (list N))",
+               "(call-opaquely (lambda () (list u)))", "(list-copy ladder)",
                "(let ((shared (list F))) (list (eq? shared shared) shared))"]
 STATEMENT_FORMS = [
     "(f64vector-set! ys i F)", "(f64vector-set! ys i N)", "(f64vector-set! xs i F)",
@@ -175,6 +253,9 @@ STATEMENT_FORMS = [
     "(do (($ 0 (+ $ 1))) ((= $ 4)) | (when B (vector-set! out $ (- (vector-ref out $) F))))",
     "(f64vector-set! (if B work ys) 1 F)", "(let ((ys work) (i (modulo i 3))) S)",
     "(f64vector-set! xs (+ i k) F)", "(f64vector-set! xs (* i k) F)",
+    "(hash-table-update!/default tally (modulo I 5) (lambda (x) (+ x F)) 0.0)",
+    "(s32vector-set! counters (modulo I 40) (+ (s32vector-ref counters 3) 1))",
+    "(when (pair? (vector-ref out i)) (set-car! (vector-ref out i) F))",
     "(when B S)", "(if B S S)", "(begin S S)", "(begin S S)",
     '(when (and (> i 60) (> F 3.5)) (error "too large"))',
 ]
@@ -213,6 +294,8 @@ LOOP_FORMS = [
     "(do ((i 0 (+ i 1))) ((= i size)) (do ((j 0 (+ j 1))) ((= j 8))"
     " (let ((before (f64vector-ref ys j))) (f64vector-set! ys j (+ before F))"
     " (f64vector-set! ys j (- (if B before (f64vector-ref ys j)) 1.0)))))",
+    "(let ((all (map (lambda (i) V) (iota size)))) (list (eq? (car all) (last all))"
+    " (eq? (list-ref all 70) (list-ref all 71))))",
     "(let ((a (+ 4000000000000000100 k)) (b (+ 4000000000000000000 k)))"
     " (map (lambda (i) (let ((d (- a b))) (if (< (+ i d d d) (+ i 10)) F 1.0))) (iota size)))",
 ]
@@ -224,6 +307,7 @@ class LoopGenerator:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.variable_count = 0
+        self.fallback_probability = 0.6 if seed % 2 else 0.0
 
     def generate_leaf(self, kind, variables):
         if variables[kind] and self.random.random() < 0.5:
@@ -237,6 +321,8 @@ class LoopGenerator:
         if kind in "FI" and (depth <= 0 or self.random.random() < 0.15):
             return self.generate_leaf(kind, variables)
         forms = FORMS[kind] if depth > -2 else FORMS[kind][:1]
+        if kind == "F" and self.random.random() < self.fallback_probability:
+            forms = FALLBACK_FORMS
         return self.expand_form(self.random.choice(forms), depth - 1, variables)
 
     def expand_form(self, form, depth, variables):

@@ -130,6 +130,70 @@ def test_outer_loop_is_vectorized(alate, body):
     assert "end_loop" in programs["body"]
 
 
+@pytest.mark.parametrize("expression, has_lane_calls", [
+    ("(if (number? (list x)) 0.0 x)", False),
+    ("(let ((hit (and (> x 9.0) (cons x rate)))) (if hit (car hit) 0.0))", False),
+    ("(guard (error (#t 0.0)) (sqrt x))", False),
+    ("(call/cc (lambda (return) (do ((j 0 (+ j 1))) (#f) (when (> j x) (return j)))))", False),
+    ("(let sum ((j 0)) (if (= j 50) x (+ (* j x) (* rate (sum (+ j 1))))))", False),
+    ("(rng-integer! generator 9)", False),
+    ("(interpolate '(0 9 300) '(1 3 2) x)", False),
+    ("(interpolate '(0 9 300) (list x 3 2) x 'cubic)", True),
+    ("(find-root (lambda (y) (- (* y y) x 1.0)) 0.0 20.0)", True),
+    ("(quantile (list x rate 3.0) 0.25)", True),
+    ("(car (sort (list x rate 3.0) (lambda (a b) (< (abs a) (abs b)))))", True),
+    ("(let count ((n 30)) (if (< n 1) x (+ (count (- n 1)) (count (- n 20)))))", True),
+    ("(let ((rows (vector-tabulate (lambda (j) (make-vector 2 j)) 40)))"
+     " (vector-for-each (lambda (row) (vector-set! row 1 x)) rows)"
+     " (vector-ref (vector-ref rows 7) 1))", True),
+])
+def test_operation_leaves_its_loop_vectorized(alate, expression, has_lane_calls):
+    decision, programs = compile_kernel(alate, f"(f64vector-map (lambda (x) {expression}) xs)")
+    assert decision.startswith("vectorized")
+    assert ("call" in list_operations(programs["body"]).split()) == has_lane_calls
+
+
+@pytest.mark.parametrize("statement", [
+    "(f64vector-set! ys i (+ (median ys) i))",
+    "(f64vector-set! ys i (interpolate xs ys (* rate i)))",
+    "(f64vector-set! ys i (call-deeply 40 (lambda () (+ 1.0 (f64vector-ref ys (- i 1))))))",
+    "(set! total (+ 1.0 (call-deeply 40 (lambda () total))))",
+    "(call-deeply 40 (lambda () (when (> i 99) (set! total (+ total i)))))",
+    "(set! total (+ total (call-deeply 40 (lambda () (if (> i 99) (rng-normal! generator) 0)))))",
+    "(begin (set-car! (cdr cell) (* rate i)) (set! total (+ total (variance cell))))",
+    "(set! total (+ total (let loop () (if (< total 200) (gcd i 1) (loop)))))",
+])
+def test_lane_call_sees_earlier_stores_and_repeats_no_effect(alate, statement):
+    assert_same_as_interpreter(alate, DEFINITIONS + f"""
+        (define (call-deeply depth thunk)
+          (if (= depth 0) (thunk) (car (map (lambda (n) (call-deeply n thunk))
+            (list (- depth 1))))))
+        (define (kernel rate cell)
+          (do ((i 1 (+ i 1))) ((or (= i 300) (= total 200))) {statement}))
+        (kernel 0.5 (list 1.0 2.0 3.0))
+        (write (list total ys))""")
+
+
+def test_lookup_of_a_uniform_key_is_cached(alate):
+    rows = " ".join(f"((2 . {row}.5) (0 . {row}.25) (1 . -{row}.0))" for row in range(200))
+    _, programs = compile_kernel(alate, f"""
+        (map (lambda (quotes) (fold (lambda (key sum) (+ (* rate sum) (cdr (assv key quotes))))
+                                    0.0 '(1 2 2 0 1 0 2 1 1 2)))
+             '({rows}))""")
+    assert "call_cached" in programs["body"]
+
+
+def test_nest_calls_builtins_and_procedures_that_it_cannot_inline(alate):
+    decision, _ = compile_nest(alate, """
+        (define table (make-hash-table))
+        (define (count n) (if (< n 1) 1 (+ (count (- n 1)) (count (- n 20)))))
+        (do ((i 0 (+ i 1))) ((= i 40) (hash-table->alist table))
+          (hash-table-set! table (gcd i 6) (sin (variance ys)))
+          (do ((j 0 (+ j 1)) (n (count (+ 30 (modulo i 3))))) ((= j 99))
+            (f64vector-set! ys j (* j n rate (hash-table-ref/default table 2 1.0)))))""")
+    assert decision.startswith("nest with 1 vectorized inner loops")
+
+
 def test_outer_loop_with_a_storing_inner_loop_is_a_nest(alate):
     body = ("(do ((i 0 (+ i 1))) ((= i 99)) (do ((j 0 (+ j 1))) ((= j 40))"
             " (f64vector-set! ys j (+ (f64vector-ref ys j) (rng-normal! generator)))))")
@@ -173,7 +237,7 @@ def test_nest_hoists_checks_and_keeps_objects_virtual(alate):
 
 
 @pytest.mark.parametrize("body, reason", [
-    ("(f64vector-for-each (lambda (x) (number->string x)) xs)", "calls number->string"),
+    ("(f64vector-for-each (lambda (x) (gensym)) xs)", "calls gensym"),
     ("(do ((i 0 (+ i 1)) (pair '(1.0) (cons (+ (car pair) rate) pair))) ((= i 99) pair))",
      "reads an object that the previous iteration allocated"),
 ])

@@ -115,42 +115,52 @@ std::vector<double> compute_curvatures(std::span<const double> xs, std::span<con
   return curvatures;
 }
 
-void check_knots(std::span<const double> xs, std::span<const double> ys) {
-  if (xs.size() != ys.size() || xs.size() < 2) {
-    throw_error("expected xs and ys of the same length, at least 2, but got lengths {} and {}",
-                xs.size(), ys.size());
+size_t get_sequence_length(Value sequence) {
+  if (F64VectorRef::matches(sequence)) return F64VectorRef(sequence).get_length();
+  if (VectorRef::matches(sequence)) return VectorRef(sequence).get_length();
+  return get_list_length(sequence);
+}
+
+void copy_finite_numbers(Heap& heap, Value sequence, std::span<double> numbers) {
+  const bool is_packed = F64VectorRef::matches(sequence);
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    Value element = kFalse;
+    if (is_packed) {
+      numbers[index] = F64VectorRef(sequence).get_elements()[index];
+    } else {
+      element = sequence.is_pair() ? get_car(std::exchange(sequence, get_cdr(sequence)))
+                                   : load_slot(sequence, index);
+      numbers[index] = is_number(element) ? convert_to_double(element) : std::nan("");
+    }
+    if (std::isfinite(numbers[index])) continue;
+    throw_type_error(fmt::format("a finite number at index {}", index),
+                     is_packed ? heap.make_float(numbers[index]) : element);
   }
+}
+
+F64VectorRef pack_curve(Heap& heap, Value knots, Value values, bool is_cubic) {
+  const size_t size = get_sequence_length(knots), value_count = get_sequence_length(values);
+  if (size != value_count || size < 2) {
+    throw_error("expected xs and ys of the same length, at least 2, but got lengths {} and {}",
+                size, value_count);
+  }
+  heap.charge_fuel((is_cubic ? 8 : 2) * size);
+  const auto curve = heap.allocate_array<F64VectorRef>(3 * size);
+  const std::span<double> numbers = Heap::get_writable_elements(curve);
+  const std::span<double> xs = numbers.first(size), ys = numbers.subspan(size, size);
+  copy_finite_numbers(heap, knots, xs);
+  copy_finite_numbers(heap, values, ys);
   const auto unsorted = std::ranges::adjacent_find(xs, std::greater_equal());
   if (unsorted != xs.end()) {
     throw_error("xs must be strictly increasing, but {} at index {} follows {}", unsorted[1],
                 unsorted - xs.begin() + 1, unsorted[0]);
   }
-}
-
-F64VectorRef interpolate_points(Heap& heap, F64VectorRef knots, F64VectorRef values,
-                                F64VectorRef points, bool is_cubic) {
-  const std::span<const double> xs = knots.get_elements(), ys = values.get_elements();
-  check_knots(xs, ys);
-  const auto curvatures = is_cubic ? compute_curvatures(xs, ys) : std::vector<double>();
-  const auto interpolate_point = [&](double x) {
-    const bool is_in_range = x >= xs.front() && x <= xs.back();
-    if (!is_in_range)
-      throw_error("{} is outside the range of xs, [{}, {}]", x, xs.front(), xs.back());
-    const size_t index = std::ranges::upper_bound(xs, x) - xs.begin() - 1;
-    if (x == xs[index]) return ys[index];
-    const double width = xs[index + 1] - xs[index], offset = x - xs[index];
-    double y = (ys[index + 1] - ys[index]) / width * offset + ys[index];
-    if (is_cubic) {
-      y -= offset * (width - offset) / (6 * width) *
-           ((2 * width - offset) * curvatures[index] + (width + offset) * curvatures[index + 1]);
-    }
-    if (!std::isfinite(y) || !std::isfinite(width)) throw_error("a float overflows at {}", x);
-    return y;
-  };
-  heap.charge_fuel(8 * (xs.size() + points.get_length()));
-  return build_array<F64VectorRef>(heap, points.get_length(), [&](double* results) {
-    std::ranges::transform(points.get_elements(), results, interpolate_point);
-  });
+  if (is_cubic) {
+    std::ranges::copy(compute_curvatures(xs, ys), numbers.last(size).begin());
+  } else {
+    std::ranges::fill(numbers.last(size), 0.0);
+  }
+  return curve;
 }
 
 VectorRef make_sobol_points(Heap& heap, size_t count, size_t dimension, OptionalIndex start) {
@@ -180,8 +190,8 @@ constexpr Builtin kNumericalBuiltins[] = {
     {"(%find-root lower upper tolerance results)",
      "Returns the next argument to evaluate after `results`, or a list of the root.",
      invoke_builtin<advance_root_search>},
-    {"(%interpolate xs ys points cubic?)", "Returns the interpolated value at each of `points`.",
-     invoke_builtin<interpolate_points>},
+    {"(%pack-curve xs ys cubic?)",
+     "Returns `xs`, `ys` and the second derivatives as one f64vector.", invoke_builtin<pack_curve>},
     {"(sobol-points count dimension [start])",
      "Returns a vector of `count` points of the Sobol sequence, each an f64vector. `start` is the "
      "index of the first, by default 1; point 0 is the origin.",

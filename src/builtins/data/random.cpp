@@ -133,7 +133,7 @@ constexpr Builtin kRandomBuiltins[] = {
      invoke_builtin<compute_normal_quantile>},
     {"(%rng-fixnum! rng bound)",
      "Draws an integer in [0, `bound`), or returns #f unless `bound` is a positive fixnum.",
-     invoke_builtin<draw_fixnum>},
+     invoke_builtin<draw_fixnum>, BuiltinEffect::kWritesObject},
     {"(%default-rng)", "Returns the running process's default generator.",
      invoke_builtin<get_default_generator>, BuiltinEffect::kInteracts},
     {"(%seed-default-rng! seed)", "Seeds the running process as a child of a seeded one.",

@@ -27,11 +27,6 @@ Value call_builtin(CallContext& call, const Operands& operands) {
       ->entry.function(call, operands.data(), kArgumentCount);
 }
 
-/// Whether `equal?` reads nothing of `key` that a compiled loop can change.
-bool is_atomic_key(Value key) {
-  return !key.is_pointer() || is_symbol(key) || StringRef::matches(key);
-}
-
 Value call_with_atomic_key(CallContext& call, const Operands& operands) {
   return is_atomic_key(operands[0]) ? call_builtin<2>(call, operands) : kSignal;
 }
@@ -106,6 +101,10 @@ Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a
 const Builtin& get_cached_read_builtin() {
   static const Builtin* const builtin = find_builtin("%read-cached-cell");
   return *builtin;
+}
+
+bool is_atomic_key(Value key) {
+  return !key.is_pointer() || is_symbol(key) || StringRef::matches(key);
 }
 
 bool is_variable_literal(Value constant) {

@@ -13,6 +13,8 @@ Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a
 /// Returns the content that the running process has cached for a shared cell, and logs one read.
 const Builtin& get_cached_read_builtin();
 
+/// Whether `equal?` reads nothing of `key` that a compiled loop can change.
+bool is_atomic_key(Value key);
 /// Whether the constant is a float, a string, a list or the like.
 bool is_variable_literal(Value constant);
 /// Whether the two differ at most in names, source positions and such literals.

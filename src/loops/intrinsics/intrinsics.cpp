@@ -9,6 +9,19 @@ namespace {
 
 using enum ObjectType;
 
+/// The operands are the first argument, `second` and the address of the built-in procedure.
+Term add_reading_callback(IntrinsicCall& call, simd::Callback callback, const Term& second) {
+  Graph& graph = call.graph;
+  const NodeId result = call.model.add_reading_call(
+      {.opcode = Operation::kCall,
+       .operands = {convert_to_tagged_node(graph, call.arguments.front()),
+                    convert_to_tagged_node(graph, second),
+                    graph.add_constant(reinterpret_cast<int64_t>(&call.builtin))},
+       .immediate = reinterpret_cast<int64_t>(callback)});
+  check_different(graph, result, kSignal);
+  return Term::make_tagged(result, call.site.types);
+}
+
 template <const simd::Callback& kCallback>
 Term call_in_each_lane(IntrinsicCall& call) {
   return add_builtin_callback(call, kCallback);
@@ -16,9 +29,7 @@ Term call_in_each_lane(IntrinsicCall& call) {
 
 Term search_table(IntrinsicCall& call) {
   Graph& graph = call.graph;
-  Term result = add_callback(graph, callbacks::kFindTableValue, call.site.types,
-                             convert_to_tagged_node(graph, call.arguments[0]),
-                             convert_to_tagged_node(graph, call.arguments[1]));
+  Term result = add_reading_callback(call, callbacks::kFindTableValue, call.arguments[1]);
   result.nodes[0] = graph.add_select(
       graph.add_with_constant(Operation::kEqual, result.get_node(), kAbsent.get_bits()),
       convert_to_tagged_node(graph, call.arguments[2]), result.get_node());
@@ -41,14 +52,6 @@ Term relink_procedure(IntrinsicCall& call) {
 template <ObjectType kType>
 Term test_type(IntrinsicCall& call) {
   return Term::make_boolean(call.model.test_type(call.state, call.arguments[0], kType));
-}
-
-Term test_number(IntrinsicCall& call) {
-  const Term& term = call.arguments[0];
-  if (term.is_tagged() && (term.types & kOtherType) != 0)
-    return call_in_each_lane<callbacks::kCallUnaryBuiltin>(call);
-  untag_number(call.graph, term);
-  return Term::make_boolean(Graph::kTrueNode);
 }
 
 Term test_false(IntrinsicCall& call) {
@@ -86,8 +89,8 @@ Term compare_strings(IntrinsicCall& call) {
 Term make_record(IntrinsicCall& call) {
   const NodeId type = convert_to_tagged_node(call.graph, call.arguments[0]);
   call.graph.add_check(test_object_type(call.graph, type, kRecordType));
-  return call.model.make_object(call.state, kRecord,
-                                {call.arguments.begin(), call.arguments.end()});
+  return call.model.allocate_object(call.state, &call.site, kRecord,
+                                    {call.arguments.begin(), call.arguments.end()});
 }
 
 template <bool kIsExact>
@@ -101,17 +104,13 @@ Term test_record_type(IntrinsicCall& call) {
                                 : call.model.test_record_forms(call.state, record, expected));
 }
 
-Term test_shared_cell(IntrinsicCall& call) {
-  return Term::make_boolean(call.graph.add_or(test_type<kSharedBox>(call).get_node(),
-                                              test_type<kSharedVariable>(call).get_node()));
-}
-
 // Objects.
 
 template <ObjectType kType>
 Term make_object(IntrinsicCall& call) {
   if (kType == kMultipleValues && call.arguments.size() == 1) return call.arguments[0];
-  return call.model.make_object(call.state, kType, {call.arguments.begin(), call.arguments.end()});
+  return call.model.allocate_object(call.state, &call.site, kType,
+                                    {call.arguments.begin(), call.arguments.end()});
 }
 
 template <ObjectType kType>
@@ -131,11 +130,14 @@ Term skip_call(IntrinsicCall& call) { return make_constant_term(call.graph, kUns
 
 std::vector<Term> spread_values(IntrinsicCall& call) {
   const Term& values = call.arguments[0];
+  require_single_value(call, values);
   const NodeId is_multiple = test_type<kMultipleValues>(call).get_node();
   if (is_multiple == Graph::kTrueNode &&
       call.model.objects[values.index].layout == VirtualObject::Layout::kSlots) {
     return call.state.get_fields(values);
   }
+  if (call.site.spreads_values && values.is_tagged())
+    throw Unsupported{"receives multiple values that are in memory"};
   call.graph.add_check(call.graph.add_not(is_multiple));
   return {values};
 }
@@ -169,6 +171,13 @@ Term read_holder(IntrinsicCall& call) {
   return call.model.load_slot(call.state, content, kPairType, 0, call.site.types);
 }
 
+/// Only a continuation in the shared space has an original.
+Term find_original_continuation(IntrinsicCall& call) {
+  require_single_value(call, call.arguments[0]);
+  if (!call.arguments[0].is_virtual()) throw Unsupported{"resumes a continuation in memory"};
+  return make_constant_term(call.graph, kFalse);
+}
+
 /// The read sets of a compiled loop are empty: see the translation of Opcode::kIsEq.
 Term join_read_sets(IntrinsicCall& call) {
   if (call.arguments[1] == make_constant_term(call.graph, kNull)) return call.arguments[0];
@@ -182,25 +191,15 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"eq?", test_identity},
     {"eqv?", test_equivalence<callbacks::kCallBinaryBuiltin>},
     {"equal?", test_equivalence<callbacks::kCallWithAtomicKey>},
-    {"number?", test_number},
-    {"real?", test_number},
-    {"pair?", test_type<kPairType>},
-    {"symbol?", test_type<kSymbol>},
-    {"string?", test_type<kString>},
-    {"vector?", test_type<kVector>},
-    {"f64vector?", test_type<kF64Vector>},
-    {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
-    {"%make-record", make_record},
+    {"%make-record", make_record, true},
     {"%record?", test_record_type<false>},
     {"%unqualified-record?", test_record_type<true>},
-    {"%unshared-variable?", test_type<kVariable>},
-    {"%shared-cell?", test_shared_cell},
-    {"cons", make_object<kPairType>},
+    {"cons", make_object<kPairType>, true},
     {"set-car!", store_field<kPairType, 0>},
     {"set-cdr!", store_field<kPairType, 1>},
     {"%hash-table-ref", search_table},
     {"string=?", compare_strings},
-    {"box", make_object<kBox>},
+    {"box", make_object<kBox>, true},
     {"unbox", load_cell<kBox>},
     {"set-box!", store_field<kBox, 0>},
     {"%variable-ref", load_cell<kVariable>},
@@ -212,6 +211,7 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"%parameter-converter", load_parameter_field<2>},
     {"%require-cell", require_cell},
     {"%holder-ref", read_holder},
+    {"%find-original-continuation", find_original_continuation},
     {"%join-reads", join_read_sets},
     {"values", make_object<kMultipleValues>},
     {"%values->list", convert_values_to_list},
@@ -223,18 +223,22 @@ constexpr Intrinsic kObjectIntrinsics[] = {
 }  // namespace
 
 Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback) {
-  return add_callback(call.graph, callback, call.site.types,
-                      convert_to_tagged_node(call.graph, call.arguments.front()),
-                      convert_to_tagged_node(call.graph, call.arguments.back()),
-                      call.graph.add_constant(reinterpret_cast<int64_t>(&call.builtin)));
+  return add_reading_callback(call, callback, call.arguments.back());
+}
+
+void require_single_value(const IntrinsicCall& call, const Term& term) {
+  require_inspectable(term);
+  if (call.model.has_layout(term, VirtualObject::Layout::kChoice))
+    throw_for_objects("uses an object whose structure depends on a branch", {term});
 }
 
 const Intrinsic* find_intrinsic(const Builtin& builtin) {
   using Table = boost::unordered_flat_map<const Builtin*, const Intrinsic*>;
   static const Table* const table = [] {
     auto* result = new Table;
-    for (const auto intrinsics : {get_number_intrinsics(), get_sequence_intrinsics(),
-                                  std::span<const Intrinsic>(kObjectIntrinsics)}) {
+    for (const auto intrinsics :
+         {get_number_intrinsics(), get_sequence_intrinsics(), get_type_intrinsics(),
+          std::span<const Intrinsic>(kObjectIntrinsics)}) {
       for (const Intrinsic& intrinsic : intrinsics)
         result->emplace(find_builtin(intrinsic.name), &intrinsic);
     }

@@ -1,4 +1,5 @@
 // The intrinsics for numeric built-in procedures.
+#include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/generic_arithmetic.h"
 #include "loops/intrinsics/intrinsics.h"
 
@@ -185,13 +186,30 @@ Term test_finite(IntrinsicCall& call) {
                                            std::numeric_limits<double>::infinity()));
 }
 
+/// The result of a predicate that holds only for numbers, unless its argument is known to be one.
+std::optional<Term> test_possible_non_number(IntrinsicCall& call) {
+  const Term& term = call.arguments[0];
+  require_single_value(call, term);
+  if ((term.types & kOtherType) == 0) return std::nullopt;
+  return term.is_tagged() ? add_builtin_callback(call, callbacks::kCallUnaryBuiltin)
+                          : make_constant_term(call.graph, kFalse);
+}
+
+Term test_number(IntrinsicCall& call) {
+  if (const std::optional<Term> result = test_possible_non_number(call)) return *result;
+  untag_number(call.graph, call.arguments[0]);
+  return make_constant_term(call.graph, kTrue);
+}
+
 Term test_integer(IntrinsicCall& call) {
+  if (const std::optional<Term> result = test_possible_non_number(call)) return *result;
   return Term::make_boolean(call.graph.add_and(
       test_finite(call).get_node(),
       test_integral(call.graph, convert_to_float_node(call.graph, call.arguments[0]))));
 }
 
 Term test_exact_integer(IntrinsicCall& call) {
+  if (const std::optional<Term> result = test_possible_non_number(call)) return *result;
   if (untag_number(call.graph, call.arguments[0]).is_fixnum()) {
     return Term::make_boolean(Graph::kTrueNode);
   }
@@ -222,6 +240,26 @@ Term draw_uniform(IntrinsicCall& call) {
 
 Term draw_normal(IntrinsicCall& call) {
   return Term::make_float(call.graph.add_node(kNormalQuantile, draw_uniform(call).get_node()));
+}
+
+/// As math::RandomGenerator::draw_integer, which may reject a word only if the product's low half
+/// is below the bound.
+Term draw_integer(IntrinsicCall& call) {
+  constexpr int64_t kHalfMask = 0xFFFF'FFFF;
+  Graph& graph = call.graph;
+  const NodeId bound = convert_to_fixnum_node(graph, call.arguments[1]);
+  graph.add_check(graph.add_with_constant(
+      kLessUnsigned, graph.add_with_constant(kSubtract, bound, 1), kHalfMask / 2));
+  const NodeId word = call.model.draw_word(call.state, call.arguments[0]);
+  const auto get_high_half = [&](NodeId id) {
+    return graph.add_with_constant(kShiftRight, id, 32);
+  };
+  const NodeId carry = get_high_half(
+      graph.add_node(kMultiply, graph.add_with_constant(kAnd, word, kHalfMask), bound));
+  const NodeId product =
+      graph.add_node(kAdd, graph.add_node(kMultiply, get_high_half(word), bound), carry);
+  graph.add_check(graph.add_not(test_tag(graph, product, 0, kHalfMask)));
+  return Term::make_fixnum(get_high_half(product));
 }
 
 constexpr Intrinsic kNumberIntrinsics[] = {
@@ -280,11 +318,15 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"inexact?", test_exactness<false>},
     {"nan?", test_nan},
     {"finite?", test_finite},
+    {"number?", test_number},
+    {"complex?", test_number},
+    {"real?", test_number},
     {"integer?", test_integer},
     {"exact-integer?", test_exact_integer},
     {"make-rng", make_generator},
     {"rng-uniform!", draw_uniform},
     {"rng-normal!", draw_normal},
+    {"%rng-fixnum!", draw_integer},
 };
 
 }  // namespace

@@ -154,6 +154,21 @@ Term reverse_list(IntrinsicCall& call) {
   return call.model.make_list(call.state, elements);
 }
 
+Term test_list(IntrinsicCall& call) {
+  Term rest = call.arguments[0];
+  for (size_t count = 0; call.model.is_virtual_pair(rest); rest = call.state.get_fields(rest)[1]) {
+    if (++count > kMaxVirtualListLength)
+      throw_for_objects("creates a long or circular list", {rest});
+  }
+  require_single_value(call, rest);
+  const bool is_list = is_private_list(call, rest) || rest == make_constant_term(call.graph, kNull);
+  if (is_list || !rest.is_tagged())
+    return make_constant_term(call.graph, Value::from_boolean(is_list));
+  IntrinsicCall rest_call = call;
+  rest_call.arguments = {&rest, 1};
+  return search_list<callbacks::kCallUnaryBuiltin>(rest_call);
+}
+
 Term get_list_length(IntrinsicCall& call) {
   const Term& list = call.arguments[0];
   if (!list.is_virtual()) return search_list<callbacks::kCallUnaryBuiltin>(call);
@@ -187,6 +202,15 @@ Term append_lists(IntrinsicCall& call) {
                                              {{select_representation(types), types}},
                                              call.site.max_length * std::ssize(call.arguments));
   }
+  if (const Term& last = call.arguments.back();
+      call.arguments[0].is_tagged() && call.arguments[0] != make_constant_term(call.graph, kNull) &&
+      call.model.is_virtual_pair(last) && call.state.get_fields(last)[0].is_virtual()) {
+    // The earlier elements are assumed to be like the new one.
+    return get_lists(call).concatenate_lists(
+        call.state, call.arguments,
+        get_lists(call).get_structure(call.state, call.state.get_fields(last)[0]),
+        call.site.max_length);
+  }
   Term result = call.arguments.back();
   for (size_t index = call.arguments.size() - 1; index-- > 0;) {
     const std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[index]);
@@ -202,6 +226,7 @@ Term find_association(IntrinsicCall& call) {
   Term arguments[] = {call.arguments[0], call.arguments[1]};
   const Term& key = arguments[0];
   Term& list = arguments[1];
+  require_single_value(call, list);
   if (!list.is_virtual()) return search_list<kCallback>(call);
   // All equivalences agree on an immediate value or a symbol.
   const NodeId bits = convert_to_tagged_node(graph, key);
@@ -348,8 +373,9 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"cdr", load_pair_field<1>},
     {"iota", make_progression},
     {"append", append_lists},
+    {"list?", test_list},
     {"last-pair", get_last_pair},
-    {"list", make_list},
+    {"list", make_list, true},
     {"reverse", reverse_list},
     {"length", get_list_length},
     {"list-ref", get_list_element},

@@ -102,15 +102,8 @@ class Committer {
   Value make_float(double number) { return make_float_unchecked(heap_, number); }
 
   Value make_number(const CommitPlan::Recipe& recipe) {
-    if (read_word(recipe.words[1]) == 0) return make_float(read_float(recipe.words[0]));
-    const auto numerator = static_cast<int64_t>(read_float(recipe.words[0]));
-    const auto denominator = static_cast<int64_t>(read_float(recipe.words[2]));
-    const int64_t factor = std::gcd(numerator, denominator);
-    if (factor == denominator) return Value::from_fixnum(numerator / factor);
-    const Value ratio = allocate_object_unchecked(heap_, ObjectType::kRatio, 2);
-    initialize_slot(ratio, 0, Value::from_fixnum(numerator / factor));
-    initialize_slot(ratio, 1, Value::from_fixnum(denominator / factor));
-    return ratio;
+    return make_number_value(heap_, read_float(recipe.words[0]), read_word(recipe.words[1]) != 0,
+                             read_float(recipe.words[2]));
   }
 
   Value make_array(const CommitPlan::Object& object) {
@@ -200,6 +193,17 @@ class Committer {
 };
 
 }  // namespace
+
+Value make_number_value(Heap& heap, double numerator, bool is_exact, double denominator) {
+  if (!is_exact) return make_float_unchecked(heap, numerator);
+  const int64_t parts[] = {static_cast<int64_t>(numerator), static_cast<int64_t>(denominator)};
+  const int64_t factor = std::gcd(parts[0], parts[1]);
+  if (factor == parts[1]) return Value::from_fixnum(parts[0] / factor);
+  const Value ratio = allocate_object_unchecked(heap, ObjectType::kRatio, 2);
+  initialize_slot(ratio, 0, Value::from_fixnum(parts[0] / factor));
+  initialize_slot(ratio, 1, Value::from_fixnum(parts[1] / factor));
+  return ratio;
+}
 
 void store_field_value(Heap& heap, Value object, size_t index, Value content) {
   if (!object.is_pair()) return heap.store_slot(object, index, content);

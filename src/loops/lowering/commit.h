@@ -66,6 +66,9 @@ struct BatchMemory {
   size_t lane_count;  ///< The stride of `private_words`.
 };
 
+/// The Value of a Representation::kNumber. Allocates without checking the limit.
+Value make_number_value(Heap& heap, double numerator, bool is_exact, double denominator);
+
 /// Stores into a slot or a pair, with the write barrier. `object` must not be shared.
 void store_field_value(Heap& heap, Value object, size_t index, Value content);
 

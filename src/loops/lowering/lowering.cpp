@@ -19,6 +19,22 @@ double estimate_commit_cost(const CommitPlan& plan) {
   return cost;
 }
 
+LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
+                       Translation& translation) {
+  translation.model.allows_scratch_arrays = true;
+  InstructionTranslator instructions(profile, translation.graph, translation.model);
+  const auto make_registers = [&](State& state) {
+    instructions.load_frame(head, state);
+    translation.graph.add_check(
+        instructions.test_scope(state, state.registers[0], profile.scopes[0]));
+  };
+  translate_loop(profile, {0, head}, make_registers, translation);
+  Schedule schedule = schedule_loop(translation);
+  assign_stages(translation, schedule);
+  Exports exports(translation.graph, schedule, profile.register_types.size());
+  return emit_loop(translation, schedule, exports, vector_width);
+}
+
 }  // namespace
 
 Schedule schedule_loop(Translation& translation) {
@@ -30,24 +46,20 @@ Schedule schedule_loop(Translation& translation) {
 }
 
 LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
-  Translation translation;
-  Schedule schedule;
-  translation.model.allows_scratch_arrays = true;
-  InstructionTranslator instructions(profile, translation.graph, translation.model);
-  const auto make_registers = [&](State& state) {
-    instructions.load_frame(head, state);
-    translation.graph.add_check(
-        instructions.test_scope(state, state.registers[0], profile.scopes[0]));
-  };
-  try {
-    translate_loop(profile, {0, head}, make_registers, translation);
-    schedule = schedule_loop(translation);
-    assign_stages(translation, schedule);
-  } catch (const std::length_error& error) {
-    throw Unsupported{error.what()};
-  }
-  Exports exports(translation.graph, schedule, profile.register_types.size());
-  LoweredLoop loop = emit_loop(translation, schedule, exports, vector_width);
+  FallbackSites fallback_sites;
+  LoweredLoop loop = fallback_sites.repeat_translation([&] {
+    Translation translation;
+    translation.model.fallback_sites = &fallback_sites;
+    try {
+      return run_passes(profile, head, vector_width, translation);
+    } catch (const Unsupported& failure) {
+      fallback_sites.add_blamed_sites(translation.model, failure);
+      throw;
+    } catch (const std::length_error& error) {
+      throw Unsupported{error.what()};
+    }
+  });
+  loop.fallback_reason = fallback_sites.get_first_reason();
   loop.costs.scalar_iteration += estimate_scalar_iteration(profile);
   loop.costs.entry += kEntryCost;
   return loop;
@@ -73,13 +85,14 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   loop.costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   loop.workspace_size = exports.get_workspace_size();
   loop.has_columns = exports.has_columns;
+  loop.uses_lane_heap = translation.model.lanes.is_used();
   const auto has_stage = [&](Stage stage) {
     return !loop.programs[static_cast<size_t>(stage)].instructions.empty();
   };
   loop.has_only_body = has_stage(Stage::kBody) && !has_stage(Stage::kHead) &&
                        !has_stage(Stage::kTail) && loop.commit.stores.empty() &&
                        loop.commit.variables.empty() && !loop.has_inner_loops &&
-                       !loop.private_word_count;
+                       !loop.private_word_count && !loop.uses_lane_heap;
   return loop;
 }
 

@@ -22,6 +22,10 @@ struct LoweredLoop {
   bool has_columns = false;
   bool has_inner_loops = false;
   bool has_only_body = false;  ///< It has no head, tail, commit, inner loop or private memory.
+  bool uses_lane_heap = false;
+  /// Per iteration, of the instructions that run so often that their own loops could be vectorized.
+  double owned_store_count = 0;
+  std::string fallback_reason;  ///< FallbackSites::get_first_reason.
   Costs costs;
 };
 

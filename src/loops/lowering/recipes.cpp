@@ -15,9 +15,11 @@ uint32_t RecipeBuilder::add_object(const Term& term) {
   const uint32_t index = entry->second;
   if (!is_new) return index;
   const VirtualObject& object = model_.objects[term.index];
-  if (object.type == ObjectType::kRng) throw Unsupported{"keeps a generator that it creates"};
+  if (object.type == ObjectType::kRng)
+    throw_for_objects("keeps a generator that it creates", {term});
+  if (object.type == ObjectType::kFrames) throw Unsupported{"keeps a continuation"};
   if (object.is_heap_copy || !families_.insert(model_.find_family(term.index)).second) {
-    throw Unsupported{"keeps objects that may be identical on some paths"};
+    throw_for_objects("keeps objects that may be identical on some paths", {term});
   }
   const auto& fields = state_.fields;
   if (std::cmp_greater_equal(term.index, fields.size()) || fields[term.index] == nullptr) {
@@ -25,7 +27,7 @@ uint32_t RecipeBuilder::add_object(const Term& term) {
   }
   const bool is_list = object.layout == VirtualObject::Layout::kPrivateList;
   if (is_list && object.structure[0].representation != Representation::kFloat)
-    throw Unsupported{"keeps a long list of values other than floats"};
+    throw_for_objects("keeps a long list of values other than floats", {term});
   plan_.reads_private_memory |= is_list || object.layout == VirtualObject::Layout::kPrivateArray;
   plan_.objects.push_back({object.layout, object.type});
   for (const Term& field : *fields[term.index]) {

@@ -12,6 +12,7 @@ class StageEmitter {
   StageEmitter(const Translation& translation, const Schedule& schedule, Exports& exports,
                Stage stage, simd::Program& program, LoweredLoop& loop, int vector_width)
       : graph_(translation.graph),
+        lanes_(translation.model.lanes),
         schedule_(schedule),
         exports_(exports),
         stage_(stage),
@@ -81,6 +82,7 @@ class StageEmitter {
 
  private:
   static constexpr double kSequenceCost = 0.3;
+  static constexpr double kMinLongFrequency = 64;  ///< See LoweredLoop::owned_store_count.
   /// Cheaper varying code runs even if no lane needs it, because a kIf ends a fused sequence.
   static constexpr double kMinSkippedCost = 4;
 
@@ -259,11 +261,15 @@ class StageEmitter {
     // Few floats are boxed, and a gather without an active lane is skipped.
     if (operation == kLoad && std::ranges::count(float_loads_, graph_[id].operands[0]) > 0)
       operation = kCheck;
-    const double cost = get_scalar_cost(operation);
+    const LaneHeap::CallCost* call_cost = lanes_.find_call_cost(id);
+    const double cost = call_cost ? call_cost->lane : get_scalar_cost(operation);
     const Predicate& predicate = graph_.get_predicate(graph_[id].predicate);
-    // The scalar tier has inline code for most invariant callbacks.
-    if (cost >= 1 && (stage_ != Stage::kSetup || operation != kCall))
+    if (call_cost != nullptr) {
+      costs.scalar_iteration += call_cost->scalar * predicate.frequency;
+    } else if (cost >= 1 && (stage_ != Stage::kSetup || operation != kCall)) {
+      // The scalar tier has inline code for most invariant callbacks.
       costs.scalar_iteration += cost * predicate.frequency;
+    }
     if (stage_ != Stage::kBody) {
       (stage_ == Stage::kSetup ? costs.entry : costs.lane) += cost;
       return;
@@ -273,7 +279,11 @@ class StageEmitter {
         is_varying(predicate.mask)
             ? graph_.get_predicate(graph_.get_loops()[predicate.loop].body).frequency
             : predicate.frequency;
-    if (is_varying(id)) {
+    if (call_cost != nullptr && is_varying(id)) {
+      costs.lane += predicate.frequency * cost + frequency * get_vector_cost(kLoad, vector_width_);
+    } else if (is_varying(id)) {
+      if (operation == kStoreOwned && frequency >= kMinLongFrequency)
+        loop_.owned_store_count += frequency;
       costs.lane += frequency * get_vector_cost(operation, vector_width_);
     } else {
       costs.lane_group += frequency * cost;
@@ -307,6 +317,16 @@ class StageEmitter {
                      is_varying(unchecked_mask_) ? get_value(unchecked_mask_) : simd::kNoValue});
   }
 
+  /// Whether `id` is a lookup of a uniform key in each lane's own list or table, or the like.
+  bool should_cache_call(NodeId id) const {
+    const auto is_fixed = [&](NodeId operand) {
+      return !is_varying(operand) || graph_.get_loop(operand) == Graph::kEachIteration;
+    };
+    return lanes_.is_cacheable(id) && is_varying(id) &&
+           graph_.get_loop(id) > Graph::kEachIteration &&
+           std::ranges::all_of(graph_[id].operands, is_fixed);
+  }
+
   /// `is_reached` says that some lane satisfies the node's predicate.
   void emit_node(NodeId id, bool is_reached) {
     const Node& node = graph_[id];
@@ -332,10 +352,11 @@ class StageEmitter {
       // A failure must name a lane, and a private store must leave the other lanes unchanged.
       const bool selects_lanes =
           is_varying(mask) &&
-          (node.opcode == kLoadPrivate
-               ? is_varying(a)
-               : is_varying(id) || node.opcode == kStorePrivate || a == Graph::kFalseNode);
+          (node.opcode == kLoadPrivate ? is_varying(a)
+                                       : is_varying(id) || node.opcode == kStorePrivate ||
+                                             node.opcode == kStoreOwned || a == Graph::kFalseNode);
       if (selects_lanes || !is_reached) instruction.mask = get_mask_value(mask);
+      if (should_cache_call(id)) instruction.opcode = kCallCached;
       if (node.opcode == kCheck && !is_varying(a)) checked_conditions_.emplace(a, node.predicate);
     }
     values_[id] = program_.append(instruction);
@@ -347,7 +368,7 @@ class StageEmitter {
     double cost = 0;
     for (const NodeId id : nodes) {
       const Operation operation = graph_[id].opcode;
-      if (operation == kEndLoop || operation == kLoadPrivate || operation == kStorePrivate)
+      if (operation == kEndLoop || (operation >= kLoadPrivate && operation <= kStoreOwned))
         return true;
       cost += get_scalar_cost(operation);
     }
@@ -398,6 +419,7 @@ class StageEmitter {
   }
 
   const Graph& graph_;
+  const LaneHeap& lanes_;
   const Schedule& schedule_;
   Exports& exports_;
   const Stage stage_;

@@ -113,6 +113,10 @@ void assign_stages(Translation& translation, Schedule& schedule) {
     if (is_carried_phi(graph[id]) && !fits_head(graph, schedule, id)) is_sequential[id] = true;
   }
   mark_users(graph, is_sequential, true);
+  for (const NodeId id : translation.model.lanes.get_ordered_nodes()) {
+    if (is_sequential[id])
+      throw Unsupported{"changes a new object in a way that depends on the previous iteration"};
+  }
   for (NodeId id = 0; id < graph.get_node_count(); ++id) {
     Stage stage = is_carried_phi(graph[id]) ? Stage::kHead : Stage::kBody;
     if (is_sequential[id]) stage = Stage::kTail;

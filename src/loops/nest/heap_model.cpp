@@ -223,7 +223,47 @@ void HeapModel::check_heap_budget(int64_t size, int64_t fuel, ExitKind kind) {
   graph_.exit_unless(graph_.add_not(graph_.add_with_constant(kLess, remaining_fuel, -fuel)), kind);
 }
 
+std::vector<Term> HeapModel::materialize_terms(State& state, std::span<const Term> terms) {
+  // As fields, the terms are replaced too.
+  const Term holder = make_object(state, ObjectType::kVector, {terms.begin(), terms.end()});
+  for (size_t index = 0; index < terms.size(); ++index)
+    materialize_term(state, state.get_fields(holder)[index]);
+  return *std::exchange(state.fields[holder.index], nullptr);
+}
+
+Term HeapModel::call_procedure(const Profile::Site& site, State& state,
+                               std::span<const Term> operands) {
+  if (site.count == 0 || site.has_effects || site.changes_new_objects ||
+      has_changed_dynamic_register(state))
+    throw Unsupported{"makes a call that cannot be inlined"};
+  ++allocation_count;
+  std::vector<NodeId> words;
+  for (const Term& operand : materialize_terms(state, operands))
+    words.push_back(make_value(state, operand));
+  const NodeId result = lanes.add_call_in_nest(words);
+  const double cost = LaneHeap::estimate_call_cost(site, /*is_builtin=*/false).lane;
+  graph_.get_current_block().call_cost += cost;
+  opaque_calls.emplace_back(graph_.current, cost);
+  check_different(graph_, result, kSignal);
+  return Term::make_tagged(result, site.types);
+}
+
 Term HeapModel::call_builtin(IntrinsicCall& call) {
+  const BuiltinAccess access = get_builtin_access(call.builtin);
+  // Only then are the reading calls ordered. Pairs change only through store_field.
+  const bool is_supported_store = has_opaque_stores && !find_intrinsic(call.builtin);
+  if (call.site.count == 0 || access == BuiltinAccess::kUnknown ||
+      access == BuiltinAccess::kWatchesFlags || (is_mutator(access) && !is_supported_store))
+    throw Unsupported{"calls " + std::string(call.builtin.get_name())};
+  const std::vector<Term> arguments = materialize_terms(call.state, call.arguments);
+  call.arguments = arguments;
+  // The native tier has inline code for the cheapest of them.
+  constexpr double kCallCost = 10;
+  opaque_calls.emplace_back(graph_.current, kCallCost);
+  return invoke_directly(call);
+}
+
+Term HeapModel::invoke_directly(IntrinsicCall& call) {
   const Builtin& builtin = call.builtin;
   if (builtin.entry.uses_context) throw Unsupported{"calls " + std::string(builtin.get_name())};
   ++allocation_count;
@@ -236,8 +276,7 @@ Term HeapModel::call_builtin(IntrinsicCall& call) {
                                         graph_.add_constant(call.arguments.size()));
   // A call that signals has had no effect.
   check_different(graph_, result, kSignal);
-  if (builtin.effect == BuiltinEffect::kWritesObject ||
-      builtin.effect == BuiltinEffect::kWritesElement) {
+  if (is_mutator(get_builtin_access(builtin))) {
     for (const ObjectType type : kMutableTypes) {
       // Records and pairs change only through store_field.
       if (type != ObjectType::kRecord && type != kPairType)
@@ -253,6 +292,8 @@ Term HeapModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) 
     return Term::make_float(add_draw(call.state, call.arguments[0],
                                      draw_from_generator<&math::RandomGenerator::draw_normal>));
   }
+  // Its check would follow the effect of the draw.
+  if (intrinsic.name == "%rng-fixnum!") return invoke_directly(call);
   if (intrinsic.name == "vector")
     return make_object(call.state, ObjectType::kVector,
                        {call.arguments.begin(), call.arguments.end()});
@@ -265,14 +306,9 @@ Term HeapModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) 
     if (std::pair(graph_.current, allocation_count) != progress) throw;
   }
   graph_.roots.resize(root_count);
-  if (std::ranges::none_of(call.arguments, &Term::is_virtual)) return call_builtin(call);
-  // As fields, the arguments are replaced too.
-  const Term holder =
-      make_object(call.state, ObjectType::kVector, {call.arguments.begin(), call.arguments.end()});
-  for (size_t index = 0; index < call.arguments.size(); ++index)
-    materialize_term(call.state, call.state.get_fields(holder)[index]);
-  const auto arguments = std::exchange(call.state.fields[holder.index], nullptr);
-  call.arguments = *arguments;
+  if (std::ranges::none_of(call.arguments, &Term::is_virtual)) return invoke_directly(call);
+  const std::vector<Term> arguments = materialize_terms(call.state, call.arguments);
+  call.arguments = arguments;
   return call_intrinsic(intrinsic, call);
 }
 

@@ -18,6 +18,16 @@ class HeapModel final : public ObjectModel {
   State make_initial_state();
 
   Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) override;
+  Term call_builtin(IntrinsicCall& call) override;
+  Term call_procedure(const Profile::Site& site, State& state,
+                      std::span<const Term> operands) override;
+  NodeId add_reading_call(const simd::Instruction& call) override {
+    return has_opaque_stores ? graph_.add_pinned_node(call) : graph_.add_node(call);
+  }
+  Term allocate_object(State& state, const void* origin, ObjectType type,
+                       State::Fields fields) override {
+    return make_object(state, {.type = type, .origin = origin}, std::move(fields));
+  }
   Term load_field(const State& state, const Term& object, ObjectType type, NodeId index,
                   TypeSet types) override;
   void store_field(State& state, const Term& object, ObjectType type, NodeId index,
@@ -45,6 +55,9 @@ class HeapModel final : public ObjectModel {
 
   int allocation_count = 0;  ///< Of the operations that may allocate or charge fuel.
   bool has_pair_store = false;
+  bool has_opaque_stores = false;  ///< See Profile.
+  /// The blocks and costs of the calls that the nest makes no faster than the native tier.
+  std::vector<std::pair<PredicateId, double>> opaque_calls;
 
  private:
   /// The tagged word of `term`.
@@ -52,7 +65,8 @@ class HeapModel final : public ObjectModel {
   NodeId make_float(NodeId number);
   NodeId load_heap_register(size_t offset);
   NodeId add_draw(State& state, const Term& generator, simd::Callback draw);
-  Term call_builtin(IntrinsicCall& call);
+  std::vector<Term> materialize_terms(State& state, std::span<const Term> terms);
+  Term invoke_directly(IntrinsicCall& call);
 
   FlowGraph& graph_;
   std::map<NodeId, Access> stores_;  ///< By effect.

@@ -21,24 +21,37 @@ uint64_t run_iterations(void* context, uint64_t loop, uint64_t words, uint64_t c
 
 std::unique_ptr<InnerBatch> InnerBatch::create(const Profile& profile, Profile::Position head,
                                                Nest& nest, const State& state) {
+  FallbackSites fallback_sites;
   try {
-    return std::make_unique<InnerBatch>(profile, head, nest, state);
+    return fallback_sites.repeat_translation([&] {
+      auto batch = std::make_unique<InnerBatch>(nest);
+      ObjectModel& model = batch->translation_.model;
+      model.fallback_sites = &fallback_sites;
+      try {
+        batch->translate_stages(profile, head, state);
+      } catch (const Unsupported& failure) {
+        fallback_sites.add_blamed_sites(model, failure);
+        throw;
+      }
+      model.fallback_sites = nullptr;
+      return batch;
+    });
   } catch (const Unsupported&) {
     return nullptr;
   }
 }
 
-InnerBatch::InnerBatch(const Profile& profile, Profile::Position head, Nest& nest,
-                       const State& state)
-    : nest_(nest) {
+void InnerBatch::translate_stages(const Profile& profile, Profile::Position head,
+                                  const State& state) {
   const auto make_registers = [&](State& initial) {
     exported_objects_.clear();
     for (const Term& term : state.registers)
       initial.registers.push_back(export_term(state, term, initial));
   };
-  const Predicate& block = nest.graph.get_predicate(state.predicate);
+  const Predicate& block = nest_.graph.get_predicate(state.predicate);
   translation_.model.allows_scratch_arrays =
-      nest.graph.get_predicate(nest.graph.get_loops()[block.loop].entry).loop == Graph::kInvariant;
+      nest_.graph.get_predicate(nest_.graph.get_loops()[block.loop].entry).loop ==
+      Graph::kInvariant;
   translation_.excludes_boundaries = !translation_.model.allows_scratch_arrays;
   translate_loop(profile, head, make_registers, translation_);
   schedule_ = schedule_loop(translation_);
@@ -149,7 +162,11 @@ NodeId InnerBatch::import_node(NodeId id) {
   for (NodeId& operand : instruction.operands) operand = import_node(operand);
   instruction.mask = import_node(instruction.mask);
   if (load_versions_.contains(id)) instruction.operands[2] = load_versions_[id];
-  return imported_nodes_[id] = nest_.graph.add_node(instruction);
+  // Such a call may read what the nest changes between two batches.
+  const bool is_ordered =
+      instruction.opcode == kCall && (loop_.uses_lane_heap || nest_.model.has_opaque_stores);
+  return imported_nodes_[id] = is_ordered ? nest_.graph.add_pinned_node(instruction)
+                                          : nest_.graph.add_node(instruction);
 }
 
 void InnerBatch::compile_stages(const State& state) {

@@ -14,7 +14,7 @@ class InnerBatch {
   /// `state` is that of `nest` at `head`. Returns nullptr if the loop cannot be vectorized.
   static std::unique_ptr<InnerBatch> create(const Profile& profile, Profile::Position head,
                                             Nest& nest, const State& state);
-  InnerBatch(const Profile& profile, Profile::Position head, Nest& nest, const State& state);
+  explicit InnerBatch(Nest& nest) : nest_(nest) {}
 
   bool has_inner_loops() const { return loop_.has_inner_loops; }
   double estimate_cost(double iteration_count) const;
@@ -39,6 +39,7 @@ class InnerBatch {
   void load_results(State& state, NodeId iteration_count);
 
  private:
+  void translate_stages(const Profile& profile, Profile::Position head, const State& state);
   /// Converts a term of the nest to one of the batch.
   Term export_term(const State& source, Term term, State& destination);
   /// Converts an invariant node of the batch to one of the nest.

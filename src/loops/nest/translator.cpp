@@ -62,7 +62,7 @@ class NestTranslator final : PathTranslator {
   // Frames.
 
   void take_snapshot(const Frame& frame, int index, State state) {
-    if (model_.get_iteration_field(state, ObjectModel::kParameters) != Term{})
+    if (model_.has_changed_dynamic_register(state))
       throw Unsupported{"has an effect or a loop inside a parameterize"};
     if (index == kReturnTarget)
       throw Unsupported{"returns by a tail call of a redefined procedure"};
@@ -112,6 +112,8 @@ class NestTranslator final : PathTranslator {
     return result;
   }
 
+  bool supports_continuations() const override { return false; }
+
   NestVariables make_variables() { return {flow_, nest_.model, caller_objects_}; }
 
   State merge_states(std::vector<State> states) override {
@@ -140,12 +142,14 @@ class NestTranslator final : PathTranslator {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const size_t root_count = flow_.roots.size();
     const size_t batch_count = nest_.batches.size();
-    const std::string obstacle = obstacle_;
+    const Unsupported obstacle = obstacle_;
+    const size_t call_count = nest_.model.opaque_calls.size();
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
       if (std::optional<Edges> exits = try_loop(frame, {head, &members}, entry))
         return std::move(*exits);
       flow_.roots.resize(root_count);
       nest_.batches.resize(batch_count);
+      nest_.model.opaque_calls.resize(call_count);
       obstacle_ = obstacle;
     }
     throw std::length_error("has variables whose structure keeps changing");
@@ -311,19 +315,45 @@ class NestTranslator final : PathTranslator {
   std::vector<int> caller_objects_;
 };
 
-}  // namespace
-
-std::unique_ptr<Nest> translate_nest(const Profile& profile, int head) {
+std::unique_ptr<Nest> translate_pass(const Profile& profile, int head, LoopHints& hints,
+                                     FallbackSites& fallback_sites, bool is_draft) {
+  auto nest = std::make_unique<Nest>();
+  nest->model.fallback_sites = &fallback_sites;
+  nest->model.has_opaque_stores = profile.has_opaque_stores;
   try {
-    LoopHints hints;
-    Nest draft;
-    NestTranslator(profile, draft, hints, /*is_draft=*/true).translate_outer_loop(head);
-    auto nest = std::make_unique<Nest>();
-    NestTranslator(profile, *nest, hints, /*is_draft=*/false).translate_outer_loop(head);
-    return nest;
+    NestTranslator(profile, *nest, hints, is_draft).translate_outer_loop(head);
+  } catch (Unsupported& failure) {
+    failure.objects.clear();  // A nest allocates them by itself.
+    fallback_sites.add_blamed_sites(nest->model, failure);
+    throw;
   } catch (const std::length_error& error) {
     throw Unsupported{error.what()};
   }
+  nest->model.fallback_sites = nullptr;
+  return nest;
+}
+
+/// A nest gains too little on the rest of such an iteration.
+void require_few_opaque_calls(const Nest& nest) {
+  constexpr double kMaxShare = 0.2;
+  double cost = 0;
+  for (const auto& [block, call_cost] : nest.model.opaque_calls)
+    cost += nest.graph.get_predicate(block).frequency * call_cost;
+  if (cost > kMaxShare * nest.iteration_cost && !get_settings().is_eager)
+    throw Unsupported{"spends much of its time in calls that it cannot inline"};
+}
+
+}  // namespace
+
+std::unique_ptr<Nest> translate_nest(const Profile& profile, int head) {
+  FallbackSites fallback_sites;
+  std::unique_ptr<Nest> nest = fallback_sites.repeat_translation([&] {
+    LoopHints hints;
+    translate_pass(profile, head, hints, fallback_sites, /*is_draft=*/true);
+    return translate_pass(profile, head, hints, fallback_sites, /*is_draft=*/false);
+  });
+  require_few_opaque_calls(*nest);
+  return nest;
 }
 
 }  // namespace alate::loops

@@ -164,7 +164,8 @@ NodeId Graph::add_with_constant(Operation operation, NodeId a, int64_t constant)
 
 void Graph::add_check(NodeId condition) {
   if (condition == kTrueNode) return;
-  if (condition == kFalseNode) throw Unsupported{"has an operand of an unsupported type"};
+  if (condition == kFalseNode)
+    throw Unsupported{.reason = "has an operand of an unsupported type", .is_error = true};
   if (const Node node = nodes_[condition]; node.opcode == kAnd) {
     add_check(node.operands[0]);
     return add_check(node.operands[1]);

@@ -19,6 +19,10 @@ inline constexpr NodeId kNoNode = simd::kNoValue;
 /// Thrown for a path, or a whole loop, that only the scalar tier can run.
 struct Unsupported {
   std::string reason;  ///< Completes "the loop stayed scalar because it ...".
+  // What FallbackSites blames.
+  std::vector<int> objects = {};  ///< The virtual objects that would have to be real.
+  int call_index = -1;            ///< Of the innermost call in progress, in ObjectModel::calls.
+  bool is_error = false;          ///< The operands have types for which the program raises.
 };
 
 struct Node : simd::Instruction {
@@ -30,7 +34,7 @@ struct Node : simd::Instruction {
 inline bool needs_predicate(const Node& node) {
   using enum simd::Opcode;
   return node.opcode == kCheck || node.opcode == kLoadPrivate || node.opcode == kStorePrivate ||
-         node.opcode == kCall;
+         node.opcode == kStoreOwned || node.opcode == kCall;
 }
 
 /// The condition under which a path runs. It implies its `parent`.

@@ -2,11 +2,26 @@
 
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/translation/merging.h"
 #include "loops/workspace.h"
 #include "value/record_type.h"
 #include "vm/procedure_call.h"
 
 namespace alate::loops {
+namespace {
+
+std::optional<ObjectModel::IterationField> find_iteration_field(int64_t dynamic_register) {
+  switch (static_cast<DynamicRegister>(dynamic_register)) {
+    // clang-format off
+    case DynamicRegister::kHandlers: return ObjectModel::kHandlers;
+    case DynamicRegister::kParameters: return ObjectModel::kParameters;
+    case DynamicRegister::kWinders: return ObjectModel::kWinders;
+    default: return std::nullopt;
+      // clang-format on
+  }
+}
+
+}  // namespace
 
 NodeId InstructionTranslator::add_tagged_integer(int64_t number) {
   return graph_.add_constant(Value::from_fixnum(number).get_bits());
@@ -89,7 +104,8 @@ Term InstructionTranslator::make_closure(const Profile::Scope& scope, Instructio
                                         add_tagged_integer(instruction.get_c()))
                          : make_constant_term(graph_, code.get_value());
   fields.insert(fields.begin(), {child, environment});
-  return model_.make_object(state, ObjectType::kClosure, std::move(fields));
+  return model_.allocate_object(state, model_.current_site, ObjectType::kClosure,
+                                std::move(fields));
 }
 
 Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
@@ -98,6 +114,7 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
   const Code& code = *scope.code;
   const Opcode opcode = instruction.get_opcode();
   const int64_t c = instruction.get_c();
+  model_.current_site = &site;
   std::vector<Term> operands;
   for (int position = 0; position < 3; ++position) {
     const Operand kind = get_opcode_info(opcode).operands[position];
@@ -124,15 +141,14 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
     case Opcode::kLoadGlobalCell:
       return load_global(site, instruction, state);
     case Opcode::kStoreDynamic:
-      if (static_cast<DynamicRegister>(c) != DynamicRegister::kParameters) break;
-      state.set_field(model_.promoted_count, ObjectModel::kParameters,
+      if (!find_iteration_field(c)) break;
+      state.set_field(model_.promoted_count, *find_iteration_field(c),
                       operands[0] == load_dynamic_register(c, 0) ? Term{} : operands[0]);
       return {};
     case Opcode::kLoadDynamic:
-      if (const Term& parameters = model_.get_iteration_field(state, ObjectModel::kParameters);
-          parameters != Term{} && static_cast<DynamicRegister>(c) == DynamicRegister::kParameters) {
-        return parameters;
-      }
+      if (const auto field = find_iteration_field(c);
+          field && model_.get_iteration_field(state, *field) != Term{})
+        return model_.get_iteration_field(state, *field);
       return load_dynamic_register(c, site.types);
     case Opcode::kIsEq:
       // A batch logs its reads of shared cells before its first iteration.
@@ -143,18 +159,24 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
     case Opcode::kMakeClosure:
       return make_closure(scope, instruction, state);
     case Opcode::kSetFree:
-      if (!operands[0].is_virtual()) break;
+      if (!operands[0].is_virtual()) {
+        const Address address{ObjectType::kClosure, convert_to_tagged_node(graph_, operands[0]),
+                              graph_.add_constant(ClosureRef::kFirstFreeSlot + c)};
+        model_.load_field(state, operands[0], address.type, address.index, kOtherType);  // Checks.
+        if (model_.lanes.try_store(site, address, operands[1])) return {};
+        break;
+      }
       model_.store_field(state, operands[0], ObjectType::kClosure,
                          graph_.add_constant(ClosureRef::kFirstFreeSlot + c), operands[1]);
       return {};
     case Opcode::kMakeVariable:
-      return model_.make_object(state, ObjectType::kVariable, operands);
+      return model_.allocate_object(state, &site, ObjectType::kVariable, operands);
     case Opcode::kMakeRecord:
       std::ranges::copy(
           read_registers(state, instruction.get_b(),
                          RecordType::from_value(code.constants[c]).get_field_names().size()),
           std::back_inserter(operands));
-      return model_.make_object(state, ObjectType::kRecord, operands);
+      return model_.allocate_object(state, &site, ObjectType::kRecord, operands);
     case Opcode::kIsRecord:
       if (RecordType::from_value(code.constants[c]).has_qualified_form())
         throw Unsupported{"tests for a record type that a macro also names"};
@@ -162,19 +184,20 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
       return Term::make_boolean(
           model_.test_first_slot(state, operands[0], ObjectType::kRecord, operands[1].get_node()));
     case Opcode::kRecordRef:
-      return model_.load_slot(state, operands[0], ObjectType::kRecord, 1 + c, site.types);
+      return distribute_choices(state, operands, [&](State& path, std::span<const Term> terms) {
+        return model_.load_slot(path, terms[0], ObjectType::kRecord, 1 + c, site.types);
+      });
     case Opcode::kRecordSet:
-      model_.store_field(state, operands[0], ObjectType::kRecord, graph_.add_constant(1 + c),
-                         operands[1]);
-      return {};
+      return distribute_choices(state, operands, [&](State& path, std::span<const Term> terms) {
+        model_.store_field(path, terms[0], ObjectType::kRecord, graph_.add_constant(1 + c),
+                           terms[1]);
+        return Term{};
+      });
     case Opcode::kCallBuiltin: {
       const auto operand = BuiltinOperand::decode(c);
       return call_builtin(site, state, get_called_builtin(code, operand),
                           read_registers(state, instruction.get_b(), operand.argument_count));
     }
-    case Opcode::kCaptureFrames:
-    case Opcode::kReturnToFrames:
-      break;
     default:
       return call_builtin(site, state, get_primitive_builtin(opcode), operands);
   }
@@ -183,12 +206,75 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
 
 Term InstructionTranslator::call_builtin(const Profile::Site& site, State& state,
                                          const Builtin& builtin, std::span<const Term> arguments) {
+  if (!builtin.accepts(arguments.size())) throw Unsupported{"raises an error"};
   const Intrinsic* intrinsic = find_intrinsic(builtin);
-  if (!intrinsic || !builtin.accepts(arguments.size())) {
-    throw Unsupported{"calls " + std::string(builtin.get_name())};
+  if (intrinsic != nullptr &&
+      (site.is_opaque || (model_.is_fallback_site(&site) && !intrinsic->is_constructor)))
+    intrinsic = nullptr;
+  return model_.translate_call(site, [&] {
+    return distribute_choices(state, arguments, [&](State& path, std::span<const Term> terms) {
+      IntrinsicCall call{graph_, model_, path, builtin, terms, site};
+      return intrinsic ? model_.call_intrinsic(*intrinsic, call) : model_.call_builtin(call);
+    });
+  });
+}
+
+Term InstructionTranslator::distribute_choices(State& state, std::span<const Term> operands,
+                                               const OperandTranslator& translate) {
+  const auto choice = std::ranges::find_if(operands, [&](const Term& term) {
+    return model_.has_layout(term, VirtualObject::Layout::kChoice);
+  });
+  if (choice == operands.end()) return translate(state, operands);
+  const size_t root_count = graph_.roots.size();
+  const size_t access_count = model_.accesses.size();
+  try {
+    State path = state;
+    const Term result = translate(path, operands);
+    state = std::move(path);
+    return result;
+  } catch (const Unsupported&) {
+    graph_.roots.resize(root_count);
+    model_.accesses.resize(access_count);
+    graph_.current = state.predicate;
   }
-  IntrinsicCall call{graph_, model_, state, builtin, arguments, site};
-  return model_.call_intrinsic(*intrinsic, call);
+  return split_choice(state, {operands.begin(), operands.end()}, choice - operands.begin(),
+                      translate);
+}
+
+Term InstructionTranslator::split_choice(State& state, std::vector<Term> operands, size_t position,
+                                         const OperandTranslator& translate) {
+  const Term choice = operands[position];
+  const State::Fields fields = state.get_fields(choice);
+  // The profile does not say which side runs, so neither may hoist its checks.
+  const Graph::Branch branches[] = {{fields[0].get_node(), 0},
+                                    {graph_.add_not(fields[0].get_node()), 0}};
+  const PredicateId first = graph_.split_predicate(branches);
+  std::vector<State> paths;
+  for (int side = 0; side < 2; ++side) {
+    State path = state;
+    graph_.current = path.predicate = first + side;
+    operands[position] = fields[1 + side];
+    try {
+      const Term result = distribute_choices(path, operands, translate);
+      path.registers.push_back(result);
+      paths.push_back(std::move(path));
+    } catch (const Unsupported& failure) {
+      if (!failure.is_error) {
+        Unsupported blamed = failure;
+        blamed.objects.push_back(choice.index);
+        throw blamed;
+      }
+      if (side == 1 && paths.empty()) throw;
+      graph_.fail_predicate(first + side);
+      // Later instructions of this path then need no split.
+      std::ranges::replace(side == 0 ? state.registers : paths[0].registers, choice,
+                           fields[2 - side]);
+    }
+  }
+  state = Merger(graph_, model_).merge_states(std::move(paths));
+  const Term result = state.registers.back();
+  state.registers.pop_back();
+  return result;
 }
 
 NodeId InstructionTranslator::test_callee(const State& state, const Term& procedure,
@@ -230,7 +316,8 @@ void InstructionTranslator::bind_arguments(const Profile::Callee& callee, State&
   }
   if (code.get_definition().has_rest) {
     const size_t rest_index = 1 + code.get_definition().required_count;
-    const Term rest = model_.make_list(state, std::span(operands).subspan(rest_index));
+    const Term rest = model_.allocate_list(state, &profile_.scopes[callee.scope_index],
+                                           std::span(operands).subspan(rest_index));
     operands.resize(rest_index);
     operands.push_back(rest);
   }

@@ -30,6 +30,14 @@ class InstructionTranslator {
   void bind_arguments(const Profile::Callee& callee, State& state, std::vector<Term> operands);
 
  private:
+  using OperandTranslator = std::function<Term(State&, std::span<const Term>)>;
+
+  /// Returns `translate(state, operands)`. If that cannot handle an operand that is a choice, it is
+  /// applied to each alternative, on a path of its own.
+  Term distribute_choices(State& state, std::span<const Term> operands,
+                          const OperandTranslator& translate);
+  Term split_choice(State& state, std::vector<Term> operands, size_t position,
+                    const OperandTranslator& translate);
   NodeId add_tagged_integer(int64_t number);
   Term load_dynamic_register(int64_t index, TypeSet types);
   NodeId load_code(const State& state, const Term& closure);

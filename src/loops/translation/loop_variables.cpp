@@ -132,6 +132,11 @@ Widening LoopVariables::revise_inner_loop(const State& entry, const State& heade
   for (const Variable variable : find_changed_variables(header, last)) {
     const bool is_list = growing_lists_.contains(variable);
     Widening widening = is_list ? Widening::kImpossible : widen_variable(variable, entry, last);
+    for (const State* state : {&entry, &last}) {
+      const Term& term = variable.read_term(*state);
+      if (widening == Widening::kImpossible && term.is_virtual())
+        irregular_objects_.push_back(term.index);
+    }
     if (is_list || (widening == Widening::kImpossible && !prefers_unrolling &&
                     variable.read_term(entry) == make_constant_term(graph_, kNull))) {
       if (const auto structure = lists_.find_pushed_structure(last, variable.read_term(last),
@@ -141,9 +146,16 @@ Widening LoopVariables::revise_inner_loop(const State& entry, const State& heade
         widening = is_new ? Widening::kChanged : Widening::kUnchanged;
       }
     }
-    if (widening == Widening::kImpossible && !is_list && !prefers_unrolling &&
+    // A list that seemed to grow at its front may turn out to be rebuilt, as by `append`.
+    const bool may_copy = !is_list || model_.has_layout(variable.read_term(last),
+                                                        VirtualObject::Layout::kPrivateList);
+    if (widening == Widening::kImpossible && may_copy && !prefers_unrolling &&
         try_add_copy(variable, entry, last)) {
+      growing_lists_.erase(variable);
       widening = Widening::kChanged;
+    }
+    if (const Term& next = variable.read_term(last); widening == Widening::kImpossible) {
+      has_owned_successor_ |= next.is_tagged() && model_.lanes.may_be_owned(next.get_node());
     }
     result = std::max(result, widening);
   }

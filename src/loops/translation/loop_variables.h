@@ -55,6 +55,10 @@ class LoopVariables {
   /// The attempt is valid only if this returns kUnchanged.
   Widening revise_inner_loop(const State& entry, const State& header, const State& last);
   void push_list_elements(const State& header, State& last);
+  /// The virtual objects in the variables that no shape has covered, or that are private lists.
+  const std::vector<int>& get_irregular_objects() const { return irregular_objects_; }
+  /// Whether a variable starts as a virtual object and continues as an owned one.
+  bool has_owned_successor() const { return has_owned_successor_; }
   void close_phis(const State& last, std::span<const NodeId> phis);
 
   // For the outer loop, where a variable that has no shape becomes opaque.
@@ -90,6 +94,8 @@ class LoopVariables {
   /// The initial values of the phis that hold only the distance from them. That is uniform for an
   /// index that starts at a different element in each lane.
   std::map<NodeId, NodeId> origins_;
+  std::vector<int> irregular_objects_;
+  bool has_owned_successor_ = false;
   int attempt_count_ = 0;
 };
 

@@ -25,6 +25,27 @@ Term ObjectModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call
   return intrinsic.translate(call);
 }
 
+Term ObjectModel::call_builtin(IntrinsicCall& call) {
+  return lanes.call_builtin(call.site, call.state, call.builtin, call.arguments);
+}
+
+Term ObjectModel::translate_call(const Profile::Site& site,
+                                 const std::function<Term()>& translate) {
+  const auto index = static_cast<int>(calls.size());
+  calls.push_back({&site, std::exchange(current_call_index, index)});
+  current_site = &site;
+  const auto end_call = [index](ObjectModel* model) {
+    model->current_call_index = model->calls[index].caller_index;
+  };
+  const std::unique_ptr<ObjectModel, decltype(end_call)> call_scope(this, end_call);
+  try {
+    return translate();
+  } catch (Unsupported& failure) {
+    if (failure.call_index < 0) failure.call_index = index;
+    throw;
+  }
+}
+
 void State::set_field(size_t object_index, size_t field, const Term& content) {
   auto copy = std::make_shared<Fields>(*fields[object_index]);
   (*copy)[field] = content;
@@ -32,6 +53,12 @@ void State::set_field(size_t object_index, size_t field, const Term& content) {
 }
 
 Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields fields) {
+  if (object.layout == kChoice) {
+    for (int side = 0; side < 2; ++side)
+      object.alternatives[side] = fields[1 + side].is_virtual() ? fields[1 + side].index : -1;
+  } else if (object.origin == nullptr && !object.is_heap_copy) {
+    object.origin = current_site;
+  }
   objects.push_back(std::move(object));
   state.fields.resize(objects.size());
   state.fields.back() = std::make_shared<State::Fields>(std::move(fields));
@@ -40,10 +67,16 @@ Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields 
           .index = static_cast<int>(objects.size() - 1)};
 }
 
-Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
+Term ObjectModel::allocate_object(State& state, const void* origin, ObjectType type,
+                                  State::Fields fields) {
+  if (is_fallback_site(origin)) return lanes.allocate_object(type, fields);
+  return make_object(state, {.type = type, .origin = origin}, std::move(fields));
+}
+
+Term ObjectModel::allocate_list(State& state, const void* origin, std::span<const Term> elements) {
   Term list = make_constant_term(graph_, kNull);
   for (size_t index = elements.size(); index-- > 0;) {
-    list = make_object(state, kPairType, {elements[index], list});
+    list = allocate_object(state, origin, kPairType, {elements[index], list});
   }
   return list;
 }
@@ -141,7 +174,7 @@ NodeId ObjectModel::test_identity(const State& state, const Term& left, const Te
     return test_choices(state, right, [&](const Term& second) {
       if (first.is_virtual() && second.is_virtual() && first != second &&
           objects[first.index].family >= 0 && objects[second.index].family >= 0) {
-        throw Unsupported{"compares objects that it allocated on different paths"};
+        throw_for_objects("compares objects that it allocated on different paths", {first, second});
       }
       if (first.is_tagged() && second.is_virtual()) return test_identity(state, second, first);
       if (first.is_virtual() && objects[first.index].family >= 0 && second.is_tagged()) {
@@ -184,7 +217,7 @@ NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectTyp
                                           : length;
   }
   if (objects[object.index].layout == kChoice) {
-    throw Unsupported{"uses an object whose structure depends on a branch"};
+    throw_for_objects("uses an object whose structure depends on a branch", {object});
   }
   const State::Fields& fields = state.get_fields(object);
   return objects[object.index].layout == kSlots ? graph_.add_constant(fields.size())
@@ -193,7 +226,8 @@ NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectTyp
 
 NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectType type,
                                  NodeId index) {
-  if (has_layout(object, kPrivateList)) throw Unsupported{"changes a list that it builds"};
+  if (has_layout(object, kPrivateList))
+    throw_for_objects("changes a list that it builds", {object});
   NodeId is_valid = test_type(state, object, type);
   if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
       type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
@@ -209,9 +243,9 @@ NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectT
   return is_valid;
 }
 
-size_t ObjectModel::get_virtual_field(NodeId index) const {
+size_t ObjectModel::get_virtual_field(const Term& object, NodeId index) const {
   const std::optional<int64_t> field = graph_.get_constant(index);
-  if (!field) throw Unsupported{"indexes the result of `vector` with a variable"};
+  if (!field) throw_for_objects("indexes the result of `vector` with a variable", {object});
   return *field;
 }
 
@@ -227,7 +261,7 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   if (object.is_virtual()) {
     const State::Fields& fields = state.get_fields(object);
     if (objects[object.index].layout != kSlots) return load_private_element(fields, index, types);
-    return fields[get_virtual_field(index)];
+    return fields[get_virtual_field(object, index)];
   }
   if (const ScratchArray* array = find_scratch_array(object, type)) {
     return load_private_element({Term::make_fixnum(array->offset), {}, {}}, index, kFloatTypes);
@@ -236,7 +270,8 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   if (const auto promotion = find_promotion(address); promotion && *promotion < promoted_count) {
     return state.fields[*promotion]->front();
   }
-  const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
+  const NodeId load = lanes.add_read(
+      make_load(graph_, address.object, get_tag(type), index, is_valid), make_type_set(type));
   Term content =
       type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
@@ -290,22 +325,24 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
   if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
     return store_private_word(
         state.get_fields(object)[0].get_node(), index,
-        require_float(content, "fills a new vector with values other than floats"));
+        require_float(object, content, "fills a new vector with values other than floats"));
   }
   if (object.is_virtual()) {
     if (objects[object.index].family >= 0) {
-      throw Unsupported{"changes an object that it allocated on one of several paths"};
+      throw_for_objects("changes an object that it allocated on one of several paths", {object});
     }
-    return state.set_field(object.index, get_virtual_field(index), content);
+    return state.set_field(object.index, get_virtual_field(object, index), content);
   }
   if (const ScratchArray* array = find_scratch_array(object, type)) {
     const NodeId number =
-        require_float(content, "stores values other than floats in a work vector");
+        require_float(object, content, "stores values other than floats in a work vector");
     if (graph_[number].opcode < kFloatAdd || graph_[number].opcode > kFloatDivide)
       check_different(graph_, number, Value::from_bits(kFillMarker));
     return store_private_word(array->offset, index, number);
   }
   const Address address{type, object.get_node(), index};
+  if (lanes.try_store(*current_site, address, content)) return;
+  lanes.check_postponed_store(address);
   const NodeId is_unshared = test_unshared(address.object);
   graph_.add_check(is_unshared);
   if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {

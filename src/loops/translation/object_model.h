@@ -3,7 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "loops/translation/terms.h"
+#include "loops/fallback/fallback_sites.h"
+#include "loops/fallback/lane_heap.h"
 
 namespace alate::loops {
 
@@ -12,9 +13,6 @@ inline constexpr int64_t kMaxPrivateWordCount = 16'000;
 inline constexpr size_t kMaxVirtualListLength = 64;
 /// In a private Scheme vector, an element that still has the fill value: a signalling NaN.
 inline constexpr int64_t kFillMarker = 0x7FF0'0000'0F11'ED01;
-
-/// Pairs have no header, and so no ObjectType of their own.
-inline constexpr auto kPairType = static_cast<ObjectType>(0xFF);
 
 uint64_t get_tag(ObjectType type);
 
@@ -45,6 +43,8 @@ struct VirtualObject {
   bool is_heap_copy = false;   ///< It may stand for an existing object, and so must not escape.
   ElementStructure structure;  ///< For a private list, as is the next.
   int64_t capacity = 0;
+  const void* origin = nullptr;                ///< The site that has created it; see FallbackSites.
+  std::array<int, 2> alternatives = {-1, -1};  ///< Those of a choice that are virtual objects.
 };
 
 /// The values on one path.
@@ -103,16 +103,39 @@ struct IntrinsicCall;
 /// Translates the operations on objects, whether they are virtual or in the heap.
 class ObjectModel {
  public:
-  explicit ObjectModel(Graph& graph) : graph_(graph) {}
+  explicit ObjectModel(Graph& graph) : lanes(graph, *this), graph_(graph) {}
   virtual ~ObjectModel() = default;
 
   virtual Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call);
+  /// Calls the built-in procedure itself.
+  virtual Term call_builtin(IntrinsicCall& call);
+  /// For a call that is not inlined. `operands` are the procedure and its arguments.
+  virtual Term call_procedure(const Profile::Site& site, State& state,
+                              std::span<const Term> operands) {
+    return lanes.call_procedure(site, state, operands);
+  }
+  /// Adds a kCall that reads the objects of its operands.
+  virtual NodeId add_reading_call(const simd::Instruction& call) {
+    return lanes.add_read(call, kAllObjectTypes);
+  }
+  /// Returns `translate()`, during which a failure blames the call at `site`.
+  Term translate_call(const Profile::Site& site, const std::function<Term()>& translate);
+  bool is_fallback_site(const void* site) const {
+    return fallback_sites != nullptr && fallback_sites->contains_site(site);
+  }
 
+  /// An object that the program creates at `origin`. It is virtual unless that is a fallback site.
+  virtual Term allocate_object(State& state, const void* origin, ObjectType type,
+                               State::Fields fields);
+  Term allocate_list(State& state, const void* origin, std::span<const Term> elements);
+  /// A virtual object, whose origin is `current_site` by default.
   Term make_object(State& state, VirtualObject object, State::Fields fields);
   Term make_object(State& state, ObjectType type, State::Fields fields) {
     return make_object(state, {.type = type}, std::move(fields));
   }
-  Term make_list(State& state, std::span<const Term> elements);
+  Term make_list(State& state, std::span<const Term> elements) {
+    return allocate_list(state, current_site, elements);
+  }
   /// Leaves the elements uninitialized. `max_length` applies if `length` is not invariant.
   Term make_private_array(State& state, ObjectType type, NodeId length, int64_t max_length,
                           const Term& fill);
@@ -177,18 +200,35 @@ class ObjectModel {
 
   /// The fields of the virtual object that follows those of the promotions. Each starts as Term{}.
   enum IterationField : uint8_t {
-    kPassCount,   ///< Of all inner loops.
-    kParameters,  ///< DynamicRegister::kParameters, while the iteration has changed it.
+    kPassCount,  ///< Of all inner loops.
+    // The first DynamicRegisters, while the iteration has changed them.
+    kHandlers,
+    kParameters,
+    kWinders,
     kIterationFieldCount,
   };
   const Term& get_iteration_field(const State& state, IterationField field) const {
     return (*state.fields[promoted_count])[field];
+  }
+  bool has_changed_dynamic_register(const State& state) const {
+    return std::ranges::any_of(std::array{kHandlers, kParameters, kWinders}, [&](auto field) {
+      return get_iteration_field(state, field) != Term{};
+    });
   }
   /// For a store of `site`. Returns whether `object` is a scratch array, possibly from now on.
   bool try_add_scratch_array(const Profile::Site& site, const Term& object, ObjectType type);
   /// Allocates the private copies, at the start of an attempt.
   void initialize_scratch_arrays(const State& state);
 
+  struct Call {
+    const Profile::Site* site;
+    int caller_index;  ///< -1 in the frame of the loop.
+  };
+
+  const FallbackSites* fallback_sites = nullptr;
+  std::vector<Call> calls;
+  int current_call_index = -1;
+  const Profile::Site* current_site = nullptr;  ///< Of the latest instruction.
   std::vector<VirtualObject> objects;
   std::vector<Access> accesses;  ///< In program order.
   std::vector<ScratchArray> scratch_arrays;
@@ -202,6 +242,7 @@ class ObjectModel {
   /// Of the private arrays and lists in the variables of the enclosing inner loops.
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
+  LaneHeap lanes;
 
  protected:
   /// Checks the access, and returns the condition.
@@ -211,12 +252,12 @@ class ObjectModel {
  private:
   /// Applies `test` to each value that `term` may be.
   NodeId test_choices(const State& state, const Term& term, const auto& test);
-  size_t get_virtual_field(NodeId index) const;
+  size_t get_virtual_field(const Term& object, NodeId index) const;
   /// A promotion is checked before the loop, so its address must have been seen to be valid.
   void require_profiled_path() const;
   Term load_private_element(const State::Fields& array, NodeId index, TypeSet types);
   NodeId reserve_private_words(NodeId count);
-  NodeId require_float(const Term& term, const char* reason);
+  NodeId require_float(const Term& array, const Term& term, const char* reason);
   const ScratchArray* find_scratch_array(const Term& object, ObjectType type) const;
   std::optional<size_t> find_promotion(const Address& address) const;
 

@@ -7,6 +7,18 @@
 namespace alate::loops {
 namespace {
 
+/// Thrown if a call ends only through continuations.
+struct NoReturn {};
+
+/// Assigns `variable` for the life of the result.
+template <typename T>
+auto assign_temporarily(T& variable, T content) {
+  auto restore = [previous = std::exchange(variable, std::move(content))](T* address) {
+    *address = previous;
+  };
+  return std::unique_ptr<T, decltype(restore)>(&variable, restore);
+}
+
 bool is_loop_head(const Frame& frame, int index) {
   return frame.code.instructions[index].get_opcode() == Opcode::kLoop ||
          (index == 0 && std::ranges::any_of(frame.scope.sites, &Profile::Site::is_self_call));
@@ -85,7 +97,7 @@ std::vector<int> list_written_registers(const Frame& frame, const Region& region
 }
 
 void PathTranslator::require_complete_translation() const {
-  if (!obstacle_.empty()) throw Unsupported{obstacle_};
+  if (!obstacle_.reason.empty()) throw obstacle_;
 }
 
 double PathTranslator::get_frequency(const Frame& frame, int index) const {
@@ -99,8 +111,9 @@ void PathTranslator::translate_or_fail(PredicateId predicate, const auto& transl
     graph_.current = predicate;
     translate();
   } catch (Unsupported& unsupported) {
-    if (obstacle_.empty() && graph_.get_predicate(predicate).frequency > 0) {
-      obstacle_ = std::move(unsupported.reason);
+    if (obstacle_.reason.empty() && graph_.get_predicate(predicate).frequency > 0) {
+      obstacle_ = std::move(unsupported);
+      if (obstacle_.call_index < 0) obstacle_.call_index = model_.current_call_index;
     }
     graph_.fail_predicate(predicate);
   }
@@ -117,15 +130,21 @@ Edges PathTranslator::translate_region(const Frame& frame, const Region& region,
     const int end = pending.empty() ? INT32_MAX : pending.begin()->first;
     Edges successors;
     translate_or_fail(state.predicate, [&] {
-      successors = is_loop_head(frame, index) && (!region.members || index != region.start)
-                       ? translate_inner_loop(frame, index, state)
-                       : translate_block(frame, index, end, std::move(state));
+      Edges escapes;
+      const auto block_scope = assign_temporarily(escapes_, &escapes);
+      try {
+        successors = is_loop_head(frame, index) && (!region.members || index != region.start)
+                         ? translate_inner_loop(frame, index, state)
+                         : translate_block(frame, index, end, std::move(state));
+      } catch (NoReturn) {  // NOLINT(bugprone-empty-catch): the block has no other successor.
+      }
+      append_edges(successors, std::move(escapes));
     });
     for (auto& [target, states] : successors) {
       const bool is_inside = region.members ? target > region.start && (*region.members)[target]
-                                            : target != kReturnTarget;
+                                            : target > kReturnTarget;
       for (State& successor : states) {
-        if (target != kReturnTarget) clear_dead_registers(frame, target, successor);
+        if (target > kReturnTarget) clear_dead_registers(frame, target, successor);
         (is_inside ? pending : exits)[target].push_back(std::move(successor));
       }
     }
@@ -167,6 +186,7 @@ Edges PathTranslator::translate_block(const Frame& frame, int index, int end, St
     begin_instruction(frame, index, state);
     const Instruction instruction = frame.code.instructions[index];
     const Profile::Site& site = frame.scope.sites[index];
+    if (site.is_recursive_call) return make_edge(kRecursionTarget, std::move(state));
     const int target = get_jump_target(frame.code, index++);
     const auto get_a = [&] { return state.registers[instruction.get_a()]; };
     const auto test_a = [&] { return model_.test_truth(state, get_a()); };
@@ -184,6 +204,16 @@ Edges PathTranslator::translate_block(const Frame& frame, int index, int end, St
       case Opcode::kTailCall:
       case Opcode::kTailApply:
         return translate_tail_call(site, instruction, std::move(state));
+      case Opcode::kCaptureFrames:
+        if (frame.escape_target == kReturnTarget || !supports_continuations())
+          throw Unsupported{"uses a continuation or guard"};
+        model_.current_site = nullptr;
+        state.registers[instruction.get_a()] =
+            model_.make_object(state, ObjectType::kFrames,
+                               {Term::make_fixnum(graph_.add_constant(frame.escape_target))});
+        break;
+      case Opcode::kReturnToFrames:
+        return translate_escape(instruction, std::move(state));
       default: {
         const Term result =
             instruction.get_opcode() == Opcode::kCall
@@ -216,6 +246,7 @@ Edges PathTranslator::translate_tail_call(const Profile::Site& site, Instruction
   if (instruction.get_opcode() == Opcode::kTailCall) {
     operands = read_registers(state, instruction.get_b(), instruction.get_c() + 1);
   } else {
+    model_.current_site = nullptr;
     operands = PrivateLists(graph_, model_)
                    .spread_list(state, state.registers[instruction.get_b()], site.last_length,
                                 site.argument_types);
@@ -226,8 +257,42 @@ Edges PathTranslator::translate_tail_call(const Profile::Site& site, Instruction
     std::copy(operands.begin() + 1, operands.end(), state.registers.begin() + 1);
     return make_edge(0, std::move(state));
   }
-  const Term result = inline_callees(site, state, operands);
+  const Term result = call_procedure(site, state, operands);
   return make_return(std::move(state), result);
+}
+
+/// Captured frames are a virtual object, which can never become real.
+Edges PathTranslator::translate_escape(Instruction instruction, State state) {
+  const Term frames = state.registers[instruction.get_a()];
+  const std::optional<int64_t> target =
+      frames.is_virtual() && model_.objects[frames.index].type == ObjectType::kFrames
+          ? graph_.get_constant(state.get_fields(frames)[0].get_node())
+          : std::nullopt;
+  if (!target || std::ranges::count(escape_targets_, *target) == 0)
+    throw Unsupported{"resumes a continuation that has returned, or that leaves the loop"};
+  state.registers = {state.registers[instruction.get_b()]};
+  return make_edge(static_cast<int>(*target), std::move(state));
+}
+
+/// Returns the only alternative of `procedure` that may be `callee`, if it has just one.
+Term PathTranslator::select_procedure(const State& state, const Term& procedure,
+                                      const Profile::Callee& callee) {
+  if (!model_.has_layout(procedure, VirtualObject::Layout::kChoice)) return procedure;
+  const State::Fields& fields = state.get_fields(procedure);
+  for (int side = 1; side <= 2; ++side) {
+    if (instructions_.test_callee(state, fields[3 - side], callee) == Graph::kFalseNode)
+      return select_procedure(state, fields[side], callee);
+  }
+  return procedure;
+}
+
+Term PathTranslator::call_procedure(const Profile::Site& site, State& state,
+                                    const std::vector<Term>& operands) {
+  return model_.translate_call(site, [&] {
+    return site.is_opaque || model_.is_fallback_site(&site)
+               ? model_.call_procedure(site, state, operands)
+               : inline_callees(site, state, operands);
+  });
 }
 
 /// Returns the paths that return from `callee`.
@@ -243,8 +308,17 @@ Edges PathTranslator::inline_callee(const Profile::Site& site, const Profile::Ca
                                                    std::span(operands).subspan(1));
     return make_return(std::move(state), result);
   }
+  operands[0] = select_procedure(state, operands[0], callee);
   instructions_.bind_arguments(callee, state, std::move(operands));
-  return translate_region(make_frame(callee.scope_index), {}, std::move(state));
+  Frame frame = make_frame(callee.scope_index);
+  if (frame.scope.folds_recursion) return translate_recursion(frame, state);
+  frame.escape_target = --last_escape_target_;
+  const auto call_scope = assign_temporarily(escape_targets_, escape_targets_);
+  escape_targets_.push_back(frame.escape_target);
+  Edges exits = translate_region(frame, {}, std::move(state));
+  if (auto escapes = exits.extract(frame.escape_target))
+    std::ranges::move(escapes.mapped(), std::back_inserter(exits[kReturnTarget]));
+  return exits;
 }
 
 Term PathTranslator::inline_callees(const Profile::Site& site, State& state,
@@ -271,7 +345,10 @@ Term PathTranslator::inline_callees(const Profile::Site& site, State& state,
     if (is_last) break;
   }
   if (returns.empty()) throw Unsupported{"makes a call that has not been profiled"};
-  state = merge_states(std::move(returns[kReturnTarget]));
+  auto results = returns.extract(kReturnTarget);
+  append_edges(*escapes_, std::move(returns));
+  if (!results) throw NoReturn{};
+  state = merge_states(std::move(results.mapped()));
   return std::exchange(state.registers, std::move(registers))[0];
 }
 

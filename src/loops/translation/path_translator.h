@@ -7,8 +7,11 @@
 
 namespace alate::loops {
 
-/// The target of a return. The only register of its state is the result.
+/// The target of a return. The only register of its state is the result. The targets below it stand
+/// for Frame::escape_target.
 constexpr int kReturnTarget = -1;
+/// The target of a path that has reached a Profile::Site::is_recursive_call.
+constexpr int kRecursionTarget = INT32_MIN;
 
 /// The paths that are waiting at each instruction.
 using Edges = std::map<int, std::vector<State>>;
@@ -19,6 +22,8 @@ struct Frame {
   const Code& code;
   /// In the outermost frame, the instructions of the loop.
   const std::vector<bool>* allowed = nullptr;
+  /// The target of a return from this inlined call through a continuation, in any callee.
+  int escape_target = kReturnTarget;
   bool translates_exits = false;  ///< The branches that leave `allowed` are no checks.
 };
 
@@ -44,6 +49,10 @@ class PathTranslator {
 
   /// Returns the paths that leave the loop.
   virtual Edges translate_inner_loop(const Frame& frame, int head, const State& entry) = 0;
+  /// Returns the paths that leave the outermost call of a Profile::Scope::folds_recursion.
+  virtual Edges translate_recursion(const Frame& /*frame*/, const State& /*entry*/) {
+    throw Unsupported{"recurses too deeply"};
+  }
   virtual State merge_states(std::vector<State> states) {
     return merger_.merge_states(std::move(states));
   }
@@ -55,12 +64,13 @@ class PathTranslator {
   virtual bool is_negligible_branch(NodeId /*condition*/, double /*frequency*/) const {
     return false;
   }
+  virtual bool supports_continuations() const { return true; }
   /// Precedes the translation of instruction `index`.
   virtual void begin_instruction(const Frame& /*frame*/, int /*index*/, const State& /*state*/) {}
   /// For the kCall at `index`. `operands` are the procedure and its arguments.
   virtual Term translate_call(const Frame& frame, int index, State& state,
                               const std::vector<Term>& operands) {
-    return inline_callees(frame.scope.sites[index], state, operands);
+    return call_procedure(frame.scope.sites[index], state, operands);
   }
 
   Frame make_frame(int scope_index) const {
@@ -78,7 +88,7 @@ class PathTranslator {
   ObjectModel& model_;
   Merger merger_;
   InstructionTranslator instructions_;
-  std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
+  Unsupported obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
 
  private:
   void translate_or_fail(PredicateId predicate, const auto& translate);
@@ -88,10 +98,16 @@ class PathTranslator {
   Edges translate_tail_call(const Profile::Site& site, Instruction instruction, State state);
   Edges inline_callee(const Profile::Site& site, const Profile::Callee& callee, State state,
                       std::vector<Term> operands);
+  Edges translate_escape(Instruction instruction, State state);
+  Term select_procedure(const State& state, const Term& procedure, const Profile::Callee& callee);
+  Term call_procedure(const Profile::Site& site, State& state, const std::vector<Term>& operands);
   Term inline_callees(const Profile::Site& site, State& state, const std::vector<Term>& operands);
   Term untag_if_monomorphic(const Term& term);
 
   const uint64_t iteration_count_;
+  int last_escape_target_ = kReturnTarget;
+  std::vector<int> escape_targets_;  ///< Of the inlined calls in progress.
+  Edges* escapes_ = nullptr;         ///< The paths that leave the callees of the current block.
 };
 
 void clear_dead_registers(const Frame& frame, int index, State& state);

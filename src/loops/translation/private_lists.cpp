@@ -145,6 +145,7 @@ NodeId PrivateLists::store_pushed_elements(const State& state, const Term& list,
     return graph_.add_select(fields[0].get_node(), lengths[0], lengths[1]);
   }
   if (!model_.is_virtual_pair(list) || state.get_fields(list)[1] != tail) throw_irregular_list();
+  model_.record_copy(tail.index, list.index);
   graph_.add_check(
       graph_.add_with_constant(kLess, view.length, model_.objects[tail.index].capacity));
   store_element(state, tail, graph_.add_node(kSubtract, view.first, view.step),
@@ -292,9 +293,10 @@ Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*
   if (own.representation == Representation::kVirtual) {
     State::Fields fields(own.field_count);
     for (Term& field : fields) field = build_element(state, offset, part, word_index);
-    const Term object = model_.make_object(state, own.type, std::move(fields));
+    // It may be a copy of an existing object.
+    const Term object =
+        model_.make_object(state, {.type = own.type, .is_heap_copy = true}, std::move(fields));
     model_.record_list_element(object.index);
-    model_.objects[object.index].is_heap_copy = true;  // As it may be.
     return object;
   }
   Term term{own.representation, own.types};

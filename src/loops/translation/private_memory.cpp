@@ -129,8 +129,9 @@ void ObjectModel::initialize_scratch_arrays(const State& state) {
   }
 }
 
-NodeId ObjectModel::require_float(const Term& term, const char* reason) {
-  if ((term.types & kOtherType) != 0 || term.types == kFixnumType) throw Unsupported{reason};
+NodeId ObjectModel::require_float(const Term& array, const Term& term, const char* reason) {
+  if ((term.types & kOtherType) != 0 || term.types == kFixnumType)
+    throw_for_objects(reason, {array});
   const Term number = convert_to_number_term(graph_, term);
   graph_.add_check(graph_.add_not(number.get_exactness()));
   return number.get_node();

@@ -18,12 +18,6 @@ NodeId untag_fixnum(Graph& graph, NodeId value) {
   return graph.add_with_constant(kShiftRightArithmetic, value, 1);
 }
 
-/// A result, and the mask of the lanes in which it is right.
-struct PartialResult {
-  NodeId node;
-  NodeId is_valid;
-};
-
 PartialResult untag_float(Graph& graph, NodeId value, TypeSet types) {
   const NodeId is_immediate = test_tag(graph, value, kFloatTag, kFloatTag);
   const NodeId number = graph.add_with_constant(
@@ -102,6 +96,14 @@ Term make_number_term(Graph& graph, NodeId numerator, NodeId exactness, NodeId d
   return {Representation::kNumber, types, {numerator, exactness, denominator}};
 }
 
+void throw_for_objects(std::string reason, std::initializer_list<Term> terms) {
+  Unsupported failure{std::move(reason)};
+  for (const Term& term : terms) {
+    if (term.is_virtual()) failure.objects.push_back(term.index);
+  }
+  throw failure;
+}
+
 void require_inspectable(const Term& term) {
   if (term.representation == Representation::kOpaque) {
     throw Unsupported{"reads an object that the previous iteration allocated"};
@@ -116,7 +118,7 @@ Representation select_representation(TypeSet types) {
 Term untag_number(Graph& graph, const Term& term, TypeSet default_types) {
   if (term.is_untagged_number()) return term;
   require_inspectable(term);
-  if (!term.is_tagged()) throw Unsupported{"raises an error"};
+  if (!term.is_tagged()) throw Unsupported{.reason = "raises an error", .is_error = true};
   const TypeSet types = (term.types & ~kOtherType) != 0 ? term.types & ~kOtherType : default_types;
   switch (select_representation(types)) {
     case Representation::kFixnum:
@@ -159,6 +161,15 @@ NodeId convert_to_float_node(Graph& graph, const Term& term) {
   return graph.add_node(kFloatDivide, number.get_node(), number.get_denominator());
 }
 
+PartialResult tag_number(Graph& graph, const Term& number) {
+  const PartialResult inexact = tag_float(graph, number.get_node());
+  if (number.is_float()) return inexact;
+  const PartialResult exact = convert_fraction_to_integer(graph, number);
+  return {graph.add_select(number.get_exactness(),
+                           graph.add_with_constant(kShiftLeft, exact.node, 1), inexact.node),
+          graph.add_select(number.get_exactness(), exact.is_valid, inexact.is_valid)};
+}
+
 NodeId convert_to_tagged_node(Graph& graph, const Term& term) {
   require_inspectable(term);
   switch (term.representation) {
@@ -167,19 +178,13 @@ NodeId convert_to_tagged_node(Graph& graph, const Term& term) {
     case Representation::kFixnum:
       return graph.add_with_constant(kShiftLeft, term.get_node(), 1);
     case Representation::kFloat:
-      return check_result(graph, tag_float(graph, term.get_node()));
+    case Representation::kNumber:
+      return check_result(graph, tag_number(graph, term));
     case Representation::kBoolean:
       return graph.add_select(term.get_node(), graph.add_constant(kTrue.get_bits()),
                               graph.add_constant(kFalse.get_bits()));
-    case Representation::kNumber: {
-      const PartialResult exact = convert_fraction_to_integer(graph, term);
-      const PartialResult inexact = tag_float(graph, term.get_node());
-      graph.add_check(graph.add_select(term.get_exactness(), exact.is_valid, inexact.is_valid));
-      return graph.add_select(term.get_exactness(),
-                              graph.add_with_constant(kShiftLeft, exact.node, 1), inexact.node);
-    }
     default:
-      throw Unsupported{"passes a new object to a procedure that needs it in memory"};
+      throw_for_objects("passes a new object to a procedure that needs it in memory", {term});
   }
 }
 
@@ -220,14 +225,19 @@ NodeId load_length(Graph& graph, NodeId value) {
   return graph.add_with_constant(kShiftRight, load_header(graph, value), Header::kLengthShift);
 }
 
-NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid,
-                 NodeId version) {
+simd::Instruction make_load(const Graph& graph, NodeId value, uint64_t tag, NodeId index,
+                            NodeId is_valid, NodeId version) {
   uint64_t offset = get_first_word_offset(tag);
   if (const auto constant = graph.get_constant(index); constant && std::abs(*constant) < 1 << 20) {
     offset += *constant * sizeof(Value);
     index = kNoNode;
   }
-  return graph.add_node({kLoad, {value, index, version}, is_valid, static_cast<int64_t>(offset)});
+  return {kLoad, {value, index, version}, is_valid, static_cast<int64_t>(offset)};
+}
+
+NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid,
+                 NodeId version) {
+  return graph.add_node(make_load(graph, value, tag, index, is_valid, version));
 }
 
 }  // namespace alate::loops

@@ -64,6 +64,8 @@ Term make_number_term(Graph& graph, NodeId numerator, NodeId exactness, NodeId d
 
 // Each conversion adds the checks that it needs, and throws Unsupported if they cannot pass.
 
+/// Blames those of `terms` that are virtual objects.
+[[noreturn]] void throw_for_objects(std::string reason, std::initializer_list<Term> terms);
 /// Throws for Representation::kOpaque.
 void require_inspectable(const Term& term);
 /// The representation that untag_number gives for `types`.
@@ -75,6 +77,14 @@ NodeId convert_to_fixnum_node(Graph& graph, const Term& term);
 /// As `inexact`.
 NodeId convert_to_float_node(Graph& graph, const Term& term);
 NodeId convert_to_tagged_node(Graph& graph, const Term& term);
+
+/// A result, and the mask of the lanes in which it is right.
+struct PartialResult {
+  NodeId node;
+  NodeId is_valid;
+};
+/// The Value of a kFloat or kNumber, where that needs no allocation. Adds no check.
+PartialResult tag_number(Graph& graph, const Term& number);
 
 /// Fails the lanes in which the tagged `node` is `value`.
 void check_different(Graph& graph, NodeId node, Value value);
@@ -97,6 +107,8 @@ constexpr int64_t get_first_word_offset(uint64_t tag) {
   return static_cast<int64_t>((tag == Value::kPairTag ? 0 : sizeof(Value)) - tag);
 }
 /// Word `index` from there where `is_valid`, and otherwise 0. For `version`, see FlowGraph.
+simd::Instruction make_load(const Graph& graph, NodeId value, uint64_t tag, NodeId index,
+                            NodeId is_valid, NodeId version = kNoNode);
 NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid,
                  NodeId version = kNoNode);
 

@@ -4,7 +4,7 @@
 #include "loops/translation/linear_sum.h"
 #include "loops/translation/loop_variables.h"
 #include "loops/translation/natural_loops.h"
-#include "loops/translation/path_translator.h"
+#include "loops/translation/recursion.h"
 
 namespace alate::loops {
 namespace {
@@ -37,7 +37,7 @@ class Translator final : PathTranslator {
         model_.promotions.resize(model_.promoted_count);
         continue;
       }
-      if (!exits.contains(head)) throw Unsupported{obstacle_};
+      if (!exits.contains(head)) throw obstacle_;
       const State& last = translation_.final_state = merger_.merge_states(std::move(exits[head]));
       exits.erase(head);
       fail_paths(exits);
@@ -53,7 +53,9 @@ class Translator final : PathTranslator {
       }
       if (has_changed) continue;
       require_complete_translation();
-      if (model_.get_iteration_field(last, ObjectModel::kParameters) != Term{})
+      has_changed = model_.lanes.revise_assumptions();
+      if (has_changed) continue;
+      if (model_.has_changed_dynamic_register(last))
         throw Unsupported{"continues inside a parameterize"};
       require_unchanged_originals();
       variables.close_phis(last, phis);
@@ -73,6 +75,8 @@ class Translator final : PathTranslator {
 
     graph_.current = Graph::kEachIteration;
     model_.objects.clear();
+    model_.current_site = nullptr;
+    model_.lanes.begin_attempt();
     model_.copied_types.clear();
     model_.promoted_count = model_.promotions.size();
     State state;
@@ -105,8 +109,19 @@ class Translator final : PathTranslator {
         std::ranges::any_of(model_.accesses, [&](const Access& access) {
           return access.is_store() && is_copied(access.address);
         })) {
-      throw Unsupported{"both passes on and changes objects of one type"};
+      throw blame_copies();
     }
+    for (const ObjectType type : model_.copied_types) {
+      if ((model_.lanes.get_stored_types() & make_type_set(type)) != 0) throw blame_copies();
+    }
+  }
+
+  Unsupported blame_copies() const {
+    Unsupported failure{"both passes on and changes objects of one type"};
+    for (int index = 0; index < std::ssize(model_.objects); ++index) {
+      if (model_.objects[index].is_heap_copy) failure.objects.push_back(index);
+    }
+    return failure;
   }
 
   /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
@@ -144,7 +159,7 @@ class Translator final : PathTranslator {
     size_t access_count = 0;
     NodeId private_word_count = Graph::kFalseNode;
     size_t array_count = 0;
-    std::string obstacle;
+    Unsupported obstacle;
   };
 
   Checkpoint make_checkpoint() const {
@@ -183,27 +198,63 @@ class Translator final : PathTranslator {
   Edges translate_inner_loop(const Frame& frame, int head, const State& entry) override {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
-    const Checkpoint checkpoint = make_checkpoint();
+    const Profile::Site& site = frame.scope.sites[head];
+    const auto translate_pass = [&](State header) {
+      return translate_region(frame, region, std::move(header));
+    };
     LoopVariables variables = predict_variables(frame, region, entry);
-    variables.assume_variable(get_pass_counter(), entry);
     try {
-      for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
-        Edges exits;
-        widening = try_inner_loop(frame, region, entry, variables, exits);
-        if (widening == Widening::kUnchanged) return exits;
-        restore_checkpoint(checkpoint);
-      }
+      return translate_passes({site, head, get_frequency(frame, head), translate_pass}, entry,
+                              variables);
     } catch (const Unsupported&) {
-      restore_checkpoint(checkpoint);
-      if ((frame.scope.sites[head].pass_counts & 1) != 0) throw;
+      if ((site.pass_counts & 1) != 0 || variables.has_owned_successor()) throw;
     }
     return unroll_loop(frame, region, entry);
   }
 
-  Widening try_inner_loop(const Frame& frame, const Region& region, State entry,
-                          LoopVariables& variables, Edges& exits) {
-    const Profile::Site& head = frame.scope.sites[region.start];
+  Edges translate_recursion(const Frame& frame, const State& entry) override {
+    const auto translate_loop = [&](const Profile::Site& site, const State& initial,
+                                    const RecursionTranslator::Pass& pass) {
+      LoopVariables variables(graph_, model_, frame.scope.sites[0]);
+      return translate_passes({site, 0, get_frequency(frame, 0), pass}, initial, variables);
+    };
+    const auto translate_part = [&](const Region& region, State state) {
+      return translate_region(frame, region, std::move(state));
+    };
+    return RecursionTranslator(graph_, model_, frame, translate_loop, translate_part)
+        .translate_call(entry);
+  }
+
+  struct InnerLoop {
+    const Profile::Site& site;
+    int head;  ///< The target of its back edges.
+    double frequency;
+    RecursionTranslator::Pass translate_pass;
+  };
+
+  /// Has no effect on the translation if it throws.
+  Edges translate_passes(const InnerLoop& loop, const State& entry, LoopVariables& variables) {
+    const Checkpoint checkpoint = make_checkpoint();
+    variables.assume_variable(get_pass_counter(), entry);
+    try {
+      for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
+        Edges exits;
+        widening = try_inner_loop(loop, entry, variables, exits);
+        if (widening == Widening::kUnchanged) return exits;
+        restore_checkpoint(checkpoint);
+      }
+      throw Unsupported{"has a long inner loop that passes on a new list or vector"};
+    } catch (Unsupported& failure) {
+      restore_checkpoint(checkpoint);
+      if (failure.objects.empty()) failure.objects = variables.get_irregular_objects();
+      throw;
+    }
+  }
+
+  Widening try_inner_loop(const InnerLoop& source, State entry, LoopVariables& variables,
+                          Edges& exits) {
     graph_.current = entry.predicate;
+    model_.current_site = nullptr;
     variables.convert_initial_values(entry);
     count_passes(entry, -1);  // The last pass usually only tests for the end.
     const std::vector<NodeId> initial_nodes = variables.flatten_variables(entry);
@@ -215,20 +266,21 @@ class Translator final : PathTranslator {
       return count;
     };
     const auto copied_count = count_copied_objects();
-    const LoopId loop = graph_.begin_loop(get_frequency(frame, region.start));
+    const LoopId loop = graph_.begin_loop(source.frequency);
     std::vector<NodeId> phis;
     const State header = variables.add_phis(entry, initial_nodes, phis);
     const size_t array_count = model_.carried_array_offsets.size();
     variables.record_carried_arrays(header);
     State counted = header;
     count_passes(counted, 1);
-    exits = translate_region(frame, region, std::move(counted));
+    exits = source.translate_pass(std::move(counted));
     model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
-    if (auto back_edges = exits.extract(region.start)) {
+    if (auto back_edges = exits.extract(source.head)) {
       State last = merger_.merge_states(std::move(back_edges.mapped()));
       const Widening widening = variables.revise_inner_loop(entry, header, last);
       if (widening != Widening::kUnchanged) return widening;
+      model_.current_site = nullptr;
       variables.push_list_elements(header, last);
       variables.close_phis(last, phis);
       // The next pass must not change an object that this one has copied.
@@ -237,8 +289,8 @@ class Translator final : PathTranslator {
       repeats = graph_.add_relative_condition(last.predicate, header.predicate);
     }
     finish_inner_loop(loop, repeats, exits);
-    loop_frequencies_[&head] = std::max(
-        0.0, get_frequency(frame, region.start) - graph_.get_predicate(entry.predicate).frequency);
+    loop_frequencies_[&source.site] =
+        std::max(0.0, source.frequency - graph_.get_predicate(entry.predicate).frequency);
     return Widening::kUnchanged;
   }
 
@@ -282,9 +334,6 @@ class Translator final : PathTranslator {
   /// For a loop whose variables change their structure, such as `map` over a short list.
   Edges unroll_loop(const Frame& frame, const Region& region, State state) {
     const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
-    if ((pass_counts & 1) != 0) {
-      throw Unsupported{"has a long inner loop that passes on a new list or vector"};
-    }
     Edges exits;
     for (uint32_t remaining = pass_counts >> 1; remaining != 0; remaining >>= 1) {
       Edges edges = translate_region(frame, region, std::move(state));

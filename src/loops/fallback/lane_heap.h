@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "loops/fallback/lane_callbacks.h"
+#include "loops/fallback/write_set.h"
+#include "loops/translation/terms.h"
+
+namespace alate::loops {
+
+class ObjectModel;
+struct Address;
+struct State;
+
+/// The general fallback of a batch: operations on real objects, one lane at a time.
+///
+/// A *lane call* runs a procedure in the Evaluator. An object that cannot be virtual is allocated
+/// in the nursery, where the program creates it. Nothing collects during a batch, so the objects
+/// above the nursery's top at its start are *owned* by their lanes. A lane stores into those at
+/// once, since they are garbage if the batch fails. The loads of such words are *ordered*: they are
+/// neither reused nor hoisted.
+///
+/// Invariants:
+/// 1. No real object refers to a virtual one.
+/// 2. A call that returns a new object runs once for each execution in each lane.
+/// 3. Each of get_ordered_nodes() is in Stage::kBody, where no lane can reach another's objects.
+class LaneHeap {
+ public:
+  struct CallCost {
+    double lane;    ///< In nanoseconds, as is the next.
+    double scalar;  ///< Beyond the instructions of the profile.
+  };
+
+  LaneHeap(Graph& graph, ObjectModel& model) : graph_(graph), model_(model) {}
+
+  /// The cost of a call of `site`, if it is a built-in procedure, and otherwise of its callee.
+  static CallCost estimate_call_cost(const Profile::Site& site, bool is_builtin);
+
+  /// Starts an attempt at translating the outer loop.
+  void begin_attempt();
+  /// Returns whether the attempt has made stores that it did not assume, and so must be repeated.
+  bool revise_assumptions();
+
+  Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
+                    std::span<const Term> arguments);
+  /// `operands` are the procedure and its arguments.
+  Term call_procedure(const Profile::Site& site, const State& state,
+                      std::span<const Term> operands);
+  /// For a nest, which has no postponed stores. `operands` are tagged.
+  NodeId add_call_in_nest(std::span<const NodeId> operands);
+
+  Term allocate_object(ObjectType type, std::span<const Term> fields);
+  /// Stores at once if the profile says that `address` is owned. Returns whether it has.
+  bool try_store(const Profile::Site& site, const Address& address, const Term& content);
+  /// Adds the checks for a store that is postponed.
+  void check_postponed_store(const Address& address);
+  /// Adds a kLoad or kCall that reads objects of `types` through its operands.
+  NodeId add_read(const simd::Instruction& instruction, ObjectTypeSet types);
+
+  /// Whether `id` may be an object that its lane has allocated.
+  bool may_be_owned(NodeId id);
+  bool is_used() const { return is_used_; }
+  /// The types of the owned objects that change after their initialization.
+  ObjectTypeSet get_stored_types() const { return stored_types_; }
+  std::span<const NodeId> get_ordered_nodes() const { return ordered_nodes_; }
+  /// Whether the result of `call` depends only on its operands during a batch.
+  bool is_cacheable(NodeId call) const { return cacheable_calls_.contains(call); }
+  const CallCost* find_call_cost(NodeId call) const;
+
+ private:
+  NodeId add_call(simd::Callback callback, NodeId a, NodeId b = Graph::kFalseNode,
+                  NodeId c = Graph::kFalseNode);
+  NodeId add_allocation(simd::Callback callback, NodeId a, NodeId b);
+  NodeId link_words(std::span<const NodeId> words, NodeId next = Graph::kFalseNode);
+  NodeId get_iteration_number();
+  NodeId describe_batch();
+  NodeId test_owned(NodeId object);
+  void store_word(NodeId object, ObjectType type, NodeId index, NodeId word);
+  NodeId make_value(const Term& term);
+  NodeId copy_numbers(State& state, const Term& sequence);
+  NodeId make_call(const Profile::Site& site, const Builtin* builtin, LaneCallOptions options,
+                   std::vector<NodeId> operands);
+
+  Graph& graph_;
+  ObjectModel& model_;
+  bool is_used_ = false;
+  bool has_allocations_ = false;
+  bool reads_write_set_ = false;
+  NodeId iteration_number_ = kNoNode;
+  std::vector<NodeId> ordered_nodes_;
+  std::vector<NodeId> allocations_;  ///< In ascending order.
+  std::vector<bool> may_be_owned_;   ///< By node, for those before its size.
+  std::map<NodeId, CallCost> call_costs_;
+  std::set<NodeId> cacheable_calls_;
+
+  // What an attempt assumes. Each only grows.
+  ObjectTypeSet stored_types_ = 0;
+  ObjectTypeSet assumed_stored_types_ = 0;
+  ObjectTypeSet written_types_ = 0;  ///< See WriteSet, as for the next two.
+  ObjectTypeSet varying_types_ = 0;
+  std::vector<NodeId> written_objects_;
+};
+
+}  // namespace alate::loops
