@@ -5,13 +5,15 @@ import selectors
 import subprocess
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from skew import Skew
 
 MAX_STARTING_CLIENT_COUNT = 8
-SOURCE_NAMES = ("model.scm", "jobs.scm", "requests.scm", "ticks.scm", "background.scm")
+EXIT_TIMEOUT = 10
+SOURCE_NAMES = ("model.scm", "jobs.scm", "phases.scm", "requests.scm", "ticks.scm",
+                "background.scm")
 
 
 @dataclass
@@ -21,6 +23,7 @@ class Request:
     expression: str
     on_done: Callable[["Request"], None] | None = None
     numbers: list[float] | None = None
+    details: list[str] = field(default_factory=list)  # The fields that follow `numbers`.
     error: str = ""
 
     def is_done(self) -> bool:
@@ -55,6 +58,7 @@ class ClientPool:
     def __init__(self, command: list[str], definitions: str, shared_user: str | None = None):
         self.command = command
         self.shared_user = shared_user
+        self.request_timeout = 600.0
         loads = (f'(load "{Path(__file__).resolve().with_name(name)}")' for name in SOURCE_NAMES)
         self.prelude = "\n".join((definitions, *loads))
         self.clients: list[Client] = []
@@ -87,8 +91,8 @@ class ClientPool:
         self.requests.append(Request(expression, on_done))
         return self.requests[-1]
 
-    def wait_for_numbers(self, request: Request, timeout: float = 600) -> list[float]:
-        deadline = time.monotonic() + timeout
+    def wait_for_numbers(self, request: Request) -> list[float]:
+        deadline = time.monotonic() + self.request_timeout
         while not request.is_done() and time.monotonic() < deadline:
             self.poll_answers(0.1)
         if request.numbers is None:
@@ -97,6 +101,11 @@ class ClientPool:
 
     def evaluate(self, client: Client, expression: str) -> list[float]:
         return self.wait_for_numbers(self.start_request(client, expression))
+
+    def evaluate_details(self, client: Client, expression: str) -> list[str]:
+        request = self.start_request(client, expression)
+        self.wait_for_numbers(request)
+        return request.details
 
     def poll_answers(self, timeout: float) -> None:
         for key, _ in self.selector.select(max(timeout, 0)):
@@ -112,7 +121,9 @@ class ClientPool:
         index, status, fields = line.split(" ", 2)
         request = self.requests[int(index)]
         if status == "ok":
-            request.numbers = [float(field) for field in fields.split()]
+            numbers, _, details = fields.partition("details")
+            request.numbers = list(map(float, numbers.split()))
+            request.details = details.split()
         else:
             request.error = fields
         if request.on_done:
@@ -122,9 +133,10 @@ class ClientPool:
         for client in self.clients:
             if client.process.poll() is None:
                 client.write_source("(exit)")
+        deadline = time.monotonic() + EXIT_TIMEOUT
         for client in self.clients:
             try:
-                client.process.communicate(timeout=10)
+                client.process.communicate(timeout=max(deadline - time.monotonic(), 0.01))
             except subprocess.TimeoutExpired:
                 client.process.kill()
                 client.process.wait()

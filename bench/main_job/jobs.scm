@@ -138,21 +138,28 @@
 ;;; Fan-out. Each fan-out-... procedure takes a job and one list of blocks per slice, and returns
 ;;; their total P&L as an f64vector.
 
-;; (run-block shard block) returns a result of `result-type`.
+;; (run-block shard block) returns a result of `result-type`. With `traced?`, each result and each
+;; total is wrapped in a traced-result (phases.scm).
 (define-record-type risk-job
-  (make-risk-job run-block result-type scenario-count)
+  (make-risk-job run-block result-type scenario-count traced?)
   risk-job?
   (run-block risk-job-run-block)
   (result-type risk-job-result-type)
-  (scenario-count risk-job-scenario-count))
+  (scenario-count risk-job-scenario-count)
+  (traced? risk-job-traced?))
 
-(define (sum-results job first-scenarios results)
+(define (add-results job first-scenarios results)
   (let ((total (make-f64vector (risk-job-scenario-count job) 0.0)))
     (for-each (lambda (first-scenario result) (add-result! total first-scenario result))
               first-scenarios results)
     total))
 
-(define (encode-subtotal job pnl) (encode-pnl (risk-job-result-type job) 0 pnl))
+(define (sum-results job first-scenarios results)
+  (combine-results (lambda (results) (add-results job first-scenarios results)) results))
+
+(define (encode-subtotal job pnl)
+  (map-result (lambda (pnl) (encode-pnl (risk-job-result-type job) 0 pnl)) pnl))
+
 (define (sum-subtotals job results) (sum-results job (make-list (length results) 0) results))
 
 ;; Like map, with one local process per element.
@@ -208,13 +215,17 @@
 (define (fan-out-sum job block-lists)
   (let* ((blocks (concatenate block-lists))
          (names (map get-block-name blocks))
-         (run-block (risk-job-run-block job)))
+         (run-block (risk-job-run-block job))
+         (sum-blocks (if (risk-job-traced? job) sum-traced-blocks dataset-sum)))
     (define (run-keyed-block shard block)
-      (alist->hash-table (list (cons (block-first-scenario block) (run-block shard block)))))
+      (map-result (lambda (pnl) (alist->hash-table (list (cons (block-first-scenario block) pnl))))
+                  (run-block shard block)))
     (if (= (block-scenario-count (car blocks)) (risk-job-scenario-count job))
-        (sum-subtotals job (list (dataset-sum run-block names blocks)))
-        (let ((entries (hash-table->alist (dataset-sum run-keyed-block names blocks))))
-          (sum-results job (map car entries) (map cdr entries))))))
+        (sum-subtotals job (list (sum-blocks run-block names blocks)))
+        (map-result (lambda (table)
+                      (let ((entries (hash-table->alist table)))
+                        (add-results job (map car entries) (map cdr entries))))
+                    (sum-blocks run-keyed-block names blocks)))))
 
 ;;; Jobs
 
@@ -225,20 +236,28 @@
       ((= index (f64vector-length pnl)) (list (- (quantile pnl 0.01)) checksum))))
 
 ;; `revalue` comes from make-revaluer, and `block-count` is per slice.
-(define (compute-var fan-out revalue book-source split result-type block-count scenario-count slices)
-  (let* ((book (and (not (eq? book-source 'stored)) (list->vector (map generate-positions slices))))
+(define (compute-var fan-out revalue book-source split result-type traced? block-count scenario-count
+                     slices)
+  (let* ((start-jiffy (current-jiffy))
+         (book (and (not (eq? book-source 'stored)) (list->vector (map generate-positions slices))))
          (captured-book (and (eq? book-source 'captured) book)))
     (define (run-block shard block)
       (let ((positions (if captured-book
                            (vector-ref captured-book (block-positions block))
                            (or (block-positions block) (shard-positions shard)))))
         (encode-pnl result-type (block-first-scenario block) (revalue shard positions block))))
-    (summarize-pnl
-     (fan-out (make-risk-job run-block result-type scenario-count)
-              (map (lambda (slice slice-index)
-                     (split-slice slice slice-index book book-source split block-count scenario-count))
-                   slices
-                   (iota (length slices)))))))
+    (let* ((block-lists (map (lambda (slice slice-index)
+                               (split-slice slice slice-index book book-source split block-count
+                                            scenario-count))
+                             slices
+                             (iota (length slices))))
+           (launch-jiffy (current-jiffy))
+           (pnl (fan-out (make-risk-job (if traced? (trace-block run-block) run-block)
+                                        result-type scenario-count traced?)
+                         block-lists)))
+      (if traced?
+          (summarize-traced-result summarize-pnl pnl start-jiffy launch-jiffy)
+          (summarize-pnl pnl)))))
 
 (define (run-detached thunk)
   (let* ((name (job-submit (list 'main-job (current-node) (current-jiffy)) thunk))

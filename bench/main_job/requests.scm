@@ -1,7 +1,7 @@
 ;; The client side of the driver's line protocol.
 
 ;; Runs `thunk` in a new process, so that a slow request does not delay the next one. Prints
-;; "ID ok NUMBER..." with the list that it returns, or "ID error MESSAGE".
+;; "ID ok NUMBER... [details FIELD...]" with the list that it returns, or "ID error MESSAGE".
 (define (start-request id thunk)
   (spawn (lambda ()
            (let ((fields (guard (raised ((error-object? raised)

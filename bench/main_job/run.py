@@ -9,7 +9,8 @@ cases, the structure of the code. With --instruments snapshots, a historical job
 instruments from lists of daily records, always split by scenario into blocks of 10 to 25.
 
 To spread the clients over machines, run one driver on each, with the same options except for
---driver-index. They start together, and merge.py combines their --json files.
+--driver-index. They start together, and merge.py combines their --json files. machine.py
+starts the servers and the drivers of such a run, and breakdown.py shows where its time went.
 """
 
 import argparse
@@ -28,13 +29,16 @@ from pathlib import Path
 
 from clients import Client, ClientPool, Request
 from local_cluster import LocalCluster
+from phases import Calibration
 from reference import check_answer
 from report import RECOVERY_TIMEOUT, Report
 from shapes import DIMENSIONS, REVALUER_DEFINITIONS
 from workload import BATCH, Job, Workload
 
 BYTES_PER_POSITION = 72
+PHASE_SAMPLE_MODULUS = 997  # A prime, so that the sample is independent of the choice of client.
 MEMORY_SAMPLE_INTERVAL = 60
+LIBRARY = "\n".join(REVALUER_DEFINITIONS.values())
 BACKGROUND_KINDS = ("hot-cell", "large-graph", "code-churn", "migration")
 
 # Name, type, default, value with --fleet, description.
@@ -105,7 +109,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--start-at", type=float, default=0, metavar="UNIX_TIME",
                         help="start the load no earlier than this")
     parser.add_argument("--timeout", type=float, default=120,
-                        help="seconds to wait for unfinished jobs at the end")
+                        help="seconds to wait for unfinished jobs, and each report, at the end")
+    parser.add_argument("--phases", type=float, default=0, metavar="FRACTION",
+                        help="this fraction of the jobs returns timestamps for breakdown.py")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--json", type=Path, help="also write the report and every latency here")
     options = parser.parse_args()
@@ -115,6 +121,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--driver-count above 1 requires --connect")
     if not 0 <= options.round_trip_ms < math.inf:
         parser.error(f"--round-trip-ms must be finite and at least 0, not {options.round_trip_ms}")
+    if not 0 <= options.phases <= 1:
+        parser.error(f"--phases must be between 0 and 1, not {options.phases}")
     if options.connect and (options.layout != "packed" or options.round_trip_ms):
         parser.error("--layout and --round-trip-ms apply to a local cluster, not to --connect")
     if options.fleet or options.headroom:
@@ -164,6 +172,8 @@ class Benchmark:
                                  options.shards_per_job)
         self.jobs: list[Job] = []
         self.start_time = 0.0
+        self.start_unix_time = 0.0
+        self.calibration = Calibration()
         self.report = Report(target_factor=2 if options.headroom else 1)
 
     def get_elapsed_time(self) -> float:
@@ -172,13 +182,13 @@ class Benchmark:
     def start_own_clients(self, user_prefix: str, total_count: int) -> list[Client]:
         """Starts this driver's share of `total_count` clients."""
         indexes = range(self.options.driver_index, total_count, self.options.driver_count)
-        library = "\n".join(REVALUER_DEFINITIONS.values())
-        return [self.pool.start_client(f"{user_prefix}{index}", library) for index in indexes]
+        return [self.pool.start_client(f"{user_prefix}{index}", LIBRARY) for index in indexes]
 
     def submit_job(self, client: Client, job: Job) -> None:
         if job.redefinition is not None:
             client.redefine_pricer(job.redefinition)
         job.skew = client.skew
+        job.is_traced = job.seed % PHASE_SAMPLE_MODULUS < self.options.phases * PHASE_SAMPLE_MODULUS
         if job.shape.input == "setting":
             if not client.running_job_count:  # An assignment would change a running job's answer.
                 client.assign_fx_rate(job.fx_rate)
@@ -190,7 +200,7 @@ class Benchmark:
 
     def finish_job(self, client: Client, job: Job, request: Request) -> None:
         job.latency = self.get_elapsed_time() - job.scheduled_time
-        job.answer, job.error = request.numbers, request.error
+        job.answer, job.trace_fields, job.error = request.numbers, request.details, request.error
         client.running_job_count -= 1
         if job.job_class == BATCH and self.get_elapsed_time() < self.options.duration:
             self.submit_batch_job(client)
@@ -223,10 +233,13 @@ class Benchmark:
 
         self.pool.start_request(client, "(measure-servers)", record_sample)
 
+    def measure_clocks(self, client: Client) -> None:
+        self.calibration.add_clocks(self.pool.evaluate_details(client, "(measure-clocks)"))
+
     def run_load(self) -> float:
-        """Returns the CPU seconds that the servers used during the load."""
+        """Returns the CPU seconds that the servers used during the load, or NaN if unknown."""
         options, pool = self.options, self.pool
-        controller = pool.start_client("market-data")
+        controller = pool.start_client("market-data", LIBRARY)
         runs_ticks = options.live_positions > 0 and options.driver_index == 0
         setup_expressions = ["(list)"]
         if options.driver_index == 0:
@@ -247,10 +260,15 @@ class Benchmark:
         self.report.figures["server round trip ms"] = round_trip_seconds * 1000
         if options.driver_count > 1:
             pool.evaluate(controller, "(wait-for-drivers)")
+        if options.phases:
+            self.measure_clocks(controller)
+            self.calibration.add_valuation_times(
+                pool.evaluate_details(controller, "(measure-valuation-times)"))
         time.sleep(max(0, options.start_at - options.batch_lead - time.time()))
 
         initial_cpu_seconds, initial_bytes = pool.evaluate(controller, "(measure-servers)")
         self.start_time = time.monotonic() + options.batch_lead
+        self.start_unix_time = time.time() + options.batch_lead
         for client in batch_clients:
             self.submit_batch_job(client)
         while self.get_elapsed_time() < 0:
@@ -272,15 +290,19 @@ class Benchmark:
         while (any(client.running_job_count for client in pool.clients)
                and self.get_elapsed_time() < deadline):
             pool.poll_answers(0.1)
-        final_cpu_seconds, final_bytes = pool.evaluate(controller, "(measure-servers)")
-        cpu_seconds = final_cpu_seconds - initial_cpu_seconds
-        measured_time = options.batch_lead + self.get_elapsed_time()
-        self.report.figures["server cores busy"] = cpu_seconds / measured_time
-        self.report.figures["server MB before"] = initial_bytes / 1e6
-        self.report.figures["server MB after"] = final_bytes / 1e6
 
         failure_duration = self.failure_end - self.failure_start
-        try:
+        cpu_seconds = math.nan
+        pool.request_timeout = options.timeout
+        try:  # The jobs of an overloaded cluster are reported even if its servers do not answer.
+            final_cpu_seconds, final_bytes = pool.evaluate(controller, "(measure-servers)")
+            cpu_seconds = final_cpu_seconds - initial_cpu_seconds
+            measured_time = options.batch_lead + self.get_elapsed_time()
+            self.report.figures["server cores busy"] = cpu_seconds / measured_time
+            self.report.figures["server MB before"] = initial_bytes / 1e6
+            self.report.figures["server MB after"] = final_bytes / 1e6
+            if options.phases:
+                self.measure_clocks(controller)
             if runs_ticks:
                 numbers = pool.evaluate(
                     controller, f"(collect-tick-reports {'#t' if failure_duration else '#f'})")
@@ -299,7 +321,23 @@ class Benchmark:
         self.report.add_jobs(self.jobs, self.failure_start, self.failure_end)
         valuation_count = sum(job.count_valuations() for job in self.jobs if job.is_correct)
         self.report.figures["checked valuations"] = valuation_count
-        self.report.figures["valuations per core-second"] = valuation_count / cpu_seconds
+        if not math.isnan(cpu_seconds):
+            self.report.figures["valuations per core-second"] = valuation_count / cpu_seconds
+
+    def describe_job(self, job: Job) -> dict[str, object]:
+        trace = job.trace_fields and dataclasses.asdict(self.calibration.parse_trace(
+            job.trace_fields, self.start_unix_time + job.scheduled_time))
+        return {"class": job.job_class.name, "time": job.scheduled_time, "latency": job.latency,
+                "valuations": job.count_valuations(), "redefinition": job.get_redefinition_kind(),
+                "is_correct": job.is_correct, "is_compact": job.is_compact(),
+                "result_bytes": job.count_result_bytes(), "is_traced": job.is_traced,
+                "trace": trace or None, **dataclasses.asdict(job.shape)}
+
+    def write_json(self, path: Path) -> None:
+        path.write_text(json.dumps({
+            **dataclasses.asdict(self.report), "start_unix_time": self.start_unix_time,
+            "duration": self.options.duration, "calibration": dataclasses.asdict(self.calibration),
+            "jobs": list(map(self.describe_job, self.jobs))}))
 
 
 def main() -> int:
@@ -312,14 +350,7 @@ def main() -> int:
     benchmark.check_jobs(cpu_seconds)
     print(benchmark.report.format_text())
     if options.json:
-        jobs = [
-            {"class": job.job_class.name, "time": job.scheduled_time, "latency": job.latency,
-             "valuations": job.count_valuations(), "redefinition": job.get_redefinition_kind(),
-             "is_correct": job.is_correct, "is_compact": job.is_compact(),
-             **dataclasses.asdict(job.shape)}
-            for job in benchmark.jobs
-        ]
-        options.json.write_text(json.dumps({**dataclasses.asdict(benchmark.report), "jobs": jobs}))
+        benchmark.write_json(options.json)
     return 1 if benchmark.report.problems else 0
 
 

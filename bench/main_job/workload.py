@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -53,6 +53,8 @@ class Job:
     seed: int
     redefinition: Skew | None  # Set if the client redefines the pricer before this job.
     skew: Skew = Skew()
+    is_traced: bool = False
+    trace_fields: list[str] = field(default_factory=list)
     latency: float = math.inf
     answer: list[float] | None = None
     error: str = "no answer before the timeout"
@@ -83,12 +85,15 @@ class Job:
             count = min(count, max_block_count // shape.shard_count)
         return max(count, 1)
 
-    def is_compact(self) -> bool:
+    def count_result_bytes(self) -> int:
         blocks_per_slice = self.count_blocks_per_slice()
         block_count = sum(min(blocks_per_slice, end - start) for _, start, end in self.slices)
         number_count = self.shape.count_result_vectors(block_count) * self.job_class.scenario_count
         bytes_per_number = 16 if self.shape.result == "hash-table" else 8
-        return number_count * bytes_per_number < MAX_COMPACT_RESULT_BYTES
+        return number_count * bytes_per_number
+
+    def is_compact(self) -> bool:
+        return self.count_result_bytes() < MAX_COMPACT_RESULT_BYTES
 
     def get_revaluer_name(self) -> str:
         return self.shape.get_revaluer_name(self.job_class == MONTE_CARLO)
@@ -97,7 +102,8 @@ class Job:
         slices = " ".join(f"({shard} {start} {end})" for shard, start, end in self.slices)
         return self.shape.format_call(
             f"({self.get_revaluer_name()} {self.fx_rate!r} {self.seed})",
-            f"{self.count_blocks_per_slice()} {self.job_class.scenario_count} '({slices})",
+            f"{'#t' if self.is_traced else '#f'} {self.count_blocks_per_slice()}"
+            f" {self.job_class.scenario_count} '({slices})",
             self.fx_rate)
 
 

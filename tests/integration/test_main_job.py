@@ -6,12 +6,17 @@ import math
 import statistics
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import numpy
 import pytest
 
+from breakdown import find_tail_cause, list_phase_durations, split_executor_time
 from harness import EXECUTABLE, REPOSITORY_ROOT
+from local_cluster import find_free_ports
+from phases import Calibration, ExecutorSpan, Trace
 from report import Report
+from testbed import create_secret_file
 
 SETUP = """
 (load "examples/risk/pricing.scm")
@@ -131,15 +136,18 @@ def test_the_example_checks_its_inputs(alate, tmp_path, last_price_row, position
     assert expected in result.stdout + result.stderr
 
 
+SMALL_LOAD_OPTIONS = (
+    "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
+    "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400")
+
+
 def start_driver(alate, cluster, report_path, *options):
     """With a `cluster` of None, the driver starts its own."""
     if cluster:
         options += (f"--connect={cluster.address}",)
     return subprocess.Popen(
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",
-         f"--json={report_path}", *options,
-         "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
-         "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400"],
+         f"--json={report_path}", *options, *SMALL_LOAD_OPTIONS],
         env=alate.environment)
 
 
@@ -191,6 +199,55 @@ def test_the_reports_of_two_drivers_merge(alate, tmp_path):
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/merge.py", *paths], text=True)
     assert f"what-if calm {len(what_if_times)} " in " ".join(merged.split())
     assert "live positions: 100\n" in merged
+
+
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_a_run_on_several_machines_traces_every_valuation(alate, tmp_path, node_count):
+    base_port = find_free_ports(4)
+    output_directory = tmp_path / "output"
+    command = [sys.executable, REPOSITORY_ROOT / "bench/main_job/machine.py",
+               f"--servers=127.0.0.1:{base_port},127.0.0.1:{base_port + 2}",
+               "--listen-host=127.0.0.1", f"--nodes={node_count}", "--sample-interval=0.1",
+               f"--secret-file={create_secret_file(tmp_path)}", "--phases=1", *SMALL_LOAD_OPTIONS,
+               f"--output-directory={output_directory}", f"--alate={EXECUTABLE}"]
+    with ExitStack() as stack:
+        for index in range(2):
+            server = stack.enter_context(subprocess.Popen(
+                [*command, f"--index={index}", f"--data-directory={tmp_path / str(index)}"],
+                env=alate.environment))
+            stack.callback(server.terminate)
+        subprocess.check_call([*command, "--index=2"], env=alate.environment)
+    jobs = json.loads((output_directory / "driver-0.json").read_text())["jobs"]
+    assert len({job["fan_out"] for job in jobs}) == 6
+    for job in jobs:
+        spans = job["trace"]["executors"]
+        assert sum(span["valuation_count"] for span in spans) == job["valuations"]
+    tables = subprocess.check_output(
+        [sys.executable, REPOSITORY_ROOT / "bench/main_job/breakdown.py", output_directory],
+        text=True)
+    assert f"| what-if | {sum(job['class'] == 'what-if' for job in jobs)} | 0 |" in tables
+    assert sorted(path.stem for path in output_directory.glob("*.csv")) == [
+        "driver-0", "server-m0", "server-m1"]
+
+
+def test_a_trace_is_corrected_for_the_offset_and_drift_of_a_clock():
+    calibration = Calibration()
+    calibration.add_clocks(["m0n1", "2000", "100e6", "105e6"])
+    calibration.add_clocks(["m0n1", "2000", "200e6", "206e6"])
+    trace = calibration.parse_trace(
+        "client 141e6 142e6 161e6 162e6 m0n1 155.5e6 165.6e6 3e6 500".split(), 140)
+    assert trace == Trace(1, 2, 21, 22, [ExecutorSpan("m0n1", 10, 20, 3, 500)])
+
+
+@pytest.mark.parametrize("start, valuation_count, expected_cause", [
+    (7, 100, "late start"), (3, 300, "more work"), (3, 100, "slower work")])
+def test_the_breakdown_accounts_for_all_of_a_trace(start, valuation_count, expected_cause):
+    typical = ExecutorSpan("m0n1", 3, 5, 1.5, 100)
+    last = ExecutorSpan("m1n1", start, 9, 2, valuation_count)
+    trace = Trace(1, 2, 10, 12, [typical, last, typical])
+    assert find_tail_cause(trace) == expected_cause
+    assert list(list_phase_durations(trace).values()) == [1, 1, start - 2, 9 - start, 1, 2]
+    assert sum(split_executor_time(trace, 0.001)) == pytest.approx(9)
 
 
 def test_the_many_nodes_benchmark_reports_a_paused_node(alate):
