@@ -215,10 +215,10 @@ def main() -> None:
     servers, drivers = (
         {path.stem: rates for path in find_files(options.directories, f"{kind}-*.csv")
          if (rates := read_rates(path, *unix_times))} for kind in ("server", "driver"))
-    calibration = reports[0]["calibration"]
-    round_trip = statistics.median(calibration["round_trip_seconds"].values())
-    valuation_seconds = statistics.median(calibration["valuation_seconds"].values())
-    machine_count = len(set(map(get_machine_name, calibration["valuation_seconds"])))
+    round_trip, valuation_seconds = (
+        min(statistics.median(report["calibration"][name].values()) for report in reports)
+        for name in ("round_trip_seconds", "valuation_seconds"))
+    machine_count = len(set(map(get_machine_name, reports[0]["calibration"]["clock_offsets"])))
     machine_cores = max((rates["core_count"] for rates in servers.values()), default=1)
 
     def compute_limit(job: JobRecord) -> float:

@@ -139,4 +139,5 @@ class ClientPool:
                 client.process.communicate(timeout=max(deadline - time.monotonic(), 0.01))
             except subprocess.TimeoutExpired:
                 client.process.kill()
-                client.process.wait()
+        for client in self.clients:
+            client.process.wait()
