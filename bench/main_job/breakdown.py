@@ -21,18 +21,21 @@ JobRecord = dict[str, Any]
 JobGroups = dict[str, list[JobRecord]]
 
 HOLDER_COUNT = 2
+TIMELINE_STEP_SECONDS = 5
 EXECUTOR_LEVELS = {"first": 0, "half": 0.5, "90%": 0.9, "last": 1}
 TAIL_CAUSES = ("late start", "more work", "slower work")
 
 
 def get_percentile(values: Iterable[float], level: float) -> float:
-    """Returns the nearest-rank percentile, or NaN if there are no `values`."""
+    """Returns the nearest-rank percentile of `values`, which must not be empty."""
     ordered = sorted(values)
-    return ordered[max(math.ceil(level * len(ordered)) - 1, 0)] if ordered else math.nan
+    return ordered[max(math.ceil(level * len(ordered)) - 1, 0)]
 
 
 def format_percentiles(values: Iterable[float], scale: float = 1000) -> str:
     ordered = sorted(values)
+    if not ordered:
+        return "-"
     scaled = (scale * get_percentile(ordered, level) for level in (0.5, 0.99))
     return " / ".join(f"{value:,.{int(abs(value) < 10)}f}" for value in scaled)
 
@@ -81,6 +84,20 @@ def print_latencies(groups: JobGroups, compute_limit: Callable[[JobRecord], floa
          format_percentiles(map(compute_limit, jobs)),
          format_percentiles((len(trace.executors) for trace in list_traces(jobs)), 1))
         for name, jobs in groups.items()))
+
+
+def print_timeline(jobs: list[JobRecord]) -> None:
+    arrivals = defaultdict(list)
+    for job in jobs:
+        arrivals[job["time"] // TIMELINE_STEP_SECONDS].append(job)
+    completions = Counter((job["time"] + job["latency"]) // TIMELINE_STEP_SECONDS
+                          for job in jobs if job["is_correct"])
+    print_table("Timeline", ("Second", "Arrivals/s", "Completions/s", "Desk VaRs that arrived"), (
+        (round(step * TIMELINE_STEP_SECONDS), len(arrivals[step]) / TIMELINE_STEP_SECONDS,
+         completions[step] / TIMELINE_STEP_SECONDS,
+         format_percentiles(get_latency(job) for job in arrivals[step]
+                            if job["class"] == "desk-var"))
+        for step in sorted({*arrivals, *completions})))
 
 
 def list_milestones(trace: Trace) -> dict[str, float]:
@@ -134,8 +151,9 @@ def print_executor_shares(groups: JobGroups, valuation_seconds: float) -> None:
 def find_tail_cause(trace: Trace) -> str:
     """Returns the largest part of the last executor's lag behind the job's median executor."""
     last = max(trace.executors, key=lambda span: span.end)
-    start, duration, count = map(statistics.median, zip(*(
-        (span.start, span.end - span.start, span.valuation_count) for span in trace.executors)))
+    start = statistics.median(span.start for span in trace.executors)
+    duration = statistics.median(span.end - span.start for span in trace.executors)
+    count = statistics.median(span.valuation_count for span in trace.executors)
     expected_duration = duration * last.valuation_count / count
     lags = (last.start - start, expected_duration - duration,
             last.end - last.start - expected_duration)
@@ -176,8 +194,8 @@ def print_machines(title: str, machines: dict[str, dict[str, float]]) -> None:
         for name, value in describe_machine(rates).items():
             figures[name][machine] = value
     print_table(f"{title} ({len(machines)})", ("Counter", "Mean", "Least", "Most", "Most on"), (
-        (name, *(f"{select(values.values()):,.1f}" for select in (statistics.fmean, min, max)),
-         max(values, key=values.__getitem__))
+        (name, f"{statistics.fmean(values.values()):,.1f}", f"{min(values.values()):,.1f}",
+         f"{max(values.values()):,.1f}", max(values, key=values.__getitem__))
         for name, values in figures.items()))
 
 
@@ -205,7 +223,8 @@ def main() -> None:
     reports = [json.loads(path.read_text())
                for path in find_files(options.directories, "driver-*.json")]
     start, end = options.interval
-    groups = group_jobs(read_jobs(reports, start, end))
+    all_jobs = read_jobs(reports, start, end)
+    groups = group_jobs(all_jobs)
     traced_groups = {name: jobs for name, jobs in groups.items() if list_traces(jobs)}
     if not traced_groups:
         parser.error(f"no driver-*.json has a traced job from {start} to {end} s; use --phases")
@@ -237,6 +256,7 @@ def main() -> None:
     print_tail_causes(traced_groups)
     print_machines("Server machines", servers)
     print_machines("Client machines", drivers)
+    print_timeline(all_jobs)
 
 
 if __name__ == "__main__":

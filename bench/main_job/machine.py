@@ -94,12 +94,14 @@ def main() -> int:
     directory = options.output_directory
     directory.mkdir(parents=True, exist_ok=True)
     driver_index = options.index - len(options.servers)
-    with ExitStack() as stack:
-        if driver_index < 0:
+    if driver_index < 0:
+        with ExitStack() as stack:
             start_server(options, stack)
             record_counters(directory / f"server-m{options.index}.csv", options.sample_interval,
                             lambda: True)
-        wait_for_nodes(options, options.nodes)
+        return 0
+    wait_for_nodes(options, options.nodes)
+    with ExitStack() as stack:
         driver = stack.enter_context(subprocess.Popen(
             [sys.executable, Path(__file__).with_name("run.py"), f"--alate={options.alate}",
              f"--connect={','.join(options.servers)}", f"--secret-file={options.secret_file}",
@@ -108,7 +110,7 @@ def main() -> int:
         stack.callback(driver.terminate)
         record_counters(directory / f"driver-{driver_index}.csv", options.sample_interval,
                         lambda: driver.poll() is None)
-        return driver.returncode
+    return driver.returncode
 
 
 if __name__ == "__main__":
