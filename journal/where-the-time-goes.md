@@ -8,9 +8,10 @@ The smallest clusters that can are the two layouts themselves.
 
 ## The answer, at cbcf1865
 
-A desk VaR could take 2 ms (p50) and 6 ms (p99). Under the full load its p99 is **134 s packed and 42 s spread**. The causes, largest first:
+A desk VaR could take 2 ms (p50) and 6 ms (p99). Under the full load its p99 is **134 s packed and 42 s spread**. With 100 clients per machine
+instead of 25, 8% of the spread layout's desk VaRs fail. The causes, largest first:
 
-1. **Reads of an assigned setting.** They are round trips to the client. Without them the p99 is 8.9 s packed and 4.8 s spread.
+1. **Reads of an assigned setting.** They are round trips to the client. Without them the p99 is 8.9 s packed and 4.8 s spread, over 78 s with a burst.
 2. **Overload.** The load's own burst of 60 jobs/s exceeds the packed capacity of 55, and overload lowers the throughput. Outside the burst the p99 is 0.6 and 0.9 s.
 3. **Coordination.** With no other load the median is still 65 and 99 ms, on machines that are three quarters idle. Executors spend a third of it waiting for
    their tasks, a third inside blocks that should take a tenth as long, and a fifth waiting for each other. The valuations are 3%.
@@ -59,7 +60,7 @@ In the four right-hand columns none of 1,748 traces has a block outside its job.
 | Other classes | P all | S all, 16 | P no setting | S no setting |
 | --- | --- | --- | --- | --- |
 | Tick, with the burst | 16 / 2,274 | 7 / 116 | 10 / 78 | 7 / 148 |
-| Batch, in the whole run | 3 to 208 s | 0.6 to over 13 s; 3 of 21 failed | 2 to 126 s | 1.4 to 13 s or more; 33 of 66 failed |
+| Batch, in the whole run | 3 to 208 s | 0.6 to 33 s; 3 of 21 failed | 2 to 126 s | 0.7 to 51 s; 33 of 66 failed |
 
 A batch's limit is about 0.3 s packed and 30 ms spread.
 

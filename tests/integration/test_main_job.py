@@ -13,7 +13,6 @@ import pytest
 
 from breakdown import find_tail_cause, list_phase_durations, split_executor_time
 from harness import EXECUTABLE, REPOSITORY_ROOT
-from local_cluster import find_free_ports
 from phases import Calibration, ExecutorSpan, Trace
 from report import Report
 from testbed import create_secret_file
@@ -203,7 +202,7 @@ def test_the_reports_of_two_drivers_merge(alate, tmp_path):
 
 @pytest.mark.parametrize("node_count", [2, 3])
 def test_a_run_on_several_machines_traces_every_valuation(alate, tmp_path, node_count):
-    base_port = find_free_ports(4)
+    base_port = alate.allocate_ports(4)
     output_directory = tmp_path / "output"
     command = [sys.executable, REPOSITORY_ROOT / "bench/main_job/machine.py",
                f"--servers=127.0.0.1:{base_port},127.0.0.1:{base_port + 2}",
