@@ -13,34 +13,29 @@
 namespace alate {
 namespace {
 
-AttemptRequest& get_current_attempt() {
-  return *static_cast<AttemptRequest*>(get_current_attachment());
-}
-
 Value get_task_procedure(CallContext& call) {
   if (wait_for_result_backlog(get_process(call).get_account(), get_current_pid())) {
     return call.suspend();
   }
-  const AttemptRequest& attempt = get_current_attempt();
+  StartedAttempt& attempt = get_current_attempt();
+  const AttemptBatch& batch = attempt.get_batch();
   Worker& worker = get_worker(call);
-  if (attempt.batch->ends_with_caller && join_map_throttle(worker).wait_for_memory(worker))
+  if (batch.ends_with_caller && join_map_throttle(worker).wait_for_memory(worker))
     return call.suspend();
   call.get_heap().charge_fuel(kFuelPerTask);
-  post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
-    get_task_component().get_executor().get_admission().report_running(level, id);
-  });
+  attempt.report_running();
   // The runtime pins the outermost task of a job to a node of its own choice.
   const OwnerId& owner = get_current_owner().get_id();
   get_process(call).flags.uses_client_files =
-      !attempt.batch->is_pinned || owner.task == owner.get_job_task();
-  if (attempt.batch->is_idempotent || owner.task == owner.get_job_task())
+      !batch.is_pinned || owner.task == owner.get_job_task();
+  if (batch.is_idempotent || owner.task == owner.get_job_task())
     CellAccessLog::inherit_reads(call, kTrue);
-  return install_task_procedure(call, attempt.batch->procedure);
+  return install_task_procedure(call, batch.procedure);
 }
 
 Value get_task_arguments(CallContext& call) {
   Heap& heap = call.get_heap();
-  AttemptRequest& attempt = get_current_attempt();
+  StartedAttempt& attempt = get_current_attempt();
   const auto take_arguments = [&] {
     const Payload argument = std::exchange(attempt.argument, {});
     Value arguments = argument.bytes.empty() ? kNull : decode_value(heap, argument);
@@ -53,13 +48,13 @@ Value get_task_arguments(CallContext& call) {
     seed_default_generator(call, load_slot(arguments, 0));
     return load_slot(arguments, 1);
   };
-  if (attempt.dataset_name.empty()) return take_arguments();
-  const auto dataset =
-      attempt.dataset_value
-          ? DatasetStore::FetchResult(*std::exchange(attempt.dataset_value, std::nullopt))
-          : await_result<DatasetStore::FetchResult>([&](auto on_done) {
-              get_task_component().get_executor().fetch_dataset(attempt, on_done);
-            });
+  if (attempt.get_dataset() == nullptr) return take_arguments();
+  if (const auto value = std::exchange(attempt.dataset_value, nullptr))
+    return heap.make_pair(decode_frozen(*value, SegmentKind::kDataset), take_arguments());
+  const auto dataset = await_result<DatasetStore::FetchResult>([&](auto on_done) {
+    get_task_component().get_executor().fetch_dataset(attempt.get_id(), *attempt.get_dataset(),
+                                                      on_done);
+  });
   if (!dataset) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
   return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "cluster/tasks/task_pacer.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -21,62 +20,67 @@ AttemptSender::AttemptSender(Endpoint& endpoint, Transfer& transfer, bool is_on_
       is_on_client_(is_on_client),
       callbacks_(std::move(callbacks)) {
   transfer.add_ready_listener([this](NodeId node) {
-    if (!unsent_requests_.contains(node)) return;
+    if (!unsent_ranges_.contains(node)) return;
     nodes_to_flush_.insert(node);
     endpoint_.request_flush(ServiceId::kTaskRelay);
   });
 }
 
-void AttemptSender::add_request(NodeId destination, AttemptRequest request) {
-  unsent_requests_[destination].push_back(std::move(request));
+void AttemptSender::add_range(NodeId destination, AttemptRange range) {
+  unsent_ranges_[destination].push_back(std::move(range));
   nodes_to_flush_.insert(destination);
 }
 
-void AttemptSender::add_id(NodeId destination, RelayFrame type, const AttemptId& id,
-                           size_t weight) {
-  IdFrame& frame = id_frames_[{destination, type}];
-  ByteWriter writer(frame.bytes);
-  writer.write_fixed(id.task.node);
-  write_attempt_id(writer, id);
-  if ((frame.weight += weight) < kStartReportWeight) return;
-  due_id_frames_.emplace(destination, type);
+void AttemptSender::add_ids(NodeId destination, RelayFrame type, const AttemptSet& ids) {
+  append_attempts(unsent_ids_[{destination, type}], ids);
   endpoint_.request_flush(ServiceId::kTaskRelay);
 }
 
-void AttemptSender::add_id(NodeId destination, RelayFrame type, const AttemptId& id) {
-  add_id(destination, type, id, kStartReportWeight);
-}
-
 void AttemptSender::send_ids(NodeId destination, RelayFrame type) {
-  if (const auto frame = id_frames_.extract({destination, type})) {
-    endpoint_.send_frame(destination, ServiceId::kTaskRelay, encode_fields(type), Lane::kNormal,
-                         frame.mapped().bytes);
-  }
+  const auto entry = unsent_ids_.extract({destination, type});
+  if (!entry) return;
+  Bytes frame = encode_fields(type);
+  ByteWriter writer(frame);
+  for (const AttemptSet& ids : entry.mapped()) ids.write(writer);
+  endpoint_.send_frame(destination, ServiceId::kTaskRelay, frame);
 }
 
 std::vector<NodeId> AttemptSender::flush_frames() {
-  for (const auto& [node, type] : std::exchange(due_id_frames_, {})) send_ids(node, type);
+  while (!unsent_ids_.empty()) {
+    const auto [node, type] = unsent_ids_.begin()->first;
+    send_ids(node, type);
+  }
   std::vector<NodeId> destinations;
   for (const NodeId node : std::exchange(nodes_to_flush_, {})) {
-    std::vector<AttemptRequest>& requests = unsent_requests_[node];
-    if (send_requests(node, requests)) destinations.push_back(node);
-    if (requests.empty()) unsent_requests_.erase(node);
+    std::vector<AttemptRange>& ranges = unsent_ranges_[node];
+    if (send_ranges(node, ranges)) destinations.push_back(node);
+    if (ranges.empty()) unsent_ranges_.erase(node);
   }
   return destinations;
 }
 
 std::set<NodeId> AttemptSender::list_awaited_nodes() const {
   std::set<NodeId> nodes;
-  for (const auto& [node, requests] : unsent_requests_) nodes.insert(node);
+  for (const auto& [node, ranges] : unsent_ranges_) nodes.insert(node);
   return nodes;
 }
 
-// Consecutive attempts of one group and path share a frame. Those that wait for a segment stay in
-// `requests`.
-bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requests) {
+bool AttemptSender::prepare_arguments(NodeId node, const AttemptRange& range) {
+  bool is_ready = true;
+  const Payload no_argument;
+  for (const Payload* previous = &no_argument; const RangeElement& element : range.elements) {
+    if (!have_same_dependencies(element.argument, *std::exchange(previous, &element.argument)))
+      is_ready &= transfer_.prepare_dependencies(node, element.argument.dependencies);
+  }
+  return is_ready;
+}
+
+// Consecutive ranges of one group and path share a frame. Those that wait for a segment stay in
+// `ranges`.
+bool AttemptSender::send_ranges(NodeId node, std::vector<AttemptRange>& ranges) {
   Bytes frame;
   ByteWriter writer(frame);
-  RequestCodec codec(transfer_, node);
+  RangeCodec codec(transfer_, node);
   bool has_sent = false;
   bool is_interactive = false;
   const auto send_frame = [&] {
@@ -89,16 +93,18 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
   };
   std::pair<GlobalId, NodeId> current_key;
   bool is_procedure_ready = false;
-  std::erase_if(requests, [&](const AttemptRequest& request) {
-    if (callbacks_.is_cancelled(request.id)) return true;
-    const AttemptBatch& batch = *request.batch;
+  for (AttemptRange& range : std::exchange(ranges, {})) {
+    if (!callbacks_.remove_cancelled_attempts(range)) continue;
+    const AttemptBatch& batch = *range.batch;
     const std::pair key(batch.group, batch.first_hop);
     if (std::exchange(current_key, key) != key || !is_enabled(Safeguard::kTaskBatching)) {
       send_frame();
       is_procedure_ready = transfer_.prepare_dependencies(node, batch.procedure.dependencies);
     }
-    if (!is_procedure_ready || !transfer_.prepare_dependencies(node, request.argument.dependencies))
-      return false;
+    if (!is_procedure_ready || !prepare_arguments(node, range)) {
+      ranges.push_back(std::move(range));
+      continue;
+    }
     if (frame.empty()) {
       is_interactive = batch.account->get_service()->is_interactive();
       writer.write_fixed(RelayFrame::kRun);
@@ -106,18 +112,17 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
       write_service(writer, is_on_client_ ? Duration() : batch.account->get_service()->get_time());
       write_attempt_batch(writer, transfer_, node, batch);
     }
-    codec.write_request(writer, request);
-    callbacks_.on_send(request);
+    codec.write_range(writer, range);
+    callbacks_.on_send(range);
     if (codec.is_frame_full()) send_frame();
-    return true;
-  });
+  }
   send_frame();
   return has_sent;
 }
 
 void AttemptSender::handle_epoch_end(NodeId peer) {
-  unsent_requests_.erase(peer);
-  std::erase_if(id_frames_, [&](const auto& entry) { return entry.first.first == peer; });
+  unsent_ranges_.erase(peer);
+  std::erase_if(unsent_ids_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 
 std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors) {

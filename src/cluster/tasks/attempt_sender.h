@@ -9,22 +9,21 @@
 
 namespace alate {
 
-/// Builds a TaskRelay's frames for attempts and their ids. An attempt waits here while its segments
-/// are in transit.
+/// Builds a TaskRelay's frames for ranges and sets of attempts. A range waits here while its
+/// segments are in transit.
 class AttemptSender {
  public:
   struct Callbacks {
-    std::function<bool(const AttemptId&)> is_cancelled;
-    std::function<void(const AttemptRequest&)> on_send;
+    /// Removes the cancelled attempts of a range, and returns whether any other is left.
+    std::function<bool(AttemptRange&)> remove_cancelled_attempts;
+    std::function<void(const AttemptRange&)> on_send;
   };
 
   AttemptSender(Endpoint& endpoint, Transfer& transfer, bool is_on_client, Callbacks callbacks);
 
-  void add_request(NodeId destination, AttemptRequest request);
-  /// Sends `id` in a frame of `type`, once the ids in that frame weigh kStartReportWeight.
-  void add_id(NodeId destination, RelayFrame type, const AttemptId& id, size_t weight);
-  /// Sends `id` in the next flush.
-  void add_id(NodeId destination, RelayFrame type, const AttemptId& id);
+  void add_range(NodeId destination, AttemptRange range);
+  /// Sends `ids` in a frame of `type` in the next flush.
+  void add_ids(NodeId destination, RelayFrame type, const AttemptSet& ids);
   /// Sends the waiting ids of `type` now.
   void send_ids(NodeId destination, RelayFrame type);
   /// Call after sending a frame of an interactive account to `node`.
@@ -36,30 +35,18 @@ class AttemptSender {
   void handle_epoch_end(NodeId peer);
 
  private:
-  using IdFrameKey = std::pair<NodeId, RelayFrame>;
-  struct IdFrame {
-    Bytes bytes;
-    size_t weight = 0;
-  };
-
-  bool send_requests(NodeId node, std::vector<AttemptRequest>& requests);
+  bool prepare_arguments(NodeId node, const AttemptRange& range);
+  bool send_ranges(NodeId node, std::vector<AttemptRange>& ranges);
 
   Endpoint& endpoint_;
   Transfer& transfer_;
   const bool is_on_client_;
   Callbacks callbacks_;
-  std::map<NodeId, std::vector<AttemptRequest>> unsent_requests_;
+  std::map<NodeId, std::vector<AttemptRange>> unsent_ranges_;
   std::set<NodeId> nodes_to_flush_;
   UrgencyLimiter interactive_urgency_ = make_urgency_limiter(ServiceId::kTaskRelay);
-  std::map<IdFrameKey, IdFrame> id_frames_;
-  std::set<IdFrameKey> due_id_frames_;
+  std::map<std::pair<NodeId, RelayFrame>, std::vector<AttemptSet>> unsent_ids_;
 };
-
-/// Reads an id that AttemptSender::add_id wrote.
-inline AttemptId read_full_attempt_id(ByteReader& reader) {
-  const auto caller = reader.read_fixed<NodeId>();
-  return read_attempt_id(reader, caller);
-}
 
 /// Maps each of `executors` to the node that relays its attempts. Up to 16 are their own relays.
 /// Of n more, about the square root of n are.

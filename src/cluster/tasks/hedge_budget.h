@@ -10,7 +10,7 @@ namespace alate {
 /// Limits the hedges that one node places to a quarter of its other attempts, apart from one burst.
 class HedgeBudget {
  public:
-  void record_attempt() { credit_ = std::min(credit_ + 1, kMaxCredit); }
+  void record_attempt(size_t count = 1) { credit_ = std::min(credit_ + count, kMaxCredit); }
   /// Half of the burst is reserved for silent nodes.
   bool admit_hedge(HedgeReason reason) {
     if (credit_ < (reason == HedgeReason::kStraggler ? kMaxCredit / 2 : kHedgeCost))

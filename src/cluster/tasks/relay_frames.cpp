@@ -10,14 +10,18 @@
 namespace alate {
 namespace {
 
-/// The bits of a request's flag byte.
-enum RequestFlag : uint8_t {
+enum RangeFlag : uint8_t {
   kNeedsStartReport = 1,
+  kHasExecutor = 2,
+  kHasEarlierAttempt = 4,
+  kMayFetchDataset = 8,
+};
+
+enum ElementFlag : uint8_t {
+  kChangesDataset = 1,
   kHasDatasetHash = 2,
-  kHasExecutor = 4,
-  kHasEarlierAttempt = 8,
-  kHasLargeArgument = 16,
-  kMayFetchDataset = 32,
+  kHasLargeArgument = 4,
+  kChangesDependencies = 8,
 };
 
 constexpr size_t kMinLargeArgumentSize = 256;
@@ -80,70 +84,119 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
                    .procedure = transfer.read_payload(reader, source)});
 }
 
-void RequestCodec::write_request(ByteWriter& writer, const AttemptRequest& request) {
-  const Bytes& argument = request.argument.bytes;
-  const uint8_t flags = (request.needs_start_report ? kNeedsStartReport : 0) |
-                        (request.may_fetch_dataset ? kMayFetchDataset : 0) |
-                        (request.dataset_hash ? kHasDatasetHash : 0) |
-                        (request.executor != kNoNode ? kHasExecutor : 0) |
-                        (request.id.number > 1 ? kHasEarlierAttempt : 0) |
-                        (argument.size() >= kMinLargeArgumentSize ? kHasLargeArgument : 0);
-  write_attempt_id(writer, request.id);
-  writer.write_byte(flags);
-  if (request.dataset_hash) writer.write_fixed(*request.dataset_hash);
-  if ((flags & kHasExecutor) != 0) writer.write_fixed(request.executor);
-  if ((flags & kHasEarlierAttempt) != 0)
-    writer.write_raw(encode_fields(request.avoided_node, request.hedge_reason));
+void RangeCodec::write_range(ByteWriter& writer, const AttemptRange& range) {
+  writer.write_byte((range.needs_start_report ? kNeedsStartReport : 0) |
+                    (range.executor != kNoNode ? kHasExecutor : 0) |
+                    (range.number > 1 ? kHasEarlierAttempt : 0) |
+                    (range.may_fetch_dataset ? kMayFetchDataset : 0));
+  if (range.executor != kNoNode) writer.write_fixed(range.executor);
+  if (range.number > 1) {
+    writer.write_varint(range.number);
+    writer.write_raw(encode_fields(range.avoided_node, range.hedge_reason));
+  }
+  writer.write_varint(range.elements.size());
+  const RangeElement origin{range.batch->group.serial - 1};
+  for (const RangeElement* previous = &origin; const RangeElement& element : range.elements)
+    write_element(writer, element, *std::exchange(previous, &element));
+}
 
-  write_difference(writer, request.dataset_name, previous_name_);
+AttemptRange RangeCodec::read_range(ByteReader& reader,
+                                    const std::shared_ptr<AttemptBatch>& batch) {
+  const uint8_t flags = reader.read_byte();
+  AttemptRange range{{.batch = batch,
+                      .number = 1,
+                      .needs_start_report = (flags & kNeedsStartReport) != 0,
+                      .may_fetch_dataset = (flags & kMayFetchDataset) != 0}};
+  if ((flags & kHasExecutor) != 0) range.executor = reader.read_fixed<NodeId>();
+  if ((flags & kHasEarlierAttempt) != 0) {
+    range.number = static_cast<uint32_t>(reader.read_varint());
+    range.avoided_node = reader.read_fixed<NodeId>();
+    range.hedge_reason = read_enum(reader, HedgeReason::kStraggler);
+  }
+  const size_t element_count = reader.read_count();
+  if (element_count == 0 || element_count > AttemptRange::kMaxSize)
+    throw DecodeError("a range of attempts is empty or exceeds AttemptRange::kMaxSize");
+  range.elements.reserve(element_count);
+  const RangeElement origin{batch->group.serial - 1};
+  for (const RangeElement* previous = &origin; range.elements.size() < element_count;)
+    previous = &range.elements.emplace_back(read_element(reader, *batch, *previous));
+  return range;
+}
+
+void RangeCodec::write_element(ByteWriter& writer, const RangeElement& element,
+                               const RangeElement& previous) {
+  const Bytes& argument = element.argument.bytes;
+  const TaskDataset* dataset = element.dataset;
+  const bool changes_dataset = dataset != previous.dataset;
+  const uint8_t flags =
+      (changes_dataset ? kChangesDataset : 0) |
+      (changes_dataset && dataset != nullptr && dataset->hash ? kHasDatasetHash : 0) |
+      (argument.size() >= kMinLargeArgumentSize ? kHasLargeArgument : 0) |
+      (have_same_dependencies(element.argument, previous.argument) ? 0 : kChangesDependencies);
+  writer.write_byte(flags);
+  writer.write_varint(element.serial - previous.serial);
+  const ByteView name = dataset != nullptr ? dataset->name : ByteView();
+  if (changes_dataset) write_difference(writer, name, previous_name_);
+  if ((flags & kHasDatasetHash) != 0) writer.write_fixed(*dataset->hash);
   if ((flags & kHasLargeArgument) != 0) {
-    write_difference(writer, argument, previous_arguments_[request.dataset_name]);
+    write_difference(writer, argument, datasets_[std::string(name)].previous_argument);
   } else {
     writer.write_bytes(argument);
   }
-  transfer_->write_dependencies(writer, peer_, request.argument.dependencies);
+  if ((flags & kChangesDependencies) != 0)
+    transfer_->write_dependencies(writer, peer_, element.argument.dependencies);
   argument_size_ += argument.size();
 }
 
-AttemptRequest RequestCodec::read_request(ByteReader& reader, std::shared_ptr<AttemptBatch> batch) {
-  if (is_frame_full()) throw DecodeError("the arguments of a frame are too large");
-  AttemptRequest request{read_attempt_id(reader, batch->group.node), std::move(batch)};
+RangeElement RangeCodec::read_element(ByteReader& reader, AttemptBatch& batch,
+                                      const RangeElement& previous) {
+  if (argument_size_ > 2 * kMaxArgumentSize + (1 << 20))
+    throw DecodeError("the arguments of a frame are too large");
   const uint8_t flags = reader.read_byte();
-  request.needs_start_report = (flags & kNeedsStartReport) != 0;
-  request.may_fetch_dataset = (flags & kMayFetchDataset) != 0;
-  if ((flags & kHasDatasetHash) != 0) request.dataset_hash = reader.read_fixed<ContentHash>();
-  if ((flags & kHasExecutor) != 0) request.executor = reader.read_fixed<NodeId>();
-  if ((flags & kHasEarlierAttempt) != 0) {
-    request.avoided_node = reader.read_fixed<NodeId>();
-    request.hedge_reason = read_enum(reader, HedgeReason::kStraggler);
+  RangeElement element{previous.serial + reader.read_varint(), previous.dataset};
+  if (element.serial <= previous.serial) throw DecodeError("the serials of a range must ascend");
+  if ((flags & kChangesDataset) != 0) {
+    const std::string& name = read_difference(reader, previous_name_);
+    std::optional<ContentHash> hash;
+    if ((flags & kHasDatasetHash) != 0) hash = reader.read_fixed<ContentHash>();
+    const TaskDataset*& dataset = datasets_[name].dataset;
+    if (!name.empty() && (dataset == nullptr || dataset->hash != hash))
+      dataset = batch.add_dataset({name, hash});
+    element.dataset = dataset;
   }
-
-  request.dataset_name = read_difference(reader, previous_name_);
-  request.argument = {(flags & kHasLargeArgument) != 0
-                          ? read_difference(reader, previous_arguments_[request.dataset_name])
-                          : Bytes(reader.read_bytes()),
-                      transfer_->read_dependencies(reader, peer_)};
-  argument_size_ += request.argument.bytes.size();
-  return request;
+  if ((flags & kHasLargeArgument) != 0) {
+    const std::string name = element.dataset != nullptr ? element.dataset->name : "";
+    element.argument.bytes = read_difference(reader, datasets_[name].previous_argument);
+  } else {
+    element.argument.bytes = reader.read_bytes();
+  }
+  element.argument.dependencies = (flags & kChangesDependencies) != 0
+                                      ? transfer_->read_dependencies(reader, peer_)
+                                      : previous.argument.dependencies;
+  argument_size_ += element.argument.bytes.size();
+  return element;
 }
 
-void write_attempt_report(ByteWriter& writer, const AttemptReport& report) {
-  writer.write_fixed(report.kind);
-  if (report.kind >= ResultKind::kAbandoned) writer.write_fixed(report.node);
-  writer.write_varint(report.ids.size());
-  for (const AttemptId& id : report.ids) write_attempt_id(writer, id);
-  writer.write_bytes(report.value);
-  if (report.failure) writer.write_raw(encode_completion(report.failure));
+void AttemptReport::write(ByteWriter& writer) const {
+  writer.write_fixed(kind);
+  if (kind >= ResultKind::kAbandoned) writer.write_fixed(node);
+  ids.write(writer);
+  writer.write_varint(values.size());
+  for (const Bytes& value : values) writer.write_bytes(value);
+  if (failure) writer.write_raw(encode_completion(failure));
 }
 
-AttemptReport read_attempt_report(ByteReader& reader, NodeId caller) {
+AttemptReport AttemptReport::read(ByteReader& reader) {
   AttemptReport report{.kind = read_enum(reader, ResultKind::kRecovered)};
   if (report.kind >= ResultKind::kAbandoned) report.node = reader.read_fixed<NodeId>();
-  const size_t id_count = reader.read_count();
-  if (id_count == 0 || (id_count > 1 && report.kind != ResultKind::kReturned))
-    throw DecodeError("a report must name one attempt, unless it is a partial sum");
-  while (report.ids.size() < id_count) report.ids.push_back(read_attempt_id(reader, caller));
-  report.value = reader.read_bytes();
+  report.ids = AttemptSet::read(reader);
+  report.values.resize(reader.read_count());
+  for (Bytes& value : report.values) value = reader.read_bytes();
+  const bool has_result = report.kind < ResultKind::kAbandoned;
+  const size_t value_count =
+      has_result ? report.ids.get_size() : size_t{report.kind == ResultKind::kMisplaced};
+  if (report.values.size() != value_count && (!report.is_partial_sum() || report.values.empty()))
+    throw DecodeError("the number of values in a report does not match its kind and attempts");
   if (report.kind != ResultKind::kUnplaced) return report;
   report.failure = read_completion(reader);
   if (!report.failure) throw DecodeError("the report of an unplaced attempt has no failure");

@@ -10,17 +10,18 @@ bool ReportBuffer::is_summable(const AttemptReport& report) const {
 }
 
 void ReportBuffer::add_report(AttemptReport report) {
-  added_size_ += report.value.size();
+  for (const Bytes& value : report.values) added_size_ += value.size();
   reports_.push_back(std::move(report));
 }
 
 bool ReportBuffer::start_merge(SumMerger& merger, std::function<void()> on_done) {
   const auto get_number = [](const AttemptReport& report) {
-    return is_enabled(Safeguard::kDisjointSummands) ? report.ids.front().number : 0;
+    return is_enabled(Safeguard::kDisjointSummands) ? report.ids.get_number() : 0;
   };
   std::set<uint32_t> numbers;
   const auto repeated = std::ranges::find_if(reports_, [&](const AttemptReport& report) {
-    return is_summable(report) && !numbers.insert(get_number(report)).second;
+    return is_summable(report) &&
+           (report.values.size() > 1 || !numbers.insert(get_number(report)).second);
   });
   if (repeated == reports_.end()) return false;
   const uint32_t number = get_number(*repeated);
@@ -28,21 +29,24 @@ bool ReportBuffer::start_merge(SumMerger& merger, std::function<void()> on_done)
   std::vector<AttemptReport> summands;
   for (AttemptReport& report : take_reports()) {
     const bool is_summand = is_summable(report) && get_number(report) == number;
-    if (is_summand) parts->push_back(std::move(report.value));
+    if (is_summand) std::ranges::move(report.values, std::back_inserter(*parts));
     (is_summand ? summands : reports_).push_back(std::move(report));
   }
   is_merging_ = true;
   merger.merge_sums(parts, [this, parts, summands = std::move(summands),
                             on_done = std::move(on_done)](std::optional<Bytes> sum) mutable {
     if (sum) {
-      auto& ids =
-          reports_.emplace_back(AttemptReport{.value = std::move(*sum), .is_summable = true}).ids;
-      for (const AttemptReport& summand : summands)
-        ids.insert(ids.end(), summand.ids.begin(), summand.ids.end());
+      AttemptReport& total = reports_.emplace_back(std::move(summands.front()));
+      total.values.resize(1);
+      total.values.front() = std::move(*sum);
+      for (const AttemptReport& summand : std::span(summands).subspan(1))
+        total.ids.add_attempts(summand.ids);
     } else {
       is_sum_ = false;
-      for (size_t index = 0; index < summands.size(); ++index)
-        reports_.emplace_back(std::move(summands[index])).value = std::move((*parts)[index]);
+      for (auto part = parts->begin(); AttemptReport & summand : summands) {
+        for (Bytes& value : summand.values) value = std::move(*part++);
+        reports_.push_back(std::move(summand));
+      }
     }
     is_merging_ = false;
     on_done();

@@ -28,7 +28,7 @@ class ReportBuffer {
 
   void add_report(AttemptReport report);
   /// Starts to replace the summable reports of one attempt number by their sum, and returns false
-  /// if there are not two. `on_done` must keep this object alive.
+  /// if they have only one value. `on_done` must keep this object alive.
   bool start_merge(SumMerger& merger, std::function<void()> on_done);
   std::vector<AttemptReport> take_reports();
 

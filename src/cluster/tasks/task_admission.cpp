@@ -1,6 +1,7 @@
 #include "cluster/tasks/task_admission.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 namespace alate {
@@ -13,168 +14,201 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Seconds kIdleMemoryTimeout = 10s;
 /// The same on a node whose workers are all busy, where the attempts are probably computing.
 constexpr Seconds kBusyMemoryTimeout = 10min;
+/// A level may take half of what was free, so up to this pressure none is short of memory.
+constexpr double kMaxSafePressure = 0.5;
 
 }  // namespace
 
-struct TaskAdmission::Attempt {
-  const AttemptId id;
-  const TaskLevel level;
-  AttemptRequest request;  // Until the start.
-  bool is_permitted = false;
-  bool is_killed = false;
-  bool has_handle = true;
-  std::unique_ptr<AttemptProcesses> processes;  // From the start.
-  Instant start_time;
-};
+TaskAdmission::TaskAdmission(Endpoint& endpoint, TaskHost& host, size_t thread_count,
+                             Callbacks callbacks)
+    : endpoint_(endpoint),
+      host_(host),
+      callbacks_(std::move(callbacks)),
+      credit_count_(2 * thread_count) {}
 
-class TaskAdmission::AttemptHandle final : public AttemptProcesses {
- public:
-  AttemptHandle(TaskAdmission& admission, std::shared_ptr<Attempt> attempt)
-      : admission_(admission), attempt_(std::move(attempt)) {}
-  ~AttemptHandle() override {
-    attempt_->has_handle = false;
-    if (attempt_->processes) admission_.release_attempt(*attempt_);
-  }
+void TaskAdmission::add_range(const RunningRangePtr& range) {
+  const BatchAccount& batch_account = *range->header.batch->account;
+  const TaskLevel key = batch_account.get_level();
+  request_start(key.account);
+  const std::lock_guard guard(mutex_);
+  range->level = obtain_level(key);
+  Account& account = accounts_[key.account];
+  account.service = batch_account.get_service();
+  account.queues[key.depth].ranges.push_back(range);
+  update_queues(account);
+}
 
-  void permit_effects() override {
-    attempt_->is_permitted = true;
-    if (attempt_->processes) attempt_->processes->permit_effects();
-  }
-  void kill_processes() override {
-    attempt_->is_killed = true;
-    attempt_->request = {};
-    if (attempt_->processes) attempt_->processes->kill_processes();
-  }
+void TaskAdmission::set_unplaced_time(const TaskLevel& level, Instant time) {
+  request_start(level.account);
+  const std::lock_guard guard(mutex_);
+  Account& account = accounts_[level.account];
+  account.queues[level.depth].unplaced_time = time;
+  update_queues(account);
+}
 
- private:
-  TaskAdmission& admission_;
-  std::shared_ptr<Attempt> attempt_;
-};
-
-std::unique_ptr<AttemptProcesses> TaskAdmission::add_attempt(AttemptRequest request,
-                                                             bool is_permitted) {
-  const TaskLevel level = request.batch->account->get_level();
-  auto& batches = accounts_[level.account].queues[level.depth].batches;
-  if (batches.empty() || batches.back().batch != request.batch) {
-    batches.push_back({request.batch, endpoint_.get_now()});
-    accounts_[level.account].service = request.batch->account->get_service();
-    pending_accounts_.insert(level.account);
-    endpoint_.request_flush(ServiceId::kTaskExecutor);
-  }
-  auto attempt =
-      std::make_shared<Attempt>(Attempt{request.id, level, std::move(request), is_permitted});
-  batches.back().attempts.push_back(attempt);
-  return std::make_unique<AttemptHandle>(*this, std::move(attempt));
+void TaskAdmission::request_start(uint64_t account_key) {
+  pending_accounts_.insert(account_key);
+  endpoint_.request_flush(ServiceId::kTaskExecutor);
 }
 
 void TaskAdmission::start_attempts() {
-  for (const uint64_t key : std::exchange(pending_accounts_, {})) start_account_attempts(key);
+  for (const uint64_t key : std::exchange(pending_accounts_, {})) use_credits(key, false);
 }
 
-void TaskAdmission::report_running(const TaskLevel& level, const AttemptId& id) {
-  std::erase(accounts_[level.account].starting_attempts, id);
-  start_account_attempts(level.account);
+std::shared_ptr<AdmissionLevel> TaskAdmission::obtain_level(const TaskLevel& key) {
+  if (levels_.size() > prune_threshold_) {
+    std::erase_if(levels_, [](const auto& entry) { return entry.second.expired(); });
+    prune_threshold_ = 2 * levels_.size() + 16;
+  }
+  std::weak_ptr<AdmissionLevel>& entry = levels_[key];
+  std::shared_ptr<AdmissionLevel> level = entry.lock();
+  if (!level) {
+    entry = level = std::make_shared<AdmissionLevel>();
+    level->key = key;
+  }
+  return level;
 }
 
-bool TaskAdmission::has_interactive_backlog() const {
+void TaskAdmission::pass_credit(const RunningRangePtr& range) {
+  if (!range->level->is_preceded &&
+      range->header.batch->account->get_memory_pressure() <= kMaxSafePressure) {
+    RunningRange::Slot* slot = range->take_slot();
+    if (slot != nullptr && start_attempt(range, *slot)) return;
+  }
+  use_credits(range->level->key.account, true);
+}
+
+void TaskAdmission::record_exit(const RunningRange& range, const RunningRange::Slot& slot,
+                                bool has_run) {
+  AdmissionLevel& level = *range.level;
+  --level.running_count;
+  if (!level.is_short_of_memory) return;
+  // A brief attempt is not one of those whose memory the queue is waiting for.
+  if (has_run && host_.read_clock() - slot.start_time >= kRetryInterval)
+    level.memory_wait_time = Instant::max();
+  // Later, because the process still has its memory.
+  host_.post_callback([this, key = level.key.account] { request_start(key); });
+}
+
+bool TaskAdmission::has_interactive_backlog() {
+  const std::lock_guard guard(mutex_);
   return std::ranges::any_of(accounts_, [](const auto& entry) {
-    return !entry.second.starting_attempts.empty() && entry.second.service->is_interactive();
+    return entry.second.used_credit_count > 0 && entry.second.service->is_interactive();
   });
 }
 
-void TaskAdmission::start_account_attempts(uint64_t account_key) {
-  Account& account = accounts_[account_key];
-  while (!account.queues.empty() && account.starting_attempts.size() < max_starting_count_) {
-    const std::optional<uint32_t> depth = select_depth(account);
-    if (!depth) {
-      pending_accounts_.insert(account_key);
-      return schedule_retry();
+void TaskAdmission::use_credits(uint64_t account_key, bool returns_credit) {
+  for (;;) {
+    std::unique_lock guard(mutex_);
+    const auto entry = accounts_.find(account_key);
+    if (entry == accounts_.end()) return;
+    Account& account = entry->second;
+    account.used_credit_count -= size_t{returns_credit};
+    if (account.used_credit_count == credit_count_) return;
+    bool is_retry_needed = false;
+    const auto [range, slot] = select_attempt(account, is_retry_needed);
+    if (slot == nullptr) {
+      if (is_retry_needed) schedule_retry(account_key);
+      if (account.queues.empty() && account.used_credit_count == 0) accounts_.erase(entry);
+      return;
     }
-    start_next_attempt(account, *depth);
+    const bool has_more_work =
+        ++account.used_credit_count < credit_count_ && !account.queues.empty();
+    guard.unlock();
+    returns_credit = !start_attempt(range, *slot);
+    if (!returns_credit && !has_more_work) return;
   }
-  if (account.queues.empty() && account.starting_attempts.empty()) accounts_.erase(account_key);
 }
 
-// Returns the shallowest depth that invariants 2 and 3 allow, which is usually the deepest.
-std::optional<uint32_t> TaskAdmission::select_depth(Account& account) {
-  std::optional<uint32_t> selected_depth;
-  Instant oldest_arrival = Instant::max();
-  for (auto& [depth, queue] : account.queues) {
-    const QueuedBatch& oldest = queue.batches.front();
-    const TaskLevel deeper_level{oldest.batch->account->get_level().account, depth + 1};
-    const Instant deeper_time =
-        std::min(oldest_arrival, relay_.get_pacer().get_oldest_wait_time(deeper_level));
-    if (deeper_time != Instant::max() && !queue.blocked_since) {
-      queue.blocked_since = endpoint_.get_now();
-    }
-    if (deeper_time > queue.blocked_since && !is_short_of_memory(*oldest.batch)) {
-      selected_depth = depth;
-    }
-    oldest_arrival = std::min(oldest_arrival, oldest.arrival_time);
+bool TaskAdmission::start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot) {
+  AdmissionLevel& level = *range->level;
+  const double pressure = range->header.batch->account->get_memory_pressure();
+  if (level.running_count++ == 0 || pressure < level.initial_pressure)
+    level.initial_pressure = pressure;
+  if (level.is_short_of_memory && pressure <= kMaxSafePressure) {
+    level.is_short_of_memory = false;
+    level.memory_wait_time = Instant::max();
   }
-  return selected_depth;
+  slot.start_time = host_.read_clock();
+  if (callbacks_.start_attempt(range, slot)) return true;
+  --level.running_count;
+  return false;
+}
+
+// Selects the shallowest depth that the invariants allow, which is usually the deepest.
+TaskAdmission::Selection TaskAdmission::select_attempt(Account& account, bool& is_retry_needed) {
+  for (update_queues(account);; update_queues(account)) {
+    Queue* selected_queue = nullptr;
+    Instant deeper_time = Instant::max();
+    for (auto& [depth, queue] : account.queues) {
+      if (!queue.ranges.empty()) {
+        const RunningRange& oldest = *queue.ranges.front();
+        is_retry_needed = true;
+        if (deeper_time != Instant::max() && !queue.blocked_since)
+          queue.blocked_since = host_.read_clock();
+        if (deeper_time > queue.blocked_since && !is_short_of_memory(oldest))
+          selected_queue = &queue;
+        deeper_time = std::min(deeper_time, oldest.arrival_time);
+      }
+      deeper_time = std::min(deeper_time, queue.unplaced_time);
+    }
+    if (selected_queue == nullptr) return {};
+    is_retry_needed = false;
+    selected_queue->blocked_since.reset();
+    Selection selection{selected_queue->ranges.front()};
+    selection.slot = selection.range->take_slot();
+    if (selection.slot == nullptr) continue;
+    if (selection.range->is_exhausted()) update_queues(account);
+    return selection;
+  }
+}
+
+void TaskAdmission::update_queues(Account& account) {
+  for (auto entry = account.queues.begin(); entry != account.queues.end();) {
+    std::list<RunningRangePtr>& ranges = entry->second.ranges;
+    for (; !ranges.empty() && ranges.front()->is_exhausted(); ranges.pop_front()) {
+      const RunningRangePtr& range = ranges.front();
+      range->header.batch->account->release_queue_memory();
+      if (range->header.needs_start_report)
+        host_.post_callback([this, range] { callbacks_.report_start(range->ids); });
+    }
+    if (!ranges.empty()) ranges.front()->level->is_preceded = entry != account.queues.begin();
+    const bool is_unused = ranges.empty() && entry->second.unplaced_time == Instant::max();
+    entry = is_unused ? account.queues.erase(entry) : std::next(entry);
+  }
 }
 
 // A level may take half of the memory that its account had left. While none of its attempts ends,
 // they may be waiting for queued ones, so the limit rises until the host refuses an attempt.
-bool TaskAdmission::is_short_of_memory(const AttemptBatch& batch) {
-  const auto entry = running_attempts_.find(batch.account->get_level());
-  if (entry == running_attempts_.end() || entry->second.count < min_running_count_) return false;
-  RunningAttempts& running = entry->second;
-  const double pressure = batch.account->get_memory_pressure();
-  const double initial = std::min(pressure, running.initial_pressure.value_or(pressure));
-  running.initial_pressure = initial;
+bool TaskAdmission::is_short_of_memory(const RunningRange& range) {
+  AdmissionLevel& level = *range.level;
+  const size_t running_count = level.running_count;
+  if (running_count == 0) level.memory_wait_time = Instant::max();
+  if (running_count < credit_count_) return false;
+  const double pressure = range.header.batch->account->get_memory_pressure();
+  const double initial = level.initial_pressure = std::min(pressure, level.initial_pressure.load());
   const double half_room = (1 - initial) / 2;
-  if (pressure - initial <= half_room) {
-    running.blocked_since.reset();
+  level.is_short_of_memory = pressure - initial > half_room;
+  if (!level.is_short_of_memory) {
+    level.memory_wait_time = Instant::max();
     return false;
   }
-  if (!running.blocked_since) running.blocked_since = endpoint_.get_now();
+  const Instant now = host_.read_clock();
+  const Instant wait_time = level.memory_wait_time = std::min(level.memory_wait_time.load(), now);
   const double elapsed_fraction =
-      (endpoint_.get_now() - *running.blocked_since) /
-      (host_.get_load() == kFullLoad ? kBusyMemoryTimeout : kIdleMemoryTimeout);
+      (now - wait_time) / (host_.get_load() == kFullLoad ? kBusyMemoryTimeout : kIdleMemoryTimeout);
   return elapsed_fraction < 1 && pressure - initial > half_room * (1 + elapsed_fraction);
 }
 
-void TaskAdmission::start_next_attempt(Account& account, uint32_t depth) {
-  Queue& queue = account.queues.at(depth);
-  queue.blocked_since.reset();
-  QueuedBatch& batch = queue.batches.front();
-  const std::shared_ptr<Attempt> attempt = std::move(batch.attempts[batch.next_index]);
-  if (++batch.next_index == batch.attempts.size()) {
-    batch.batch->account->release_queue_memory();
-    queue.batches.pop_front();
-    if (queue.batches.empty()) account.queues.erase(depth);
-  }
-  if (attempt->is_killed) return;
-  attempt->start_time = endpoint_.get_now();
-  attempt->processes = host_.start_attempt(std::move(attempt->request), attempt->is_permitted);
-  if (!attempt->has_handle) return;
-  account.starting_attempts.push_back(attempt->id);
-  ++running_attempts_[attempt->level].count;
-  relay_.report_start(attempt->id);
-}
-
-void TaskAdmission::release_attempt(const Attempt& attempt) {
-  auto& starting_attempts = accounts_[attempt.level.account].starting_attempts;
-  const bool has_run = std::erase(starting_attempts, attempt.id) == 0;
-  const auto running = running_attempts_.find(attempt.level);
-  // A brief attempt is not one of those whose memory the queue is waiting for.
-  if (has_run && endpoint_.get_now() - attempt.start_time >= kRetryInterval) {
-    running->second.blocked_since.reset();
-  }
-  if (--running->second.count == 0) running_attempts_.erase(running);
-  if (starting_attempts.size() == max_starting_count_) return;
-  pending_accounts_.insert(attempt.level.account);
-  endpoint_.request_flush(ServiceId::kTaskExecutor);
-}
-
-void TaskAdmission::schedule_retry() {
-  if (std::exchange(is_retry_scheduled_, true)) return;
-  endpoint_.start_timer(kRetryInterval, [this] {
-    is_retry_scheduled_ = false;
-    start_attempts();
-  });
+void TaskAdmission::schedule_retry(uint64_t account_key) {
+  const bool is_scheduled = !retried_accounts_.empty();
+  retried_accounts_.insert(account_key);
+  if (is_scheduled) return;
+  const auto retry = [this] {
+    const std::lock_guard guard(mutex_);
+    for (const uint64_t key : std::exchange(retried_accounts_, {})) request_start(key);
+  };
+  host_.post_callback([this, retry] { endpoint_.start_timer(kRetryInterval, retry); });
 }
 
 }  // namespace alate

@@ -3,85 +3,106 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <memory>
-#include <optional>
 #include <set>
-#include <vector>
 
-#include "cluster/tasks/task_relay.h"
+#include "base/adaptive_mutex.h"
+#include "cluster/tasks/running_range.h"
 
 namespace alate {
 
-/// A TaskExecutor's queue. It turns an attempt into a process only when a worker is about to run
-/// it, and nested tasks first, so that a tree of tasks is traversed depth first.
+/// The running attempts of one TaskLevel on this node.
+struct AdmissionLevel {
+  TaskLevel key;
+  /// Deeper tasks of the account are waiting, so only TaskAdmission may take an attempt.
+  std::atomic<bool> is_preceded = false;
+  std::atomic<double> initial_pressure = 0;  ///< The lowest since `running_count` was zero.
+  /// Since when it waits for memory, with no attempt ending meanwhile, or Instant::max().
+  std::atomic<Instant> memory_wait_time = Instant::max();
+  std::atomic<bool> is_short_of_memory = false;
+  alignas(64) std::atomic<size_t> running_count = 0;
+};
+
+/// An executor's queue of ranges. It turns an attempt into a process only when a worker is about to
+/// run it, and nested tasks first, so that a tree of tasks is traversed depth first.
+///
+/// An account has two *credits* per worker, and each of its processes that has not yet run holds
+/// one. When the process begins to run, its worker passes the credit to the next attempt. So an
+/// attempt that blocks or is slow delays no other. Within a range that takes no lock.
 ///
 /// Invariants:
-/// 1. An account has at most eight processes per worker that have not yet run.
-/// 2. An attempt waits for the deeper tasks of its account that were waiting on this node, here or
-/// in
-///    the TaskPacer, when its turn came. It does not wait for later ones, so it cannot starve.
-/// 3. An attempt waits for running ones only while memory is short, and then for a bounded time, so
+/// 1. An attempt waits for the deeper tasks of its account that were waiting on this node, here or
+///    in the TaskPacer, when its turn came. It does not wait for later ones, so it cannot starve.
+/// 2. An attempt waits for running ones only while memory is short, and then for a bounded time, so
 ///    tasks that wait for each other cannot deadlock.
 class TaskAdmission {
  public:
-  TaskAdmission(Endpoint& endpoint, TaskRelay& relay, TaskHost& host, size_t thread_count)
-      : endpoint_(endpoint),
-        relay_(relay),
-        host_(host),
-        max_starting_count_(8 * thread_count),
-        min_running_count_(2 * thread_count) {}
+  struct Callbacks {
+    /// As TaskHost::start_attempt. On any thread.
+    std::function<bool(const RunningRangePtr&, RunningRange::Slot&)> start_attempt;
+    /// Every attempt of a range that needs a start report has been taken. With the node's lock.
+    std::function<void(const AttemptSet&)> report_start;
+  };
 
-  /// As TaskHost::start_attempt, which a later `start_attempts` calls. Keep the result until the
-  /// attempt ends.
-  std::unique_ptr<AttemptProcesses> add_attempt(AttemptRequest request, bool is_permitted);
+  TaskAdmission(Endpoint& endpoint, TaskHost& host, size_t thread_count, Callbacks callbacks);
+
+  // These need the node's lock.
+
+  void add_range(const RunningRangePtr& range);
+  /// `time` is when the oldest flow of `level` that waits in the TaskPacer was submitted, or
+  /// Instant::max().
+  void set_unplaced_time(const TaskLevel& level, Instant time);
   /// Call in each flush of the executor.
   void start_attempts();
-  /// The attempt's process has begun to run. May start other attempts.
-  void report_running(const TaskLevel& level, const AttemptId& id);
+
+  // These are thread-safe.
+
+  /// A process of `range` has begun to run, or has ended before that. May start other attempts.
+  void pass_credit(const RunningRangePtr& range);
+  /// The first process of the attempt in `slot` has ended.
+  void record_exit(const RunningRange& range, const RunningRange::Slot& slot, bool has_run);
   /// Whether a process of an account that is not batch work has yet to run.
-  bool has_interactive_backlog() const;
+  bool has_interactive_backlog();
 
  private:
-  struct Attempt;
-  class AttemptHandle;
-  struct QueuedBatch {
-    std::shared_ptr<AttemptBatch> batch;
-    Instant arrival_time;
-    std::vector<std::shared_ptr<Attempt>> attempts;
-    size_t next_index = 0;
-  };
   struct Queue {
-    std::list<QueuedBatch> batches;
+    std::list<RunningRangePtr> ranges;
+    Instant unplaced_time = Instant::max();
     std::optional<Instant> blocked_since;  // By deeper tasks.
   };
   struct Account {
-    std::map<uint32_t, Queue, std::greater<>> queues;  // By depth. Each has an attempt.
-    std::vector<AttemptId> starting_attempts;
-    std::shared_ptr<AttainedService> service;  // Set if there is a starting attempt.
+    /// By depth. Each has a range or an `unplaced_time`.
+    std::map<uint32_t, Queue, std::greater<>> queues;
+    size_t used_credit_count = 0;
+    std::shared_ptr<AttainedService> service;  // Set if a credit is in use.
   };
-  struct RunningAttempts {
-    size_t count = 0;
-    std::optional<double> initial_pressure;
-    std::optional<Instant> blocked_since;  // By memory, with no attempt ending meanwhile.
+  struct Selection {
+    RunningRangePtr range;
+    RunningRange::Slot* slot = nullptr;
   };
 
-  void start_account_attempts(uint64_t account_key);
-  std::optional<uint32_t> select_depth(Account& account);
-  bool is_short_of_memory(const AttemptBatch& batch);
-  void start_next_attempt(Account& account, uint32_t depth);
-  void release_attempt(const Attempt& attempt);
-  void schedule_retry();
+  void use_credits(uint64_t account_key, bool returns_credit);
+  bool start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot);
+  void request_start(uint64_t account_key);
+
+  // These need `mutex_`.
+  std::shared_ptr<AdmissionLevel> obtain_level(const TaskLevel& key);
+  Selection select_attempt(Account& account, bool& is_retry_needed);
+  void update_queues(Account& account);
+  bool is_short_of_memory(const RunningRange& range);
+  void schedule_retry(uint64_t account_key);
 
   Endpoint& endpoint_;
-  TaskRelay& relay_;
   TaskHost& host_;
-  const size_t max_starting_count_;
-  const size_t min_running_count_;  // Of a level, however short of memory its account is.
+  const Callbacks callbacks_;
+  /// Also the number of attempts of a level that run however short of memory its account is.
+  const size_t credit_count_;
+  std::set<uint64_t> pending_accounts_;  // For the next flush.
+
+  AdaptiveMutex mutex_;  // Guards the rest. It is never held while a process is created.
   std::map<uint64_t, Account> accounts_;
-  /// Those with a queued attempt that may have room for another starting one.
-  std::set<uint64_t> pending_accounts_;
-  boost::unordered_flat_map<TaskLevel, RunningAttempts> running_attempts_;
-  bool is_retry_scheduled_ = false;
+  std::map<TaskLevel, std::weak_ptr<AdmissionLevel>> levels_;
+  size_t prune_threshold_ = 0;
+  std::set<uint64_t> retried_accounts_;  // A timer is due unless it is empty.
 };
 
 }  // namespace alate

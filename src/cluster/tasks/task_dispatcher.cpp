@@ -66,8 +66,8 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
                    .ends_with_caller = group->ends_with_caller,
                    .is_idempotent = group->is_idempotent,
                    .context = group->context,
-                   .procedure = std::exchange(group->procedure, {}),
-                   .account = host_.open_account(group->context, 0)});
+                   .procedure = std::exchange(group->procedure, {})});
+  group->batch->account = host_.open_account(*group->batch, 0);
   supply_attempts(group->first_serial);
   relay_.place_group(group->batch->group);
 }
@@ -76,34 +76,42 @@ void TaskDispatcher::supply_attempts(uint64_t group_serial) {
   const auto entry = groups_.find(group_serial);
   if (entry == groups_.end() || entry->second->is_done) return;
   TaskGroup& group = *entry->second;
-  for (size_t count = 0; count < kTasksPerStep && group.has_unsubmitted_task(); ++count)
-    start_attempt(group, group.take_unsubmitted_index());
+  RangeHeader header{group.batch};
+  for (const size_t index : group.take_unsubmitted_indexes(kTasksPerStep)) {
+    DatasetTasks& dataset_tasks = *group.tasks[index].dataset_tasks;
+    if (dataset_tasks.dataset == nullptr) update_dataset(group, dataset_tasks);
+    add_attempt(group, index, header);
+  }
 }
 
 void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoided_node,
                                    HedgeReason hedge_reason) {
-  AttemptRequest request = create_attempt(group, index);
-  request.avoided_node = avoided_node;
-  request.hedge_reason = hedge_reason;
   if (hedge_reason != HedgeReason::kNone) ++counters_.hedged_count;
-  relay_.add_attempt(std::move(request));
+  update_dataset(group, *group.tasks[index].dataset_tasks);
+  RangeHeader header{
+      .batch = group.batch, .avoided_node = avoided_node, .hedge_reason = hedge_reason};
+  add_attempt(group, index, header);
 }
 
-AttemptRequest TaskDispatcher::create_attempt(TaskGroup& group, size_t index) {
+void TaskDispatcher::add_attempt(TaskGroup& group, size_t index, RangeHeader& header) {
   Task& task = group.tasks[index];
   task.live_attempts.push_back({.number = ++task.attempt_count});
-  AttemptRequest request{.id = get_attempt_id(group, index, task.live_attempts.back()),
-                         .batch = group.batch,
-                         .dataset_name = *task.dataset_name,
-                         .argument = task.argument,
-                         .executor = group.pinned_node,
-                         .bypasses_entry = task.bypasses_entry,
-                         .may_fetch_dataset = task.misplaced_count >= kMisplacedCountBeforeFetch};
-  if (!request.dataset_name.empty() && services_.servers.is_on_client()) {
-    if (const DatasetRecordPtr record = services_.locator.find_record(request.dataset_name))
-      request.dataset_hash = record->metadata.digest;
-  }
-  return request;
+  header.number = task.attempt_count;
+  if (group.pinned_node != kNoNode) header.executor = group.pinned_node;
+  header.bypasses_entry = task.bypasses_entry;
+  header.may_fetch_dataset = task.misplaced_count >= kMisplacedCountBeforeFetch;
+  relay_.add_attempt(header,
+                     {group.first_serial + index, task.dataset_tasks->dataset, task.argument});
+}
+
+void TaskDispatcher::update_dataset(TaskGroup& group, DatasetTasks& dataset_tasks) {
+  const std::string& name = *dataset_tasks.name;
+  if (name.empty()) return;
+  const DatasetRecordPtr record =
+      services_.servers.is_on_client() ? services_.locator.find_record(name) : nullptr;
+  const auto hash = record ? std::optional(record->metadata.digest) : std::nullopt;
+  if (dataset_tasks.dataset == nullptr || dataset_tasks.dataset->hash != hash)
+    dataset_tasks.dataset = group.batch->add_dataset({name, hash});
 }
 
 void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
@@ -271,11 +279,17 @@ std::vector<GlobalId> TaskDispatcher::list_unfinished_tasks(
 }
 
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
+  std::vector<std::tuple<AttemptId, ResultKind, bool, Payload>> results;
+  std::vector<AttemptSet> ended_ids;
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
     const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
     const bool has_survivors = reader.read_byte() != 0;
-    Payload result = services_.transfer.read_payload(reader, source);
+    results.emplace_back(id, kind, has_survivors, services_.transfer.read_payload(reader, source));
+    if (kind < ResultKind::kAbandoned) append_attempts(ended_ids, AttemptSet(id));
+  }
+  for (const AttemptSet& ids : ended_ids) relay_.forget_attempts(ids);
+  for (auto& [id, kind, has_survivors, result] : results) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
     if (kind == ResultKind::kMisplaced) {
@@ -297,19 +311,29 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
 }
 
 void TaskDispatcher::handle_report(AttemptReport report) {
-  if (report.ids.size() > 1) return handle_partial_sum(std::move(report));
-  const AttemptLocation location = find_attempt(report.ids.front());
-  if (location.attempt == nullptr) return;
+  if (report.is_partial_sum()) return handle_partial_sum(std::move(report));
+  size_t position = 0;
+  report.ids.visit_ids([&](const AttemptId& id) {
+    const AttemptLocation location = find_attempt(id);
+    if (location.attempt != nullptr && report.kind < ResultKind::kAbandoned) {
+      complete_task(location, report.kind, {std::move(report.values[position])}, false);
+    } else if (location.attempt != nullptr) {
+      handle_attempt_report(location, report);
+    }
+    ++position;
+  });
+}
+
+void TaskDispatcher::handle_attempt_report(const AttemptLocation& location,
+                                           const AttemptReport& report) {
   TaskGroup& group = *location.group;
-  if (report.kind < ResultKind::kAbandoned) {
-    complete_task(location, report.kind, {std::move(report.value)}, false);
-  } else if (report.kind == ResultKind::kMisplaced) {
+  if (report.kind == ResultKind::kMisplaced) {
     handle_misplaced_attempt(location, report.node, std::nullopt);
   } else if (report.kind == ResultKind::kUnplaced) {
-    handle_unplaced_attempt(location, std::move(*report.failure));
+    handle_unplaced_attempt(location, *report.failure);
   } else if (report.kind == ResultKind::kSilent) {
     // If the entry is lost, this client places the task. Its lookup must not start only then.
-    if (const std::string& name = *group.tasks[location.index].dataset_name;
+    if (const std::string& name = group.tasks[location.index].get_dataset_name();
         location.index < kMaxEarlyLookupCount && !name.empty() &&
         services_.servers.is_on_client() && !services_.locator.find_record(name)) {
       start_early_lookup(location.group, location.index);
@@ -332,14 +356,14 @@ void TaskDispatcher::start_early_lookup(const TaskGroupPtr& group, size_t index)
         (failure->kind == FailureKind::kNodeDownNotApplied || now - start_time >= kCatalogTimeout))
       group->failed_lookups[index] = {*failure, now};
   };
-  services_.locator.look_up_record(*group->tasks[index].dataset_name, record_failure);
+  services_.locator.look_up_record(group->tasks[index].get_dataset_name(), record_failure);
 }
 
 bool TaskDispatcher::report_failed_lookup(const TaskGroupPtr& group, size_t index) {
   const auto lookup = group->failed_lookups.find(index);
   if (lookup == group->failed_lookups.end() || is_reconnecting() ||
       services_.endpoint.get_now() - lookup->second.time >= kFailedLookupLifetime ||
-      services_.locator.find_record(*group->tasks[index].dataset_name)) {
+      services_.locator.find_record(group->tasks[index].get_dataset_name())) {
     return false;
   }
   fail_group(group, index, lookup->second.failure);
@@ -388,11 +412,11 @@ bool TaskDispatcher::rerun_outside_partition(const AttemptLocation& location, By
   task.exclusivity = Exclusivity::kNone;
   task.bypasses_entry = true;  // The entry may be on the same side of the partition.
   if (!task.live_attempts.empty()) return true;
-  AttemptRequest request = create_attempt(group, location.index);
-  request.avoided_node = executor;
+  update_dataset(group, *task.dataset_tasks);
+  RangeHeader header{.batch = group.batch, .avoided_node = executor};
   // Placement would prefer the partitioned executors, which are idle.
-  if (request.dataset_name.empty()) request.executor = next_executor;
-  relay_.add_attempt(std::move(request));
+  if (task.get_dataset_name().empty()) header.executor = next_executor;
+  add_attempt(group, location.index, header);
   ++counters_.rerun_count;
   return true;
 }
@@ -448,7 +472,7 @@ TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {
 void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location, NodeId node,
                                               std::optional<Failure> fetch_failure) {
   Task& task = location.group->tasks[location.index];
-  services_.locator.remove_holder(*task.dataset_name, node);
+  services_.locator.remove_holder(task.get_dataset_name(), node);
   task.bypasses_entry = true;
   if (task.misplaced_count < kMaxMisplacedCount) ++task.misplaced_count;
   if (fetch_failure && task.misplaced_count == kMaxMisplacedCount)
@@ -461,12 +485,13 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location, N
 void TaskDispatcher::handle_unplaced_attempt(const AttemptLocation& location, Failure failure) {
   remove_attempt(location);
   Task& task = location.group->tasks[location.index];
-  task.bypasses_entry |= !task.dataset_name->empty();
+  task.bypasses_entry |= !task.get_dataset_name().empty();
   if (!task.live_attempts.empty() || report_failed_lookup(location.group, location.index)) return;
   const Instant now = services_.endpoint.get_now();
   task.blocked_since = std::min(task.blocked_since, now);
-  const bool is_transient = task.dataset_name->empty() ? location.group->pinned_node == kNoNode
-                                                       : failure.kind == FailureKind::kHoldersLost;
+  const bool is_transient = task.get_dataset_name().empty()
+                                ? location.group->pinned_node == kNoNode
+                                : failure.kind == FailureKind::kHoldersLost;
   if (is_transient && (now - task.blocked_since < kPlacementTimeout || is_reconnecting())) {
     services_.endpoint.start_timer(kPlacementRetryInterval,
                                    [this, group = location.group, index = location.index] {
@@ -489,7 +514,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
     cause = ResultKind::kNotFound;  // It was never sent.
   task.lost_node = node;
   // The entry may be cut off from a holder that this node reaches.
-  task.bypasses_entry |= !task.dataset_name->empty() && cause == ResultKind::kLost &&
+  task.bypasses_entry |= !task.get_dataset_name().empty() && cause == ResultKind::kLost &&
                          !services_.endpoint.is_unreachable(node);
   task.bypasses_entry |= task.has_early_lookup && cause == ResultKind::kLost;
   task.blocked_since = Instant::max();

@@ -89,7 +89,10 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   AttemptId get_attempt_id(const TaskGroup& group, size_t index, const TaskAttempt& attempt) const;
   void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
                      HedgeReason hedge_reason = HedgeReason::kNone);
-  AttemptRequest create_attempt(TaskGroup& group, size_t index);
+  /// Completes `header`, which has only the reasons for this attempt.
+  void add_attempt(TaskGroup& group, size_t index, RangeHeader& header);
+  void update_dataset(TaskGroup& group, DatasetTasks& dataset_tasks);
+  void handle_attempt_report(const AttemptLocation& location, const AttemptReport& report);
   void update_job_presence(NodeId source, uint64_t job_serial, bool is_present);
   void report_process_losses(NodeId peer);
   void handle_results(NodeId source, ByteReader& reader);

@@ -14,8 +14,6 @@ using namespace std::chrono_literals;
 
 // The caller of a map needs all results, so one waits this long for the rest of its batch.
 constexpr Duration kResultBatchDelay = 5ms;
-// A larger result of a map goes straight to the caller, because a relay would only copy it.
-constexpr size_t kMaxRelayedResultSize = 1024;
 // A draining node lets younger attempts finish.
 constexpr Duration kAbandonAge = 1s;
 // A task that keeps coming back to a draining holder has no other holder yet.
@@ -31,8 +29,8 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
       dispatcher_(dispatcher),
       datasets_(datasets),
       host_(host),
-      admission_(services.endpoint, relay, host,
-                 std::max(services.membership.get_self().thread_count, 1U)) {
+      runner_(services.endpoint, host, *this,
+              std::max(services.membership.get_self().thread_count, 1U)) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
   relay.set_executor(*this);
   services.requests.register_method(
@@ -50,45 +48,105 @@ void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
   const AttemptId id = read_attempt_id(reader, source);
   if (type == ExecutorFrame::kExclusive) return mark_exclusive(id);
   if (type == ExecutorFrame::kPermit) return permit_attempt(id);
-  if (type == ExecutorFrame::kCancelPermitted && !attempts_.contains(id)) {
+  if (type == ExecutorFrame::kCancelPermitted && find_attempt(id) == nullptr) {
     host_.kill_untracked_attempt(id);
   }
   cancel_attempt(id);
 }
 
-void TaskExecutor::start_attempt(AttemptRequest request) {
-  const NodeId self = services_.endpoint.get_node_id();
-  const AttemptId id = request.id;
-  if (is_misplaced(request))
-    return relay_.report_attempt({{id}, ResultKind::kMisplaced, self, request.dataset_name});
-  if (attempts_.contains(id) ||
-      (request.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad))
-    return relay_.report_attempt({{id}, ResultKind::kAbandoned});
-  AttemptBatch& batch = *request.batch;
-  if (batch.is_pinned) watch_caller(id.task.node);
-  ++batch.running_count;
-  Attempt& attempt =
-      attempts_[id] = {.batch = request.batch,
-                       .dataset_name = request.dataset_name,
-                       .start_time = services_.endpoint.get_now(),
-                       .is_pinned = batch.is_pinned,
-                       .is_direct = batch.is_pinned,
-                       .is_permitted = batch.is_permitted || !is_enabled(Safeguard::kClaim)};
-  attempt.processes = admission_.add_attempt(std::move(request), attempt.is_permitted);
+void TaskExecutor::start_range(AttemptRange range) {
+  reject_attempts(range);
+  if (range.elements.empty()) return;
+  range.batch->running_count += range.elements.size();
+  const auto running =
+      std::make_shared<RunningRange>(std::move(range), services_.endpoint.get_now());
+  boost::unordered_flat_map<const TaskDataset*, std::shared_ptr<const Payload>> values;
+  for (RunningRange::Slot& slot : running->get_slots()) {
+    if (slot.dataset == nullptr) continue;
+    const auto [entry, is_new] = values.try_emplace(slot.dataset);
+    if (const Payload* value =
+            is_new ? datasets_.find_held_value(slot.dataset->name, slot.dataset->hash) : nullptr)
+      entry->second = std::make_shared<Payload>(*value);
+    slot.dataset_value = entry->second;
+  }
+  runner_.add_range(running);
+  if (running->header.batch->is_pinned)
+    running->ids.visit_ids([this](const AttemptId& id) { find_attempt(id); });
 }
 
-void TaskExecutor::cancel_relayed_attempt(const AttemptId& id) {
-  const auto entry = attempts_.find(id);
-  if (entry != attempts_.end() &&
-      (!entry->second.is_direct || !is_enabled(Safeguard::kDirectAttemptSurvival)))
-    cancel_attempt(id);
+void TaskExecutor::reject_attempts(AttemptRange& range) {
+  const AttemptSet no_ids(range.batch->group.node, range.number);
+  const bool is_busy =
+      range.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad;
+  // A process of an attempt may have arrived ahead of it.
+  const auto tracked = attempts_.lower_bound(range.get_id(range.elements.front().serial));
+  const bool may_be_tracked =
+      tracked != attempts_.end() && tracked->first <= range.get_id(range.elements.back().serial);
+  AttemptSet abandoned_ids = no_ids;
+  boost::unordered_flat_map<const TaskDataset*, bool> is_held;
+  std::map<std::string_view, AttemptSet> misplaced_ids;
+  std::erase_if(range.elements, [&](const RangeElement& element) {
+    if (element.dataset != nullptr && !range.may_fetch_dataset) {
+      const auto [entry, is_new] = is_held.try_emplace(element.dataset);
+      if (is_new) entry->second = datasets_.find_held_value(element.dataset->name) != nullptr;
+      if (!entry->second) {
+        misplaced_ids.try_emplace(element.dataset->name, no_ids)
+            .first->second.add_serial(element.serial);
+        return true;
+      }
+    }
+    if (!is_busy && !(may_be_tracked && attempts_.contains(range.get_id(element.serial))))
+      return false;
+    abandoned_ids.add_serial(element.serial);
+    return true;
+  });
+  for (const auto& [name, ids] : misplaced_ids) {
+    relay_.report_attempts(
+        {ids, ResultKind::kMisplaced, services_.endpoint.get_node_id(), {Bytes(name)}});
+  }
+  if (!abandoned_ids.is_empty()) relay_.report_attempts({abandoned_ids, ResultKind::kAbandoned});
+}
+
+TaskExecutor::Attempt* TaskExecutor::find_attempt(const AttemptId& id) {
+  if (const auto entry = attempts_.find(id); entry != attempts_.end()) return &entry->second;
+  std::optional<RangeRunner::TrackedAttempt> tracked = runner_.track_attempt(id);
+  if (!tracked) return nullptr;
+  const std::shared_ptr<AttemptBatch>& batch = tracked->range->header.batch;
+  if (batch->is_pinned) watch_caller(id.task.node);
+  return &(attempts_[id] = {.processes = std::move(tracked->processes),
+                            .batch = batch,
+                            .dataset = tracked->dataset,
+                            .start_time = tracked->range->arrival_time,
+                            .is_pinned = batch->is_pinned,
+                            .is_direct = batch->is_pinned,
+                            .is_permitted = batch->is_permitted || !is_enabled(Safeguard::kClaim)});
+}
+
+void TaskExecutor::cancel_relayed_attempts(const AttemptSet& ids) {
+  AttemptSet other_ids = ids;
+  for (const auto& [range, part] : runner_.cancel_attempts(ids)) {
+    other_ids.remove_attempts(part);
+    count_ended_attempts(*range->header.batch, part.get_size());
+  }
+  other_ids.visit_ids([this](const AttemptId& id) {
+    const auto entry = attempts_.find(id);
+    if (entry != attempts_.end() &&
+        (!entry->second.is_direct || !is_enabled(Safeguard::kDirectAttemptSurvival)))
+      cancel_attempt(id);
+  });
+}
+
+void TaskExecutor::count_ended_attempts(AttemptBatch& batch, size_t count) {
+  if ((batch.running_count -= count) == 0 && unsent_results_.contains(batch.group.node))
+    flush_results(batch.group.node);
 }
 
 void TaskExecutor::make_direct(const AttemptId& id) {
-  const auto entry = attempts_.find(id);
-  if (entry == attempts_.end() || std::exchange(entry->second.is_direct, true)) return;
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr || std::exchange(attempt->is_direct, true)) return;
   watch_caller(id.task.node);
-  relay_.detach_attempts(id.task.node, {&id, 1});
+  relay_.detach_attempts(AttemptSet(id));
+  relay_.send_adoptions(id.task.node);
 }
 
 void TaskExecutor::watch_caller(NodeId caller) {
@@ -104,24 +162,22 @@ void TaskExecutor::unwatch_caller(NodeId caller) {
 std::set<NodeId> TaskExecutor::list_callers() const {
   std::set<NodeId> callers;
   for (const auto& entry : attempts_) callers.insert(entry.first.task.node);
+  for (const RunningRangePtr& range : runner_.list_ranges())
+    callers.insert(range->ids.get_caller());
   return callers;
 }
 
-bool TaskExecutor::is_misplaced(const AttemptRequest& request) const {
-  return !request.dataset_name.empty() && !request.may_fetch_dataset &&
-         datasets_.find_held_value(request.dataset_name) == nullptr;
-}
-
-void TaskExecutor::fetch_dataset(const AttemptRequest& request,
+void TaskExecutor::fetch_dataset(const AttemptId& id, const TaskDataset& dataset,
                                  const DatasetStore::FetchCallback& on_done) {
-  const auto handle_result = [=, this, id = request.id](const DatasetStore::FetchResult& result) {
+  const auto handle_result = [=, this](const DatasetStore::FetchResult& result) {
     const auto* failure = std::get_if<Failure>(&result);
-    if (failure != nullptr && failure->kind != FailureKind::kInvalidName && attempts_.contains(id))
+    if (failure != nullptr && failure->kind != FailureKind::kInvalidName &&
+        find_attempt(id) != nullptr)
       abandon_attempt(
           {.id = id, .kind = ResultKind::kMisplaced, .value = {encode_completion(*failure)}});
     on_done(result);
   };
-  datasets_.fetch_dataset(request.dataset_name, handle_result, request.dataset_hash);
+  datasets_.fetch_dataset(dataset.name, handle_result, dataset.hash);
 }
 
 void TaskExecutor::abandon_attempt(Result result) {
@@ -130,44 +186,71 @@ void TaskExecutor::abandon_attempt(Result result) {
   queue_result(std::move(result));
 }
 
-void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payload result,
-                                    bool has_survivors, std::shared_ptr<void> charge) {
-  const auto entry = attempts_.find(id);
-  if (entry == attempts_.end() || !entry->second.batch) return;
-  Attempt& attempt = entry->second;
-  if (kind == ResultKind::kRaised && attempt.has_migrated_loss) kind = ResultKind::kMigratedAndLost;
+void TaskExecutor::complete_attempts(RangeResults results) {
+  const RangeHeader& header = results.range->header;
+  const Duration duration = services_.endpoint.get_now() - results.range->arrival_time;
+  for (const auto& [dataset, count] : results.dataset_counts)
+    datasets_.record_tasks(dataset->name, count, duration);
+  if (!results.report.ids.is_empty()) relay_.report_attempts(std::move(results.report));
+  if (!results.direct_results.empty()) {
+    const bool is_interactive = header.batch->account->get_service()->is_interactive();
+    std::vector<Result>& queue = unsent_results_[results.ids.get_caller()];
+    for (auto& [serial, value, charge] : results.direct_results) {
+      if (!results.ids.has_serial(serial)) continue;
+      queue.push_back({.id = header.get_id(serial),
+                       .kind = ResultKind::kReturned,
+                       .value = std::move(value),
+                       .charge = std::move(charge),
+                       .is_relayed = true,
+                       .is_interactive = is_interactive});
+    }
+    flush_results(results.ids.get_caller());
+  }
+  count_ended_attempts(*header.batch, results.ids.get_size());
+}
+
+void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr || !attempt->batch) return;
+  auto& [kind, value, has_survivors, charge] = result;
+  const NodeId self = services_.endpoint.get_node_id();
+  if (kind == ResultKind::kRaised && attempt->has_migrated_loss)
+    kind = ResultKind::kMigratedAndLost;
   if (kind == ResultKind::kDatasetUnreachable) {
     const uint32_t server_count = services_.servers.list_reachable_servers().size();
-    result.bytes.insert(0, encode_fields(services_.endpoint.get_node_id(), server_count));
+    value.bytes.insert(0, encode_fields(self, server_count));
   }
-  const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
-  const bool is_large_summand = is_summand && result.bytes.size() > SumMerger::kMaxUnthrottledSize;
-  const bool is_interactive = attempt.batch->account->get_service()->is_interactive();
-  const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
-  datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
-  const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||
-                                                         dispatcher_.has_dependents(id));
+  const std::shared_ptr<AttemptBatch> batch = std::exchange(attempt->batch, nullptr);
+  const bool is_large_summand = batch->is_sum && kind == ResultKind::kReturned &&
+                                value.bytes.size() > SumMerger::kMaxUnthrottledSize;
+  if (attempt->dataset != nullptr) {
+    datasets_.record_tasks(attempt->dataset->name, 1,
+                           services_.endpoint.get_now() - attempt->start_time);
+  }
+  const bool awaits_decision =
+      !attempt->is_permitted &&
+      (has_survivors || attempt->has_dependents || dispatcher_.has_dependents(id));
   if (awaits_decision) make_direct(id);
-  if (!attempt.is_direct && result.dependencies.is_empty() &&
-      (is_summand || id.task.node == services_.endpoint.get_node_id() ||
-       result.bytes.size() <= kMaxRelayedResultSize)) {
-    relay_.report_attempt({.ids = {id}, .kind = kind, .value = std::move(result.bytes)});
+  if (!attempt->is_direct && may_relay_result(*batch, self, kind, value)) {
+    AttemptReport report{.ids = AttemptSet(id), .kind = kind};
+    report.values.push_back(std::move(value.bytes));
+    relay_.report_attempts(std::move(report));
     if (is_large_summand)
-      relay_.get_sum_merger().call_when_merged(services_.endpoint.get_node_id(), [charge] {});
+      relay_.get_sum_merger().call_when_merged(self, [retained = std::move(charge)] {});
   } else {
-    unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result),
-                                             std::move(charge),
-                                             attempt.is_permitted || awaits_decision,
-                                             !attempt.is_direct, is_interactive, is_large_summand});
-    if (!is_batch_done) flush_results_later();
+    unsent_results_[id.task.node].push_back(
+        {id, kind, awaits_decision, std::move(value), std::move(charge),
+         attempt->is_permitted || awaits_decision, !attempt->is_direct,
+         batch->account->get_service()->is_interactive(), is_large_summand});
+    if (kind != ResultKind::kReturned) flush_results(id.task.node);
+    if (batch->running_count > 1) flush_results_later();
   }
-  if (is_batch_done || kind != ResultKind::kReturned) flush_results(id.task.node);
+  count_ended_attempts(*batch, 1);
   if (!awaits_decision) forget_attempt(id);
 }
 
 void TaskExecutor::record_migrated_loss(const AttemptId& id) {
-  if (const auto entry = attempts_.find(id); entry != attempts_.end())
-    entry->second.has_migrated_loss = true;
+  if (Attempt* attempt = find_attempt(id)) attempt->has_migrated_loss = true;
 }
 
 void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
@@ -177,9 +260,8 @@ void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProc
 }
 
 void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
-  const auto [entry, is_new] = attempts_.try_emplace(id);
-  if (!is_new) return;
-  entry->second.processes = std::move(processes);
+  if (find_attempt(id) != nullptr) return;
+  attempts_[id].processes = std::move(processes);
   watch_caller(id.task.node);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }
@@ -191,8 +273,8 @@ void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
 }
 
 void TaskExecutor::request_claim(const AttemptId& id) {
-  const auto entry = attempts_.find(id);
-  if (entry == attempts_.end() || std::exchange(entry->second.has_requested_claim, true)) return;
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr || std::exchange(attempt->has_requested_claim, true)) return;
   if (awaits_review(id)) return;  // The review cancels the attempt or sends the claim.
   make_direct(id);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
@@ -230,25 +312,22 @@ void TaskExecutor::handle_exclusive_run_request(ReplyAddress address, ByteView r
 }
 
 void TaskExecutor::mark_exclusive(const AttemptId& id) {
-  if (const auto entry = attempts_.find(id); entry != attempts_.end())
-    entry->second.is_exclusive = true;
+  if (Attempt* attempt = find_attempt(id)) attempt->is_exclusive = true;
 }
 
 void TaskExecutor::permit_attempt(const AttemptId& id) {
-  const auto entry = attempts_.find(id);
-  if (entry == attempts_.end()) return;
-  entry->second.is_permitted = true;
-  entry->second.processes->permit_effects();
-  if (!entry->second.batch) forget_attempt(id);
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr) return;
+  attempt->is_permitted = true;
+  attempt->processes->permit_effects();
+  if (!attempt->batch) forget_attempt(id);
   dispatcher_.apply_parent_decision(id, true);
 }
 
 void TaskExecutor::cancel_attempt(const AttemptId& id) {
-  if (const auto entry = attempts_.find(id); entry != attempts_.end()) {
-    entry->second.processes->kill_processes();
-    if (entry->second.batch && --entry->second.batch->running_count == 0) {
-      flush_results(id.task.node);
-    }
+  if (Attempt* attempt = find_attempt(id)) {
+    attempt->processes->kill_processes();
+    if (attempt->batch) count_ended_attempts(*attempt->batch, 1);
     forget_attempt(id);
   }
   dispatcher_.apply_parent_decision(id, false);
@@ -257,7 +336,7 @@ void TaskExecutor::cancel_attempt(const AttemptId& id) {
 void TaskExecutor::forget_attempt(const AttemptId& id) {
   const Attempt& attempt = attempts_.at(id);
   if (attempt.is_direct) unwatch_caller(id.task.node);
-  if (attempt.is_pinned) relay_.report_attempt({{id}, ResultKind::kAdopted});
+  if (attempt.is_pinned) relay_.report_attempts({AttemptSet(id), ResultKind::kAdopted});
   attempts_.erase(id);
 }
 
@@ -281,54 +360,62 @@ void TaskExecutor::flush_results_later() {
 }
 
 void TaskExecutor::handle_flush() {
-  admission_.start_attempts();
-  for (const NodeId caller : std::exchange(callers_to_flush_, {})) {
-    Bytes frame;
-    ByteWriter writer(frame);
-    writer.write_fixed(DispatcherFrame::kResults);
-    std::vector<Result>& results = unsent_results_[caller];
-    std::vector<AttemptId> detached_ids;
-    for (Result& result : results) {
-      if (std::exchange(result.needs_adoption, false)) detached_ids.push_back(result.id);
+  runner_.get_admission().start_attempts();
+  for (const NodeId caller : std::exchange(callers_to_flush_, {})) send_results(caller);
+}
+
+void TaskExecutor::send_results(NodeId caller) {
+  Bytes frame = encode_fields(DispatcherFrame::kResults);
+  ByteWriter writer(frame);
+  std::vector<Result>& results = unsent_results_[caller];
+  bool is_interactive = false;
+  std::vector<AttemptSet> released_ids;
+  std::vector<Result> retained;
+  std::vector<std::shared_ptr<void>> summand_charges;
+  std::vector<Result> waiting_results;
+  for (Result& result : results) {
+    const bool is_relayed = std::exchange(result.is_relayed, false);
+    if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) {
+      // The failure of a relay must not restart the transfer.
+      if (is_relayed) relay_.detach_attempts(AttemptSet(result.id));
+      waiting_results.push_back(std::move(result));
+      continue;
     }
-    relay_.detach_attempts(caller, detached_ids);
-    const bool is_interactive = std::ranges::any_of(results, &Result::is_interactive);
-    std::vector<Result> retained;
-    std::vector<std::shared_ptr<void>> summand_charges;
-    const size_t sent_count = std::erase_if(results, [&](const Result& result) {
-      if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
-      write_attempt_id(writer, result.id);
-      writer.write_fixed(result.kind);
-      writer.write_byte(result.has_survivors);
-      services_.transfer.write_payload(writer, caller, result.value);
-      if (result.is_large_summand) summand_charges.push_back(result.charge);
-      if (result.is_irreplaceable) {
-        retained.push_back(result);
-      } else if (result.charge) {
-        retained.push_back({.charge = result.charge});
-      }
-      return true;
-    });
-    if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
-    if (sent_count > 0 && is_interactive) relay_.request_urgency(caller);
-    if (sent_count > 0) {
-      const bool has_charge = std::ranges::any_of(
-          retained, [](const Result& result) { return result.charge != nullptr; });
-      retained.push_back({.charge = drain_guard_});
-      services_.endpoint.retain_until_acknowledged(
-          caller, std::make_shared<std::vector<Result>>(std::move(retained)));
-      // Further tasks may wait for the charges, so the acknowledgement must not be delayed.
-      if (has_charge) services_.endpoint.call_when_acknowledged(caller, [](bool) {});
+    if (is_relayed) append_attempts(released_ids, AttemptSet(result.id));
+    is_interactive |= result.is_interactive;
+    write_attempt_id(writer, result.id);
+    writer.write_fixed(result.kind);
+    writer.write_byte(result.has_survivors);
+    services_.transfer.write_payload(writer, caller, result.value);
+    if (result.is_large_summand) summand_charges.push_back(result.charge);
+    if (result.is_irreplaceable) {
+      retained.push_back(std::move(result));
+    } else if (result.charge) {
+      retained.push_back({.charge = std::move(result.charge)});
     }
-    if (!summand_charges.empty())
-      relay_.get_sum_merger().call_when_merged(caller, [summand_charges] {});
-    if (results.empty()) unsent_results_.erase(caller);
   }
+  const bool has_sent = waiting_results.size() < results.size();
+  results = std::move(waiting_results);
+  if (results.empty()) unsent_results_.erase(caller);
+  relay_.send_adoptions(caller);
+  if (!has_sent) return;
+  services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
+  if (is_interactive) relay_.request_urgency(caller);
+  const bool has_charge =
+      std::ranges::any_of(retained, [](const Result& result) { return result.charge != nullptr; });
+  retained.push_back({.charge = drain_guard_});
+  services_.endpoint.retain_until_acknowledged(
+      caller, std::make_shared<std::vector<Result>>(std::move(retained)));
+  // Further tasks may wait for the charges, so the acknowledgement must not be delayed.
+  if (has_charge) services_.endpoint.call_when_acknowledged(caller, [](bool) {});
+  for (const AttemptSet& ids : released_ids) relay_.release_attempts(ids);
+  if (!summand_charges.empty())
+    relay_.get_sum_merger().call_when_merged(caller, [summand_charges] {});
 }
 
 bool TaskExecutor::may_abandon_attempt(const AttemptId& id) const {
   const auto entry = attempts_.find(id);
-  if (entry == attempts_.end()) return false;
+  if (entry == attempts_.end()) return runner_.is_unfinished(id);
   const Attempt& attempt = entry->second;
   return attempt.batch && !attempt.is_pinned && !attempt.is_exclusive &&
          !attempt.has_requested_claim && !attempt.is_permitted;
@@ -348,8 +435,10 @@ void TaskExecutor::request_rerun(const AttemptId& id) {
 void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   const bool has_other_server =
       !std::ranges::all_of(services_.servers.list_reachable_servers(), &Member::is_draining);
+  for (const RunningRangePtr& range : runner_.list_ranges())
+    range->ids.visit_ids([this](const AttemptId& id) { find_attempt(id); });
   std::set<AttemptId> abandoned;
-  size_t running_count = 0;
+  size_t running_count = runner_.get_attempt_count();
   for (const auto& [id, attempt] : attempts_) {
     const NodeId caller = id.task.node;
     const bool is_awaited = may_be_client(caller) ? !services_.endpoint.is_abandoned(caller)
@@ -357,7 +446,8 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     if (!attempt.batch || !is_awaited) continue;
     ++running_count;
     const bool needs_this_holder = id.number > kMaxAbandonedAttemptNumber &&
-                                   datasets_.find_held_value(attempt.dataset_name) != nullptr;
+                                   attempt.dataset != nullptr &&
+                                   datasets_.find_held_value(attempt.dataset->name) != nullptr;
     if (has_other_server && !needs_this_holder && may_abandon_attempt(id) &&
         services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
       abandoned.insert(id);

@@ -9,31 +9,32 @@
 #include <vector>
 
 #include "cluster/storage/datasets/dataset_store.h"
-#include "cluster/tasks/task_admission.h"
+#include "cluster/tasks/range_runner.h"
 #include "cluster/tasks/task_dispatcher.h"
 
 namespace alate {
 
-/// Runs the attempts that callers send to this node and returns their results. It tracks each
-/// attempt that has processes here until its caller permits or cancels it.
+/// Runs the ranges that callers send to this node and returns their results. Most attempts never
+/// leave its RangeRunner. It *tracks* the others one by one: those that ask their caller for
+/// anything, start processes or tasks, fail or run long, and those that have only further processes
+/// here. It does so until their caller permits or cancels them.
 ///
 /// Invariants:
 /// 1. While the caller may return, only the node of an attempt's first process kills the attempt
 ///    without a cancellation. So no process waits for a child that was killed alone.
 /// 2. ResultKind::kNotFound is answered only for an attempt that was never permitted here.
 /// 3. An attempt is direct before it asks its caller for anything, or has a remote process.
-class TaskExecutor final : public Service, private TaskRelay::Executor {
+class TaskExecutor final : public Service,
+                           private TaskRelay::Executor,
+                           private RangeRunner::Listener {
  public:
   TaskExecutor(const ClusterServices& services, TaskRelay& relay, TaskDispatcher& dispatcher,
                DatasetStore& datasets, TaskHost& host);
 
   /// For a running attempt whose dataset this node does not hold. If another node may be able to
   /// read the dataset, a failure cancels the attempt, and the caller places the task again.
-  void fetch_dataset(const AttemptRequest& request, const DatasetStore::FetchCallback& on_done);
-  /// The attempt's first process has exited. `has_survivors` is whether it has others here.
-  /// `charge` is kept until the caller has the result.
-  void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors,
-                        std::shared_ptr<void> charge = nullptr);
+  void fetch_dataset(const AttemptId& id, const TaskDataset& dataset,
+                     const DatasetStore::FetchCallback& on_done);
   /// Call before the attempt raises because the node of its migrated first process is down.
   void record_migrated_loss(const AttemptId& id);
   /// Call when an attempt that is not yet permitted starts a task here.
@@ -50,9 +51,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   /// be told if the attempt is lost.
   void report_permitted_arrival(const AttemptId& id);
 
-  size_t get_attempt_count() const { return attempts_.size(); }
+  size_t get_attempt_count() const { return attempts_.size() + runner_.get_attempt_count(); }
   std::set<NodeId> list_callers() const;
-  TaskAdmission& get_admission() { return admission_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -66,8 +66,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
  private:
   struct Attempt {
     std::unique_ptr<AttemptProcesses> processes;
-    std::shared_ptr<AttemptBatch> batch;  // Set while its first process runs here.
-    std::string dataset_name;
+    std::shared_ptr<AttemptBatch> batch;   // Set while its first process runs here.
+    const TaskDataset* dataset = nullptr;  // Valid while `batch` is set.
     Instant start_time;
     bool is_pinned = false;
     bool is_direct = true;  // If so, its caller is watched. See TaskRelay.
@@ -85,7 +85,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     Payload value;
     std::shared_ptr<void> charge;
     bool is_irreplaceable = false;  // The attempt may have caused an effect.
-    bool needs_adoption = false;
+    bool is_relayed = false;        // The relays still have the attempt.
     bool is_interactive = false;
     bool is_large_summand = false;
   };
@@ -95,12 +95,25 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     TimerId expiry_timer;
   };
 
-  void start_attempt(AttemptRequest request) override;
-  void cancel_relayed_attempt(const AttemptId& id) override;
-  void make_direct(const AttemptId& id) override;
-  bool has_interactive_backlog() const override { return admission_.has_interactive_backlog(); }
+  void start_range(AttemptRange range) override;
+  void cancel_relayed_attempts(const AttemptSet& ids) override;
+  void set_unplaced_time(const TaskLevel& level, Instant time) override {
+    runner_.get_admission().set_unplaced_time(level, time);
+  }
+  bool has_interactive_backlog() override {
+    return runner_.get_admission().has_interactive_backlog();
+  }
 
-  bool is_misplaced(const AttemptRequest& request) const;
+  void complete_attempts(RangeResults results) override;
+  void complete_attempt(const AttemptId& id, AttemptResult result) override;
+  void report_start(const AttemptSet& ids) override { relay_.report_start(ids); }
+  void make_direct(const AttemptId& id) override;
+
+  /// Reports and removes the attempts of `range` that must not run here.
+  void reject_attempts(AttemptRange& range);
+  /// Starts to track the attempt if the runner has it. Returns null if it has ended or is unknown.
+  Attempt* find_attempt(const AttemptId& id);
+  void count_ended_attempts(AttemptBatch& batch, size_t count);
   void watch_caller(NodeId caller);
   void unwatch_caller(NodeId caller);
   void mark_exclusive(const AttemptId& id);
@@ -113,6 +126,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void queue_result(Result result);
   void flush_results(NodeId caller);
   void flush_results_later();
+  void send_results(NodeId caller);
   void handle_exclusive_run_request(ReplyAddress address, ByteView request);
 
   // In task_resumption.cpp.
@@ -133,7 +147,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   TaskDispatcher& dispatcher_;
   DatasetStore& datasets_;
   TaskHost& host_;
-  TaskAdmission admission_;
+  RangeRunner runner_;
   std::map<AttemptId, Attempt> attempts_;  // Not a hash table, whose growth would stall the node.
   std::map<NodeId, size_t> direct_attempt_counts_;  // By caller. Never zero.
   std::map<NodeId, std::vector<Result>> unsent_results_;

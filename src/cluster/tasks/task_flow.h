@@ -17,8 +17,8 @@ struct Blockage {
   Instant expiry_time = Instant::max();
 };
 
-struct UnplacedAttempt {
-  AttemptRequest request;
+struct UnplacedRange {
+  AttemptRange range;
   Blockage blockage;
 };
 
@@ -45,7 +45,7 @@ struct TaskFlow {
   /// The service that each next hop last reported, for itself and the nodes behind it.
   boost::container::flat_map<NodeId, Duration> downstream_services;
 
-  std::list<UnplacedAttempt> unplaced_requests;
+  std::list<UnplacedRange> unplaced_ranges;
   Blockage blockage;       ///< The union over the attempts that the last placement found blocked.
   size_t route_count = 0;  ///< Its attempts without a final report, placed or not.
   size_t local_route_count = 0;   ///< Those of them that this node executes.

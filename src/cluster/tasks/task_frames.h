@@ -29,7 +29,7 @@ enum class ExecutorFrame : uint8_t {
 
 /// Frames from a TaskExecutor to the caller's TaskDispatcher.
 enum class DispatcherFrame : uint8_t {
-  kResults,  ///< The results of any number of direct attempts.
+  kResults,  ///< The results of any number of attempts, which bypass the relays.
   kJoin,     ///< The sender has processes of the attempt, and needs kPermit or kCancel in the end.
   kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
   kPresent,  ///< The sender has live processes of the attempt of a job.
@@ -56,6 +56,9 @@ enum class ResultKind : uint8_t {
   kSilent,     ///< The node that has the attempt does not answer. The attempt goes on.
   kRecovered,  ///< That node answers again.
 };
+
+/// An attempt that runs for this long becomes direct, so the failure of a relay loses little work.
+inline constexpr std::chrono::seconds kDetachmentAge{2};
 
 /// The load of a node whose every worker has a runnable process. An idle node reports zero.
 inline constexpr uint8_t kFullLoad = 16;

@@ -4,7 +4,6 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,9 +34,18 @@ struct TaskAttempt {
   std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has processes. Watched.
 };
 
+/// The tasks of a group that have one dataset, or none.
+struct DatasetTasks {
+  const std::string* name = nullptr;  ///< Empty for none.
+  boost::container::devector<size_t> unsubmitted_indexes;
+  const TaskDataset* dataset = nullptr;  ///< For their attempts, in the group's batch.
+};
+
 struct Task {
+  const std::string& get_dataset_name() const { return *dataset_tasks->name; }
+
   Payload argument;
-  const std::string* dataset_name = nullptr;
+  DatasetTasks* dataset_tasks = nullptr;
   /// In a sum: a part that covers any number of tasks, or empty.
   Payload result;
   Instant blocked_since = Instant::max();  ///< Set while no node can run it.
@@ -62,12 +70,7 @@ struct TaskGroup {
   // Set by the caller before TaskDispatcher::submit_group.
 
   /// `dataset_name` is empty for a task that may run on any server.
-  void add_task(Payload argument, const std::string& dataset_name) {
-    auto& [name, indexes] = *unsubmitted_indexes.try_emplace(dataset_name).first;
-    if (indexes.empty()) submission_order.push_back(&indexes);
-    indexes.push_back(tasks.size());
-    tasks.push_back({std::move(argument), &name});
-  }
+  void add_task(Payload argument, const std::string& dataset_name);
 
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
   Payload procedure;
@@ -116,19 +119,12 @@ struct TaskGroup {
   std::map<size_t, FailedLookup> failed_lookups;
 
   bool has_unsubmitted_task() const { return !submission_order.empty(); }
-  /// Alternates between the datasets, so that all holders of a large map have work.
-  size_t take_unsubmitted_index() {
-    IndexQueue& indexes = *submission_order.front();
-    submission_order.pop_front();
-    const size_t index = indexes.front();
-    indexes.pop_front();
-    if (!indexes.empty()) submission_order.push_back(&indexes);
-    return index;
-  }
+  /// Returns up to `max_count` indexes in ascending order. It alternates between the datasets, so
+  /// that all holders of a large map have work.
+  std::vector<size_t> take_unsubmitted_indexes(size_t max_count);
 
-  using IndexQueue = boost::container::devector<size_t>;
-  std::map<std::string, IndexQueue> unsubmitted_indexes;  ///< By dataset name.
-  std::list<IndexQueue*> submission_order;
+  std::map<std::string, DatasetTasks> tasks_by_dataset;
+  boost::container::devector<DatasetTasks*> submission_order;
 
   /// In a sum, the tasks whose results the dispatcher may still merge, and the size of those.
   std::vector<size_t> unmerged_indexes;

@@ -1,5 +1,6 @@
-// Per client and depth of nesting, 256 unstarted attempts may be at each executor, and 2,048
-// unplaced ones at the entry; fewer if their arguments are large.
+// Per client and depth of nesting, an executor may have 128 unstarted attempts per thread, and at
+// least 256. An entry may have 2,048 unplaced ones. There are fewer if their arguments average over
+// 4 KiB. A window grows up to 32 times while its attempts start within a probe's timeout.
 //
 // While tasks queue at an entry, it distributes the maps of about three accounts per thread at a
 // time, each for at most a second, and divides those turns equally among users. It admits the
@@ -11,33 +12,24 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/transfer/payload_requests.h"
-
 namespace alate {
 namespace {
 
-constexpr size_t kExecutorWindowWeight = 256;
-constexpr size_t kEntryWindowWeight = 2048;
-constexpr size_t kBytesPerWeight = 4 << 10;
-constexpr size_t kMaxAttemptWeight = 64;
-// A start report passes through at most two nodes.
-static_assert(kExecutorWindowWeight / 2 + kMaxAttemptWeight + 2 * kStartReportWeight <=
-              kExecutorWindowWeight);
+constexpr size_t kMinExecutorCapacity = 256;
+constexpr size_t kCapacityPerThread = 128;
+constexpr size_t kEntryCapacity = 2048;
+constexpr size_t kMaxGrowthFactor = 32;
+constexpr size_t kMaxCapacity = 32 << 10;
+constexpr size_t kBytesPerAttempt = 4 << 10;
+/// What a range costs besides its attempts, in attempts.
+constexpr size_t kRangeCost = 8;
 constexpr size_t kMaxWaitingFlowCount = 1024;
 /// A level's windows count as full once this many of its flows have found no room.
 constexpr size_t kMaxBlockedFlowCount = 16;
 /// One in this many resumptions does not begin with the oldest flow.
 constexpr uint64_t kRotationPeriod = 4;
 
-size_t get_capacity(const TaskWindow& window) {
-  return window.is_entry ? kEntryWindowWeight : kExecutorWindowWeight;
-}
-
 }  // namespace
-
-uint8_t compute_window_weight(const AttemptRequest& request) {
-  return std::min(1 + compute_payload_size(request.argument) / kBytesPerWeight, kMaxAttemptWeight);
-}
 
 TaskFlowPtr TaskPacer::Backlog::select_next_flow() {
   auto next = flows.upper_bound(selected_serial);
@@ -49,33 +41,69 @@ TaskFlowPtr TaskPacer::Backlog::select_next_flow() {
   return next->second;
 }
 
-void TaskPacer::count_step_task() {
-  if (++step_task_count_ > kMaxStepTaskCount / 4) schedule_step();
+void TaskPacer::count_step_range(size_t attempt_count) {
+  if ((step_cost_ += kRangeCost + attempt_count) > kMaxStepCost / 4) schedule_step();
 }
 
-bool TaskPacer::has_room(const TaskWindow& window) const {
-  const auto entry = window_weights_.find(window);
-  return entry == window_weights_.end() || entry->second < get_capacity(window);
+TaskPacer::WindowState TaskPacer::get_window_state(const TaskWindow& window) const {
+  if (const auto entry = windows_.find(window); entry != windows_.end()) return entry->second;
+  const Member* member = window.is_entry ? nullptr : membership_.find_member(window.node);
+  const size_t capacity = member != nullptr ? std::clamp(kCapacityPerThread * member->thread_count,
+                                                         kMinExecutorCapacity, kMaxCapacity)
+                          : window.is_entry ? kEntryCapacity
+                                            : kMinExecutorCapacity;
+  return {.initial_capacity = capacity, .capacity = capacity};
 }
 
-bool TaskPacer::add_attempt(const TaskWindow& window, uint8_t weight) {
-  size_t& total_weight = window_weights_[window];
-  return std::exchange(total_weight, total_weight + weight) >= get_capacity(window) / 2;
+WindowShare TaskPacer::get_room(const TaskWindow& window) const {
+  const WindowState state = get_window_state(window);
+  const size_t byte_capacity = state.initial_capacity * kBytesPerAttempt;
+  if (state.used.attempt_count > state.capacity / 8 * 7 || state.used.byte_count >= byte_capacity)
+    return {};
+  return {state.capacity - state.used.attempt_count, byte_capacity - state.used.byte_count};
 }
 
-void TaskPacer::remove_attempt(const TaskWindow& window, uint8_t weight) {
-  const auto entry = window_weights_.find(window);
-  const size_t resumption_weight = get_capacity(window) - kStartReportWeight;
-  if (entry->second > resumption_weight && entry->second - weight <= resumption_weight)
-    schedule_resumption(window.level);
-  if ((entry->second -= weight) > 0) return;
-  window_weights_.erase(entry);
-  schedule_resumption(window.level);  // The first one may have stopped before the right flow.
+size_t TaskPacer::get_max_range_size(const TaskWindow& window) const {
+  return std::min(get_window_state(window).capacity / 2, AttemptRange::kMaxSize);
+}
+
+bool TaskPacer::add_attempts(const TaskWindow& window, WindowShare share) {
+  WindowState& state = windows_.try_emplace(window, get_window_state(window)).first->second;
+  state.used.attempt_count += share.attempt_count;
+  state.used.byte_count += share.byte_count;
+  return state.used.attempt_count > state.initial_capacity / 2 ||
+         state.used.byte_count > state.initial_capacity * kBytesPerAttempt / 2;
+}
+
+void TaskPacer::remove_attempts(const TaskWindow& window, WindowShare share) {
+  const auto entry = windows_.find(window);
+  WindowState& state = entry->second;
+  state.used.attempt_count -= share.attempt_count;
+  state.used.byte_count -= share.byte_count;
+  const auto backlog = backlogs_.find(window.level);
+  if (backlog != backlogs_.end() && has_room(window)) schedule_resumption(window.level);
+  if (state.used.attempt_count > 0) return;
+  if (backlog == backlogs_.end() || state.capacity == state.initial_capacity) {
+    windows_.erase(entry);
+  } else if (!std::exchange(state.is_listed, true)) {
+    backlog->second.emptied_windows.push_back(window);
+  }
+}
+
+void TaskPacer::adapt_window(const TaskWindow& window, size_t attempt_count, Duration wait_time,
+                             Duration target_time) {
+  WindowState& state = windows_.at(window);
+  if (wait_time > 2 * target_time) {
+    state.capacity -= std::min(attempt_count, state.capacity - state.initial_capacity);
+  } else if (wait_time < target_time && backlogs_.contains(window.level)) {
+    state.capacity = std::min(
+        {state.capacity + attempt_count, kMaxGrowthFactor * state.initial_capacity, kMaxCapacity});
+  }
 }
 
 void TaskPacer::defer_flow(const TaskFlowPtr& flow) {
   flow->is_deferred = true;
-  backlogs_[flow->level].flows.emplace(flow->serial, flow);
+  if (backlogs_[flow->level].flows.emplace(flow->serial, flow).second) report_backlog(flow->level);
   if (is_step_full()) schedule_resumption(flow->level);
 }
 
@@ -84,27 +112,33 @@ void TaskPacer::remove_flow(const TaskFlow& flow) {
   if (entry == backlogs_.end()) return;
   Backlog& backlog = entry->second;
   if (backlog.flows.erase(flow.serial) == 0) return;
-  endpoint_.request_flush(ServiceId::kTaskExecutor);  // TaskAdmission may start a shallower task.
+  report_backlog(flow.level);
   const size_t flow_count = backlog.flows.size();
   if (flow_count > kMaxWaitingFlowCount / 2) return;
   const auto callers = std::exchange(backlog.blocked_callers, {});
-  if (flow_count == 0) backlogs_.erase(entry);
+  if (flow_count == 0) {
+    for (const TaskWindow& window : backlog.emptied_windows) {
+      const auto state = windows_.find(window);
+      if (state == windows_.end()) continue;
+      state->second.is_listed = false;
+      if (state->second.used.attempt_count == 0) windows_.erase(state);
+    }
+    backlogs_.erase(entry);
+  }
   for (const auto& resume_caller : callers) resume_caller();
+}
+
+void TaskPacer::report_backlog(const TaskLevel& level) {
+  if (level.depth == 0) return;
+  const auto& flows = backlogs_.at(level).flows;
+  callbacks_.on_backlog_change(level,
+                               flows.empty() ? Instant::max() : flows.begin()->second->start_time);
 }
 
 void TaskPacer::retry_flows() {
   if (endpoint_.get_now() < next_retry_time_) return;
   next_retry_time_ = endpoint_.get_now() + kRetryInterval;
   for (const auto& [level, backlog] : backlogs_) schedule_resumption(level);
-}
-
-Instant TaskPacer::get_oldest_wait_time(const TaskLevel& level) const {
-  Instant time = Instant::max();
-  for (auto entry = backlogs_.lower_bound(level);
-       entry != backlogs_.end() && entry->first.account == level.account; ++entry) {
-    time = std::min(time, entry->second.flows.begin()->second->start_time);
-  }
-  return time;
 }
 
 bool TaskPacer::is_congested(const TaskLevel& level) const {
@@ -132,7 +166,7 @@ void TaskPacer::schedule_step() {
 
 void TaskPacer::run_step() {
   is_step_scheduled_ = false;
-  step_task_count_ = 0;
+  step_cost_ = 0;
   while (!levels_to_resume_.empty() && !is_step_full()) {
     const TaskLevel level = levels_to_resume_.front();
     levels_to_resume_.pop_front();
@@ -148,11 +182,12 @@ void TaskPacer::resume_flows(const TaskLevel& level) {
     Backlog& backlog = entry->second;
     backlog.is_resumption_due = false;
     if (blocked_count >= std::min(backlog.flows.size(), kMaxBlockedFlowCount)) return;
-    const size_t previous_count = step_task_count_;
+    const size_t previous_cost = step_cost_;
     const bool takes_oldest = std::exchange(is_first_flow, false) && backlog.flows.size() > 1 &&
                               backlog.resumption_count++ % kRotationPeriod != 0;
-    place_tasks_(takes_oldest ? backlog.flows.begin()->second : backlog.select_next_flow());
-    blocked_count = step_task_count_ == previous_count && !takes_oldest ? blocked_count + 1 : 0;
+    callbacks_.place_tasks(takes_oldest ? backlog.flows.begin()->second
+                                        : backlog.select_next_flow());
+    blocked_count = step_cost_ == previous_cost && !takes_oldest ? blocked_count + 1 : 0;
   }
   schedule_resumption(level);
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "cluster/membership/membership.h"
 #include "cluster/tasks/task_flow.h"
 
 namespace alate {
@@ -21,19 +22,19 @@ struct TaskWindow {
   }
 };
 
-/// A node reports the attempts that have left its queue when their weights add up to this.
-inline constexpr size_t kStartReportWeight = 32;
-
-/// An attempt's part of a window: 1, plus 1 for each 4 KiB of its argument, and at most 64.
-uint8_t compute_window_weight(const AttemptRequest& request);
+/// What attempts occupy of a window.
+struct WindowShare {
+  size_t attempt_count = 0;
+  size_t byte_count = 0;  ///< Of their arguments.
+};
 
 /// Flow control for a TaskRelay. An attempt beyond the windows stays in its flow, which waits here
 /// until a node has room. So executors pull the tasks of a large map as they start earlier ones.
 ///
 /// Invariants:
-/// 1. Only the attempts in the second half of a window need start reports, so a small map causes
-///    none. Started attempts never fill a window, so tasks that wait for each other cannot block
-///    it.
+/// 1. Only the ranges beyond half of a window's initial size need start reports, so a small map
+///    causes none. Started attempts never fill a window, so tasks that wait for each other cannot
+///    block it.
 /// 2. One step places a bounded number of tasks, so no flow holds the node's lock for long.
 /// 3. A level's oldest flow gets most of the room, so a backlog of maps finishes in order. The rest
 ///    rotates, so a small map passes a large one.
@@ -42,34 +43,54 @@ class TaskPacer {
   /// How often a waiting attempt is considered afresh.
   static constexpr std::chrono::milliseconds kRetryInterval{50};
 
-  /// `place_tasks` places what it can of a waiting flow, and calls `defer_flow` for the rest.
-  TaskPacer(Endpoint& endpoint, std::function<void(const TaskFlowPtr&)> place_tasks)
-      : endpoint_(endpoint), place_tasks_(std::move(place_tasks)) {}
+  struct Callbacks {
+    /// Places what it can of a waiting flow, and calls `defer_flow` for the rest.
+    std::function<void(const TaskFlowPtr&)> place_tasks;
+    /// Gets the submission time of the oldest waiting flow of a nested level, or Instant::max().
+    std::function<void(const TaskLevel&, Instant)> on_backlog_change;
+  };
 
-  bool is_step_full() const { return step_task_count_ >= kMaxStepTaskCount; }
-  /// Counts an attempt that has left its flow's queue, also if it could not be placed.
-  void count_step_task();
-  bool has_room(const TaskWindow& window) const;
-  /// Returns whether the attempt needs a start report.
-  bool add_attempt(const TaskWindow& window, uint8_t weight);
-  /// Call when the attempt has started or ended.
-  void remove_attempt(const TaskWindow& window, uint8_t weight);
+  TaskPacer(Endpoint& endpoint, const Membership& membership, Callbacks callbacks)
+      : endpoint_(endpoint), membership_(membership), callbacks_(std::move(callbacks)) {}
+
+  bool is_step_full() const { return step_cost_ >= kMaxStepCost; }
+  /// Counts a range that has left its flow's queue, also if it could not be placed.
+  void count_step_range(size_t attempt_count);
+  /// What may be added to `window`. Its last attempt may exceed the bytes. It is zero while little
+  /// is free, so that ranges do not get ever smaller.
+  WindowShare get_room(const TaskWindow& window) const;
+  bool has_room(const TaskWindow& window) const { return get_room(window).attempt_count > 0; }
+  /// Half of the window, so that one range arrives while the previous one runs.
+  size_t get_max_range_size(const TaskWindow& window) const;
+  /// Returns whether the attempts need a start report.
+  bool add_attempts(const TaskWindow& window, WindowShare share);
+  /// Call when the attempts have started or ended.
+  void remove_attempts(const TaskWindow& window, WindowShare share);
+  /// `attempt_count` attempts have left `window` after `wait_time`. It then grows or shrinks, to
+  /// hold the attempts that start in about `target_time`. Call it before `remove_attempts`.
+  void adapt_window(const TaskWindow& window, size_t attempt_count, Duration wait_time,
+                    Duration target_time);
 
   void defer_flow(const TaskFlowPtr& flow);
   void remove_flow(const TaskFlow& flow);
   /// Retries some flows of every level, for which a node may have joined or stopped being suspect.
   void retry_flows();
 
-  /// When the oldest waiting flow of that account, at `level` or deeper, was submitted, or
-  /// Instant::max().
-  Instant get_oldest_wait_time(const TaskLevel& level) const;
   /// Whether so many flows of `level` wait that a caller should not submit another.
   bool is_congested(const TaskLevel& level) const;
   /// Calls `callback` once, at the latest when `level` is no longer congested.
   void call_when_uncongested(const TaskLevel& level, std::function<void()> callback);
 
  private:
-  static constexpr size_t kMaxStepTaskCount = 1024;
+  /// In attempts.
+  static constexpr size_t kMaxStepCost = 4096;
+
+  struct WindowState {
+    WindowShare used;
+    size_t initial_capacity = 0;
+    size_t capacity = 0;     // In attempts.
+    bool is_listed = false;  // In Backlog::emptied_windows.
+  };
 
   struct Backlog {
     /// Rotates through the flows. One that arrives during a round waits for the next.
@@ -80,21 +101,26 @@ class TaskPacer {
     uint64_t selected_serial = 0;
     uint64_t round_end_serial = 0;
     std::vector<std::function<void()>> blocked_callers;
+    std::vector<TaskWindow> emptied_windows;
     bool is_resumption_due = false;
   };
 
+  WindowState get_window_state(const TaskWindow& window) const;
+  void report_backlog(const TaskLevel& level);
   void schedule_resumption(const TaskLevel& level);
   void schedule_step();
   void run_step();
   void resume_flows(const TaskLevel& level);
 
   Endpoint& endpoint_;
-  std::function<void(const TaskFlowPtr&)> place_tasks_;
-  boost::unordered_flat_map<TaskWindow, size_t> window_weights_;
+  const Membership& membership_;
+  Callbacks callbacks_;
+  /// One that has grown is kept while its level has a backlog, also if it is empty.
+  boost::unordered_flat_map<TaskWindow, WindowState> windows_;
   std::map<TaskLevel, Backlog> backlogs_;  // Each has a flow.
   std::deque<TaskLevel> levels_to_resume_;
   Instant next_retry_time_;
-  size_t step_task_count_ = 0;
+  size_t step_cost_ = 0;
   bool is_step_scheduled_ = false;
 };
 

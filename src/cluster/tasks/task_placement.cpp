@@ -1,8 +1,10 @@
 #include "cluster/tasks/task_placement.h"
 
 #include <algorithm>
-#include <limits>
+#include <map>
 #include <tuple>
+
+#include "cluster/transfer/payload_requests.h"
 
 namespace alate {
 namespace {
@@ -15,6 +17,10 @@ constexpr Duration kBlockageLifetime = 1s;
 constexpr Duration kEntryLifetime = 100ms;
 /// A larger argument belongs to one task, so a relay would only add a copy.
 constexpr size_t kMaxRelayedArgumentSize = 64 << 10;
+/// So that a few of the largest arguments are in transit at once.
+constexpr size_t kMaxCountedArgumentSize = 256 << 10;
+/// A piece waits until all of its arguments' segments have arrived.
+constexpr size_t kMaxPieceByteCount = 256 << 10;
 constexpr size_t kFullComparisonLimit = 16;
 constexpr size_t kSampleSize = 4;
 // Nodes on one machine share its cores, so attempts on a node's neighbors count a little.
@@ -33,29 +39,211 @@ constexpr int kDownPenalty = 8;
 
 }  // namespace
 
-TaskPlacement::Decision TaskPlacement::place_attempt(const AttemptRequest& request,
-                                                     const TaskLevel& level) {
-  // A payload that this node had no memory for cannot be forwarded. The task raises the error.
-  if (request.batch->procedure.dependencies.is_refused || request.argument.dependencies.is_refused)
-    return {Outcome::kExecutor, services_.endpoint.get_node_id()};
-  if (!needs_entry(request)) return select_executor(request, level);
-  const NodeId entry = select_entry(request.avoided_node);
-  if (entry == kNoNode || (request.hedge_reason != HedgeReason::kNone && peers_.is_silent(entry)))
-    return {Outcome::kNoCandidate};
-  return {pacer_.has_room({level, entry, true}) ? Outcome::kEntry : Outcome::kNoRoom, entry};
-}
+/// The division of one range. Each attempt goes to the cheapest of its candidates, whose cost it
+/// then raises. So neighboring attempts, which often take a similar time, are spread evenly.
+class TaskPlacement::Plan {
+ public:
+  Plan(TaskPlacement& placement, const AttemptRange& range, const TaskLevel& level)
+      : placement_(placement),
+        services_(placement.services_),
+        header_(range),
+        level_(level),
+        serial_(++placement.plan_count_),
+        uses_entry_(placement.needs_entry(range)),
+        is_holder_(range.executor == kNoNode && range.elements.front().dataset != nullptr),
+        transfer_cost_(placement.estimate_transfer_cost(is_holder_, level)) {}
 
-void TaskPlacement::record_blockage(UnplacedAttempt& attempt, const TaskLevel& level) {
-  const Instant now = services_.endpoint.get_now();
-  Blockage& blockage = attempt.blockage = {.expiry_time = now};
-  if (needs_entry(attempt.request)) return;
-  const std::span<const NodeId> candidates = list_candidates(attempt.request);
-  for (const NodeId node : candidates) {
-    if (!pacer_.has_room({level, node})) blockage.nodes.insert(node);
+  void place_element(RangeElement element) {
+    // A payload that this node had no memory for cannot be forwarded. The task raises the error.
+    if (header_.batch->procedure.dependencies.is_refused ||
+        element.argument.dependencies.is_refused) {
+      const NodeId self = services_.endpoint.get_node_id();
+      add_to_candidate(get_candidate(self), Outcome::kExecutor, self, std::move(element));
+    } else if (uses_entry_ && compute_payload_size(element.argument) <= kMaxRelayedArgumentSize) {
+      place_on_entry(std::move(element));
+    } else {
+      place_on_executor(std::move(element));
+    }
   }
-  // A candidate with room has a penalty, which may end soon.
-  blockage.expiry_time +=
-      blockage.nodes.size() < candidates.size() ? TaskPacer::kRetryInterval : kBlockageLifetime;
+  std::vector<Piece> take_pieces() { return std::move(pieces_); }
+
+ private:
+  struct Choice {
+    NodeId node = kNoNode;
+    Candidate* candidate = nullptr;  // Null until it is compared.
+  };
+  /// The candidates for the attempts with one dataset, or with none.
+  struct Choices {
+    boost::container::small_vector<Choice, 4> open;  // Their windows may have room.
+    Blockage blockage;
+    int blocked_penalty = kDownPenalty;  // The lowest of those whose windows are full.
+    std::optional<size_t> rejected_piece_index;
+  };
+
+  void place_on_entry(RangeElement element) {
+    if (!entry_) {
+      entry_ = placement_.select_entry(header_.avoided_node);
+      if (header_.hedge_reason != HedgeReason::kNone && placement_.peers_.is_silent(*entry_))
+        entry_ = kNoNode;
+      open_window(entry_candidate_, {level_, *entry_, true});
+    }
+    if (*entry_ != kNoNode && has_room(entry_candidate_))
+      return add_to_candidate(entry_candidate_, Outcome::kEntry, *entry_, std::move(element));
+    auto& piece_index = *entry_ != kNoNode ? entry_blocked_piece_index_
+                                           : get_choices(element.dataset).rejected_piece_index;
+    if (!piece_index)
+      piece_index = add_piece(*entry_ != kNoNode ? Outcome::kNoRoom : Outcome::kNoCandidate);
+    pieces_[*piece_index].elements.push_back(std::move(element));
+  }
+
+  void place_on_executor(RangeElement element) {
+    Choices& choices = get_choices(element.dataset);
+    if (!choices.rejected_piece_index) {
+      const Choice best = select_choice(choices);
+      const int penalty = best.candidate != nullptr ? best.candidate->penalty : kDownPenalty;
+      const bool is_hedge = header_.hedge_reason != HedgeReason::kNone;
+      if (penalty < kDownPenalty && penalty <= choices.blocked_penalty &&
+          (!is_hedge || (penalty == 0 && may_help_straggler(best.node)))) {
+        return add_to_candidate(*best.candidate, Outcome::kExecutor, best.node, std::move(element));
+      }
+      choices.rejected_piece_index = choices.blocked_penalty < penalty
+                                         ? obtain_blocked_piece(choices)
+                                         : add_piece(Outcome::kNoCandidate);
+    }
+    pieces_[*choices.rejected_piece_index].elements.push_back(std::move(element));
+  }
+
+  bool may_help_straggler(NodeId node) const {
+    return header_.hedge_reason != HedgeReason::kStraggler ||
+           placement_.has_less_work(node, header_.avoided_node, level_.account);
+  }
+
+  // Of many candidates only a few are compared, in rotation.
+  Choice select_choice(Choices& choices) {
+    auto& open = choices.open;
+    size_t sample_size = open.size() <= kFullComparisonLimit ? open.size() : kSampleSize;
+    size_t index = ++placement_.rotation_ + (mix_bits(services_.endpoint.get_node_id()) >> 32);
+    const auto get_rank = [](const Choice& choice) {
+      return std::pair(choice.candidate->penalty, choice.candidate->cost);
+    };
+    Choice best;
+    for (size_t count = open.size(); count > 0 && sample_size > 0; --count) {
+      if (index >= open.size()) index %= open.size();
+      Choice& choice = open[index];
+      if (choice.candidate == nullptr) choice.candidate = &get_candidate(choice.node);
+      if (!has_room(*choice.candidate)) {
+        choices.blockage.nodes.insert(choice.node);
+        choices.blocked_penalty = std::min(choices.blocked_penalty, choice.candidate->penalty);
+        open.erase(open.begin() + static_cast<ptrdiff_t>(index));
+        continue;
+      }
+      if (choice.candidate->penalty == 0) --sample_size;
+      if (best.candidate == nullptr || get_rank(choice) < get_rank(best)) best = choice;
+      ++index;
+    }
+    return best;
+  }
+
+  Choices& get_choices(const TaskDataset* dataset) {
+    if (last_choices_ != nullptr && dataset == last_dataset_) return *last_choices_;
+    const auto [entry, is_new] = choices_.try_emplace(dataset);
+    last_dataset_ = dataset;
+    Choices& choices = *(last_choices_ = &entry->second);
+    if (!is_new) return choices;
+    if (header_.executor != kNoNode) {
+      choices.open.push_back({header_.executor});
+    } else if (dataset == nullptr) {
+      for (const Member* server : services_.servers.list_executors())
+        choices.open.push_back({server->id});
+    } else if (const DatasetLocation* location = services_.locator.find_location(dataset->name)) {
+      for (const NodeId node : location->holders) choices.open.push_back({node});
+    }
+    return choices;
+  }
+
+  Candidate& get_candidate(NodeId node) {
+    Executor& executor = placement_.get_executor(node);
+    Candidate& candidate = executor.candidate;
+    if (candidate.plan_serial == serial_) return candidate;
+    candidate = {serial_, placement_.compute_penalty(node, header_.avoided_node, is_holder_)};
+    if (is_enabled(Safeguard::kLoadBalancing)) {
+      candidate.cost = placement_.estimate_cost(node, level_.account, transfer_cost_);
+      candidate.attempt_cost = (1 + kMachineWeight) / executor.thread_count;
+    }
+    open_window(candidate, {level_, node});
+    return candidate;
+  }
+
+  void open_window(Candidate& candidate, const TaskWindow& window) const {
+    candidate.room = placement_.pacer_.get_room(window);
+    candidate.max_piece_size = placement_.pacer_.get_max_range_size(window);
+  }
+
+  static bool has_room(const Candidate& candidate) {
+    return candidate.room.attempt_count > 0 && candidate.room.byte_count > 0;
+  }
+
+  size_t add_piece(Outcome outcome, NodeId node = kNoNode) {
+    pieces_.push_back({outcome, node});
+    return pieces_.size() - 1;
+  }
+
+  /// Attempts that wait for the same nodes share a piece, which one check then skips.
+  size_t obtain_blocked_piece(Choices& choices) {
+    const auto [entry, is_new] =
+        blocked_piece_indexes_.try_emplace(choices.blockage.nodes, pieces_.size());
+    if (is_new) pieces_[add_piece(Outcome::kNoRoom)].blockage = choices.blockage;
+    // A candidate with room has a penalty, which may end soon.
+    Instant& expiry_time = pieces_[entry->second].blockage.expiry_time;
+    expiry_time = std::min(
+        expiry_time, services_.endpoint.get_now() +
+                         (choices.open.empty() ? kBlockageLifetime : TaskPacer::kRetryInterval));
+    return entry->second;
+  }
+
+  void add_to_candidate(Candidate& candidate, Outcome outcome, NodeId node, RangeElement element) {
+    if (!candidate.piece_index) candidate.piece_index = add_piece(outcome, node);
+    Piece& piece = pieces_[*candidate.piece_index];
+    const bool shares_segments =
+        !piece.elements.empty() &&
+        have_same_dependencies(element.argument, piece.elements.back().argument);
+    const size_t byte_count = std::min(
+        shares_segments ? element.argument.bytes.size() : compute_payload_size(element.argument),
+        kMaxCountedArgumentSize);
+    piece.elements.push_back(std::move(element));
+    piece.byte_count += byte_count;
+    candidate.cost += candidate.attempt_cost;
+    candidate.room.attempt_count -= std::min<size_t>(candidate.room.attempt_count, 1);
+    candidate.room.byte_count -= std::min(candidate.room.byte_count, byte_count);
+    if (piece.elements.size() >= candidate.max_piece_size ||
+        piece.byte_count >= kMaxPieceByteCount || !is_enabled(Safeguard::kTaskBatching))
+      candidate.piece_index.reset();
+  }
+
+  TaskPlacement& placement_;
+  const ClusterServices& services_;
+  const RangeHeader& header_;
+  const TaskLevel level_;
+  const uint64_t serial_;
+  const bool uses_entry_;
+  const bool is_holder_;
+  const double transfer_cost_;
+  std::optional<NodeId> entry_;
+  Candidate entry_candidate_;
+  std::optional<size_t> entry_blocked_piece_index_;
+  boost::unordered_flat_map<const TaskDataset*, Choices> choices_;
+  const TaskDataset* last_dataset_ = nullptr;
+  Choices* last_choices_ = nullptr;
+  std::map<decltype(Blockage::nodes), size_t> blocked_piece_indexes_;
+  std::vector<Piece> pieces_;
+};
+
+std::vector<TaskPlacement::Piece> TaskPlacement::split_range(AttemptRange& range,
+                                                             const TaskLevel& level) {
+  Plan plan(*this, range, level);
+  for (RangeElement& element : std::exchange(range.elements, {}))
+    plan.place_element(std::move(element));
+  return plan.take_pieces();
 }
 
 bool TaskPlacement::is_still_blocked(const Blockage& blockage, const TaskLevel& level) const {
@@ -65,11 +253,9 @@ bool TaskPlacement::is_still_blocked(const Blockage& blockage, const TaskLevel& 
          });
 }
 
-bool TaskPlacement::needs_entry(const AttemptRequest& request) const {
-  return request.executor == kNoNode && !request.bypasses_entry &&
-         services_.servers.is_on_client() && !services_.membership.get_servers().empty() &&
-         is_enabled(Safeguard::kTaskEntry) &&
-         compute_payload_size(request.argument) <= kMaxRelayedArgumentSize;
+bool TaskPlacement::needs_entry(const RangeHeader& header) const {
+  return header.executor == kNoNode && !header.bypasses_entry && services_.servers.is_on_client() &&
+         !services_.membership.get_servers().empty() && is_enabled(Safeguard::kTaskEntry);
 }
 
 // A client keeps one entry, which then has its code.
@@ -85,46 +271,6 @@ NodeId TaskPlacement::select_entry(NodeId avoided_node) {
                       mix_bits(server->id ^ mix_bits(endpoint.get_node_id())));
   };
   return entry_ = std::ranges::min(servers, {}, get_rank)->id;
-}
-
-std::span<const NodeId> TaskPlacement::list_candidates(const AttemptRequest& request) {
-  if (request.executor != kNoNode) return {&request.executor, 1};
-  if (!request.dataset_name.empty()) {
-    const DatasetLocation* location = services_.locator.find_location(request.dataset_name);
-    return location != nullptr ? location->holders : std::span<const NodeId>();
-  }
-  const std::vector<const Member*>& servers = services_.servers.list_executors();
-  executor_ids_.resize(servers.size());
-  std::ranges::transform(servers, executor_ids_.begin(), &Member::id);
-  return executor_ids_;
-}
-
-// Of many candidates only a few are compared, in rotation.
-TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& request,
-                                                       const TaskLevel& level) {
-  const std::span<const NodeId> candidates = list_candidates(request);
-  const bool is_holder = request.executor == kNoNode && !request.dataset_name.empty();
-  constexpr double kFullWindowCost = std::numeric_limits<double>::infinity();
-  const double transfer_cost = estimate_transfer_cost(request, level);
-  std::pair best_rank(kDownPenalty, 0.0);
-  NodeId best_node = kNoNode;
-  size_t sample_size = candidates.size() <= kFullComparisonLimit ? candidates.size() : kSampleSize;
-  const size_t start_index = ++rotation_ + (mix_bits(services_.endpoint.get_node_id()) >> 32);
-  for (size_t offset = 0; offset < candidates.size() && sample_size > 0; ++offset) {
-    const NodeId node = candidates[(start_index + offset) % candidates.size()];
-    const bool has_room = pacer_.has_room({level, node});
-    const std::pair rank(
-        compute_penalty(node, request.avoided_node, is_holder),
-        has_room ? estimate_cost(node, level.account, transfer_cost) : kFullWindowCost);
-    if (rank.first == 0 && has_room) --sample_size;
-    if (rank < best_rank) std::tie(best_rank, best_node) = std::pair(rank, node);
-  }
-  if (best_node == kNoNode || (request.hedge_reason != HedgeReason::kNone && best_rank.first > 0))
-    return {Outcome::kNoCandidate};
-  if (request.hedge_reason == HedgeReason::kStraggler &&
-      !has_less_work(best_node, request.avoided_node, level.account))
-    return {Outcome::kNoCandidate};
-  return {best_rank.second == kFullWindowCost ? Outcome::kNoRoom : Outcome::kExecutor, best_node};
 }
 
 // This node no longer counts an attempt that has become direct, so `other` has at least one.
@@ -144,9 +290,8 @@ int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node, bool is_hol
 
 // In attempts per thread. If this node has more parents than threads, then so do the other holders,
 // and exchanging their nested tasks would only add traffic.
-double TaskPlacement::estimate_transfer_cost(const AttemptRequest& request,
-                                             const TaskLevel& level) const {
-  if (request.dataset_name.empty() || level.depth == 0) return kTransferCost;
+double TaskPlacement::estimate_transfer_cost(bool has_dataset, const TaskLevel& level) const {
+  if (!has_dataset || level.depth == 0) return kTransferCost;
   const auto parents = local_attempt_counts_.find({level.account, level.depth - 1});
   return parents != local_attempt_counts_.end() &&
                  parents->second > services_.membership.get_self().thread_count
@@ -157,7 +302,6 @@ double TaskPlacement::estimate_transfer_cost(const AttemptRequest& request,
 // CPU is shared per user, so the length of another user's queue does not matter. Only whether the
 // node has other work at all does.
 double TaskPlacement::estimate_cost(NodeId node, uint64_t account, double transfer_cost) {
-  if (!is_enabled(Safeguard::kLoadBalancing)) return 0;
   const Executor& executor = get_executor(node);
   const Endpoint& endpoint = services_.endpoint;
   const bool has_recent_load = endpoint.get_now() - executor.load_time < kLoadLifetime;
@@ -193,8 +337,9 @@ size_t TaskPlacement::get_attempt_count(uint64_t node_or_machine, uint64_t accou
   return entry != attempt_counts_.end() ? entry->second : 0;
 }
 
-void TaskPlacement::remove_local_attempt(const TaskLevel& level) {
-  if (--local_attempt_counts_[level] == 0) local_attempt_counts_.erase(level);
+void TaskPlacement::count_local_attempts(const TaskLevel& level, int change) {
+  const auto entry = local_attempt_counts_.try_emplace(level).first;
+  if ((entry->second += change) == 0) local_attempt_counts_.erase(entry);
 }
 
 void TaskPlacement::record_load(NodeId executor, uint8_t load) {

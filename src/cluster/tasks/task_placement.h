@@ -11,52 +11,64 @@
 
 namespace alate {
 
-/// Chooses where an attempt goes next. A server chooses its executor. A client leaves that to one
-/// server, its *entry*, so it sends a procedure once and needs no dataset locations.
+/// Chooses where the attempts of a range go next. A server chooses their executors. A client leaves
+/// that to one server, its *entry*, so it sends a procedure once and needs no dataset locations.
 class TaskPlacement {
  public:
   enum class Outcome : uint8_t {
-    kExecutor,     ///< `node` runs the attempt.
-    kEntry,        ///< `node` places it.
-    kNoRoom,       ///< The windows of the candidates are full.
-    kNoCandidate,  ///< No node is known that could run it, or that would help a hedge.
+    kExecutor,     ///< `node` runs the attempts.
+    kEntry,        ///< `node` places them.
+    kNoRoom,       ///< The windows of their candidates are full.
+    kNoCandidate,  ///< No node is known that could run them, or that would help a hedge.
   };
-  struct Decision {
+  /// Attempts with the same outcome. With kNoCandidate, they also have the same dataset.
+  struct Piece {
     Outcome outcome;
     NodeId node = kNoNode;
+    std::vector<RangeElement> elements;
+    size_t byte_count = 0;  ///< For a WindowShare.
+    Blockage blockage;      ///< For kNoRoom.
   };
 
   TaskPlacement(const ClusterServices& services, PeerMonitor& peers, const TaskPacer& pacer)
       : services_(services), peers_(peers), pacer_(pacer) {}
 
-  Decision place_attempt(const AttemptRequest& request, const TaskLevel& level);
-  /// Call after Outcome::kNoRoom.
-  void record_blockage(UnplacedAttempt& attempt, const TaskLevel& level);
+  /// Moves the elements of `range` to pieces, which fit in their windows together.
+  std::vector<Piece> split_range(AttemptRange& range, const TaskLevel& level);
   bool is_still_blocked(const Blockage& blockage, const TaskLevel& level) const;
 
   /// Adds `change` to the number of attempts that this node has placed on `executor`.
   void count_attempts(NodeId executor, uint64_t account, int change);
   /// For the attempts that this node executes, whoever placed them.
-  void add_local_attempt(const TaskLevel& level) { ++local_attempt_counts_[level]; }
-  void remove_local_attempt(const TaskLevel& level);
+  void count_local_attempts(const TaskLevel& level, int change);
   void record_load(NodeId executor, uint8_t load);
 
  private:
+  class Plan;
+  /// A destination in one Plan.
+  struct Candidate {
+    uint64_t plan_serial = 0;
+    /// A node is used only if no candidate has a lower penalty.
+    int penalty = 0;
+    double cost = 0;
+    double attempt_cost = 0;
+    WindowShare room;
+    size_t max_piece_size = 0;
+    std::optional<size_t> piece_index;
+  };
   struct Executor {
     uint64_t machine_key = 0;
     uint32_t thread_count = 1;
     uint8_t load = 0;
     Instant load_time;
+    Candidate candidate;
   };
 
-  bool needs_entry(const AttemptRequest& request) const;
+  bool needs_entry(const RangeHeader& header) const;
   NodeId select_entry(NodeId avoided_node);
-  std::span<const NodeId> list_candidates(const AttemptRequest& request);
-  Decision select_executor(const AttemptRequest& request, const TaskLevel& level);
-  /// A node is used only if no candidate has a lower penalty.
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
   bool has_less_work(NodeId node, NodeId other, uint64_t account) const;
-  double estimate_transfer_cost(const AttemptRequest& request, const TaskLevel& level) const;
+  double estimate_transfer_cost(bool has_dataset, const TaskLevel& level) const;
   double estimate_cost(NodeId node, uint64_t account, double transfer_cost);
   size_t get_attempt_count(uint64_t node_or_machine, uint64_t account) const;
   Executor& get_executor(NodeId node);
@@ -68,7 +80,7 @@ class TaskPlacement {
   /// By a node or Executor::machine_key, and an account. Never zero.
   boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, size_t> attempt_counts_;
   boost::unordered_flat_map<TaskLevel, size_t> local_attempt_counts_;
-  std::vector<NodeId> executor_ids_;
+  uint64_t plan_count_ = 0;
   size_t rotation_ = 0;
   NodeId entry_ = kNoNode;
   Instant entry_expiry_time_;

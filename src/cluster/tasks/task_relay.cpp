@@ -20,10 +20,8 @@
 namespace alate {
 namespace {
 
-/// A flow waits for room once this many of its attempts in a row have found none.
-constexpr size_t kMaxBlockedAttemptCount = 64;
-/// The caller supplies further attempts to a shorter queue.
-constexpr size_t kMinQueueLength = 512;
+/// The caller supplies further attempts while no more than these wait for room.
+constexpr size_t kMaxBlockedAttemptCount = 512;
 /// An entry may be cut off from the catalog, so after this long the client looks up the dataset.
 constexpr std::chrono::milliseconds kEntryLookupTimeout{200};
 
@@ -33,7 +31,11 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
     : services_(services),
       host_(host),
       peers_(services.endpoint, services.membership),
-      pacer_(services.endpoint, std::bind_front(&TaskRelay::place_attempts, this)),
+      pacer_(services.endpoint, services.membership,
+             {std::bind_front(&TaskRelay::place_attempts, this),
+              [this](const TaskLevel& level, Instant time) {
+                executor_->set_unplaced_time(level, time);
+              }}),
       placement_(services, peers_, pacer_),
       limiter_(services.endpoint, services.membership.get_self().thread_count,
                {[this] {
@@ -42,7 +44,7 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
                 },
                 std::bind_front(&TaskRelay::place_attempts, this)}),
       sender_(services.endpoint, services.transfer, services.membership.get_self().is_client,
-              {[this](const AttemptId& id) { return !routes_.contains(id); },
+              {[this](AttemptRange& range) { return find_route(range) != nullptr; },
                std::bind_front(&TaskRelay::adopt_if_pinned, this)}) {
   services.endpoint.register_service(ServiceId::kTaskRelay, *this);
 }
@@ -53,14 +55,16 @@ void TaskRelay::handle_frame(NodeId source, ByteView payload) {
   if (type == RelayFrame::kRun) return handle_run(source, reader);
   if (type == RelayFrame::kReports) return handle_reports(source, reader);
   while (!reader.is_at_end()) {
-    const AttemptId id = read_full_attempt_id(reader);
+    const AttemptSet ids = AttemptSet::read(reader);
     if (type == RelayFrame::kStarted) {
-      handle_start(id);
+      report_start(ids);
     } else if (type == RelayFrame::kAdopt) {
-      caller_->adopt_attempt(id, source, false);
-    } else if (const auto entry = routes_.find(id);
-               entry != routes_.end() && entry->second.flow->upstream == source) {
-      cancel_route(entry);
+      if (ids.get_caller() != get_self()) throw DecodeError("an adoption is for another caller");
+      ids.visit_ids([&](const AttemptId& id) { caller_->adopt_attempt(id, source, false); });
+    } else {
+      for (const auto& [route, part] : routes_.select_parts(ids)) {
+        if (route->flow->upstream == source) cancel_attempts(*route, part);
+      }
     }
   }
 }
@@ -70,41 +74,66 @@ void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
   const auto batch = read_attempt_batch(reader, services_.transfer, source);
   if (batch->first_hop == kNoNode && is_enabled(Safeguard::kSumsPerPath))
     batch->first_hop = get_self();
-  std::vector<AttemptRequest> requests;
-  size_t byte_count = batch->procedure.bytes.size();
-  for (RequestCodec codec(services_.transfer, source); !reader.is_at_end();)
-    byte_count += requests.emplace_back(codec.read_request(reader, batch)).argument.bytes.size();
-  batch->account = host_.open_account(batch->context, byte_count);
+  std::vector<AttemptRange> ranges;
+  RangeCodec codec(services_.transfer, source);
+  size_t attempt_count = 0;
+  while (!reader.is_at_end())
+    attempt_count += ranges.emplace_back(codec.read_range(reader, batch)).elements.size();
+  batch->account =
+      host_.open_account(*batch, batch->procedure.bytes.size() + codec.get_argument_size() +
+                                     attempt_count * sizeof(RangeElement));
   batch->account->get_service()->inherit_time(service);
   placement_.record_load(get_self(), host_.get_load());
-  for (AttemptRequest& request : requests) accept_attempt(source, std::move(request));
+  for (AttemptRange& range : ranges) accept_range(source, std::move(range));
 }
 
-void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
-  const auto [entry, is_new] = routes_.try_emplace(request.id);
-  if (!is_new) throw DecodeError("task attempt is already running");
-  const TaskFlowPtr& flow = obtain_flow(source, *request.batch);
-  Route& route = entry->second = {flow, services_.endpoint.get_now(),
-                                  compute_window_weight(request), request.needs_start_report};
-  route.is_summable = request.hedge_reason != HedgeReason::kStraggler;
-  ++flow->route_count;
-  ++route_counts_[source];
+void TaskRelay::add_attempt(const RangeHeader& header, RangeElement element) {
+  std::vector<RangeElement>& elements = added_range_.elements;
+  // Placement compares each straggler's candidates with the node of its first attempt.
+  if (!elements.empty() &&
+      (header != added_range_ || element.serial <= elements.back().serial ||
+       (element.dataset == nullptr) != (elements.back().dataset == nullptr) ||
+       elements.size() == AttemptRange::kMaxSize || header.hedge_reason == HedgeReason::kStraggler))
+    accept_added_range();
+  if (elements.empty()) {
+    added_range_ = {header};
+    services_.endpoint.request_flush(ServiceId::kTaskRelay);
+  }
+  elements.push_back(std::move(element));
+}
+
+void TaskRelay::accept_added_range() {
+  if (!added_range_.elements.empty()) accept_range(get_self(), std::exchange(added_range_, {}));
+}
+
+void TaskRelay::place_group(GlobalId group) {
+  accept_added_range();
+  place_attempts(flows_.at({group, get_self(), kNoNode}));
+}
+
+void TaskRelay::accept_range(NodeId source, AttemptRange range) {
+  const AttemptSet ids = range.list_ids();
+  if (!routes_.select_parts(ids).empty()) throw DecodeError("task attempt is already running");
+  const TaskFlowPtr& flow = obtain_flow(source, *range.batch);
+  const auto route = std::make_shared<Route>(Route{flow, services_.endpoint.get_now(), ids,
+                                                   range.needs_start_report,
+                                                   range.hedge_reason != HedgeReason::kStraggler});
+  add_route(route);
   request_flush(flow);
-  if (request.executor == kNoNode && request.hedge_reason != HedgeReason::kNone &&
+  if (range.executor == kNoNode && range.hedge_reason != HedgeReason::kNone &&
       limiter_.has_waiting_ticket()) {
-    accept_report(kNoNode, {{request.id}, ResultKind::kAbandoned});
-  } else if (source == get_self() || request.executor == kNoNode) {
+    accept_report(kNoNode, {ids, ResultKind::kAbandoned});
+  } else if (source == get_self() || range.executor == kNoNode) {
     // Other tasks may be waiting for a later attempt of an earlier one.
-    auto& queue = flow->unplaced_requests;
+    auto& queue = flow->unplaced_ranges;
     flow->blockage = {};
-    request.id.number > 1 ? queue.push_front({std::move(request)})
-                          : queue.push_back({std::move(request)});
-  } else if (request.executor != get_self()) {
-    placed_requests_.push_back(std::move(request));
+    range.number > 1 ? queue.push_front({std::move(range)}) : queue.push_back({std::move(range)});
+  } else if (range.executor != get_self()) {
+    placed_ranges_.push_back(std::move(range));
   } else {
     // At once, because the next frame may cancel or resume a pinned attempt.
-    set_next_hop(route, get_self());
-    executor_->start_attempt(std::move(request));
+    set_next_hop(*route, get_self());
+    executor_->start_range(std::move(range));
   }
 }
 
@@ -127,8 +156,9 @@ void TaskRelay::request_flush(const TaskFlowPtr& flow) {
 }
 
 void TaskRelay::handle_flush() {
+  accept_added_range();
   for (const TaskFlowPtr& flow : std::exchange(flows_to_flush_, {})) {
-    if (!flow->is_deferred && !flow->unplaced_requests.empty()) place_attempts(flow);
+    if (!flow->is_deferred && !flow->unplaced_ranges.empty()) place_attempts(flow);
     if (flow->is_held && flow->route_count == 0) {  // All of its attempts are cancelled.
       flow->is_held = false;
       place_attempts(flow);
@@ -136,13 +166,13 @@ void TaskRelay::handle_flush() {
     flow->needs_flush = false;
     flush_reports(flow);
     if (flow->route_count > 0 || flow->needs_flush || !flow->reports.is_empty() ||
-        !flow->unplaced_requests.empty())
+        !flow->unplaced_ranges.empty())
       continue;
     if (flow->upstream != get_self()) services_.endpoint.unwatch_peer(flow->upstream);
     if (flow->ticket) limiter_.remove_flow(*flow);
     flows_.erase({flow->group, flow->upstream, flow->first_hop});
   }
-  forward_placed_attempts();
+  forward_placed_ranges();
   for (const NodeId node : sender_.flush_frames()) {
     if (!peers_.has_hedgeable_attempt(node)) continue;
     peers_.probe_peer(node);
@@ -160,72 +190,96 @@ void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
   if (flow->is_held) return pacer_.defer_flow(flow);
   if (placement_.is_still_blocked(flow->blockage, flow->level)) return;
   request_flush(flow);
-  auto& queue = flow->unplaced_requests;
-  Blockage blockage;
-  for (size_t blocked_count = 0;
-       blocked_count < std::min(queue.size(), kMaxBlockedAttemptCount) && !pacer_.is_step_full();) {
-    if (try_place_attempt(flow, queue.front())) {
-      queue.pop_front();
-      pacer_.count_step_task();
-      blocked_count = 0;
-      blockage = {};
-      if (flow->upstream == get_self() && queue.size() % kMinQueueLength == 0 &&
-          queue.size() <= kMinQueueLength)
-        caller_->supply_attempts(flow->group.serial);
-      continue;
+  auto& queue = flow->unplaced_ranges;
+  std::list<UnplacedRange> blocked_ranges;
+  size_t blocked_count = 0;
+  while (!queue.empty() && !pacer_.is_step_full()) {
+    std::list<UnplacedRange> rest;
+    rest.splice(rest.end(), queue, queue.begin());
+    if (!placement_.is_still_blocked(rest.front().blockage, flow->level))
+      rest = place_range(flow, std::move(rest.front().range));
+    for (const UnplacedRange& blocked : rest) blocked_count += blocked.range.elements.size();
+    blocked_ranges.splice(blocked_ranges.end(), rest);
+    if (queue.empty() && flow->upstream == get_self() && blocked_count <= kMaxBlockedAttemptCount) {
+      caller_->supply_attempts(flow->group.serial);
+      accept_added_range();
     }
-    for (const NodeId node : queue.front().blockage.nodes) blockage.nodes.insert(node);
-    blockage.expiry_time = std::min(blockage.expiry_time, queue.front().blockage.expiry_time);
-    if (queue.front().request.dataset_name.empty()) break;
-    queue.splice(queue.end(), queue, queue.begin());  // Another dataset's holders may have room.
-    ++blocked_count;
   }
-  // An attempt that was not visited may have other candidates.
-  const bool is_complete = queue.size() <= kMaxBlockedAttemptCount ||
-                           blockage.nodes.size() >= services_.servers.list_executors().size();
-  flow->blockage = is_complete && !pacer_.is_step_full() ? std::move(blockage) : Blockage();
+  // A range that was not visited may have other candidates.
+  bool is_complete = queue.empty();
+  flow->blockage = {};
+  for (const auto& [range, blockage] : blocked_ranges) {
+    is_complete &= !blockage.nodes.empty();
+    flow->blockage.nodes.insert(blockage.nodes.begin(), blockage.nodes.end());
+    flow->blockage.expiry_time = std::min(flow->blockage.expiry_time, blockage.expiry_time);
+  }
+  if (!is_complete) flow->blockage = {};
+  queue.splice(queue.begin(), blocked_ranges);
   if (!queue.empty()) return pacer_.defer_flow(flow);
   if (std::exchange(flow->is_deferred, false)) pacer_.remove_flow(*flow);
 }
 
-// Returns false if the attempt must wait for room.
-bool TaskRelay::try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& attempt) {
+std::list<UnplacedRange> TaskRelay::place_range(const TaskFlowPtr& flow, AttemptRange range) {
   using enum TaskPlacement::Outcome;
-  if (placement_.is_still_blocked(attempt.blockage, flow->level)) return false;
-  AttemptRequest& request = attempt.request;
-  const auto entry = routes_.find(request.id);
-  if (entry == routes_.end()) return true;
-  Route& route = entry->second;
-  if (request.hedge_reason == HedgeReason::kStraggler && request.avoided_node == kNoNode) {
-    if (const auto first = routes_.find({request.id.task, 1}); first != routes_.end())
-      request.avoided_node = first->second.executor;
+  const RoutePtr route = find_route(range);
+  if (!route) {
+    pacer_.count_step_range(0);
+    return {};
   }
-  const auto [outcome, node] = placement_.place_attempt(request, route.flow->level);
-  if (request.hedge_reason != HedgeReason::kNone) {
-    if (outcome == kNoRoom || outcome == kNoCandidate || !admit_hedge(request.hedge_reason)) {
-      accept_report(kNoNode, {{request.id}, ResultKind::kAbandoned});
-      return true;
+  if (range.hedge_reason == HedgeReason::kStraggler && range.avoided_node == kNoNode) {
+    if (const RoutePtr first = routes_.find_value({route->ids.get_first_id().task, 1}))
+      range.avoided_node = first->executor;
+  }
+  std::list<UnplacedRange> blocked_ranges;
+  for (TaskPlacement::Piece& piece : placement_.split_range(range, flow->level)) {
+    AttemptRange part{static_cast<const RangeHeader&>(range), std::move(piece.elements)};
+    const bool is_hedge = range.hedge_reason != HedgeReason::kNone;
+    if (piece.outcome == kNoRoom && !is_hedge) {
+      blocked_ranges.push_back({std::move(part), std::move(piece.blockage)});
+      continue;
     }
-  } else if (outcome == kNoRoom) {
-    placement_.record_blockage(attempt, flow->level);
-    return false;
-  } else if (outcome == kNoCandidate) {
-    handle_missing_candidate(flow, std::move(request));
+    pacer_.count_step_range(part.elements.size());
+    if (piece.outcome == kExecutor || piece.outcome == kEntry) {
+      is_hedge ? admit_hedges(part) : hedge_budget_.record_attempt(part.elements.size());
+      if (!part.elements.empty()) place_piece(route, std::move(part), piece);
+    } else if (is_hedge) {
+      accept_report(kNoNode, {part.list_ids(), ResultKind::kAbandoned});
+    } else {
+      handle_missing_candidate(flow, std::move(part));
+    }
+  }
+  return blocked_ranges;
+}
+
+void TaskRelay::place_piece(const RoutePtr& source, AttemptRange range,
+                            const TaskPlacement::Piece& piece) {
+  const bool is_entry = piece.outcome == TaskPlacement::Outcome::kEntry;
+  const RoutePtr route = split_route(source, range.list_ids());
+  send_start_report(*route, route->ids);
+  route->needs_start_report = false;
+  route->window = {route->flow->level, piece.node, is_entry};
+  route->unstarted_ids = route->ids;
+  route->window_byte_count = piece.byte_count;
+  route->placement_time = services_.endpoint.get_now();
+  range.needs_start_report =
+      pacer_.add_attempts(*route->window, {range.elements.size(), piece.byte_count});
+  if (is_entry) {
+    set_next_hop(*route, piece.node);
+    sender_.add_range(piece.node, std::move(range));
+  } else {
+    set_route_executor(*route, range.executor = piece.node);
+    placed_ranges_.push_back(std::move(range));
+  }
+}
+
+void TaskRelay::admit_hedges(AttemptRange& range) {
+  AttemptSet refused_ids(range.batch->group.node, range.number);
+  std::erase_if(range.elements, [&](const RangeElement& element) {
+    if (admit_hedge(range.hedge_reason)) return false;
+    refused_ids.add_serial(element.serial);
     return true;
-  } else {
-    hedge_budget_.record_attempt();
-  }
-  send_start_report(request.id, route);
-  route.window = {route.flow->level, node, outcome == kEntry};
-  request.needs_start_report = pacer_.add_attempt(*route.window, route.weight);
-  if (outcome == kEntry) {
-    set_next_hop(route, node);
-    sender_.add_request(node, std::move(request));
-  } else {
-    set_route_executor(route, request.executor = node);
-    placed_requests_.push_back(std::move(request));
-  }
-  return true;
+  });
+  accept_report(kNoNode, {refused_ids, ResultKind::kAbandoned});
 }
 
 // The tasks of one machine that stays silent are moved rather than duplicated.
@@ -235,164 +289,129 @@ bool TaskRelay::admit_hedge(HedgeReason reason) {
          (reason == HedgeReason::kLongSilence && !peers_.are_several_machines_silent());
 }
 
-void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request) {
-  const auto report_failure = [this, id = request.id](const Failure& failure) {
-    accept_report(kNoNode, {.ids = {id}, .kind = ResultKind::kUnplaced, .failure = failure});
+void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRange range) {
+  const AttemptSet ids = range.list_ids();
+  const auto report_failure = [this, ids](const Failure& failure) {
+    accept_report(kNoNode, {.ids = ids, .kind = ResultKind::kUnplaced, .failure = failure});
   };
-  const std::string name = request.dataset_name;
-  if (const NodeId node = request.executor; node != kNoNode) {
+  if (const NodeId node = range.executor; node != kNoNode) {
     return report_failure({FailureKind::kNodeDownNotApplied,
                            "node " + services_.membership.get_name(node) + " is down", node});
   }
-  if (name.empty())
+  if (range.elements.front().dataset == nullptr)
     return report_failure({FailureKind::kNodeDownNotApplied, "no server is reachable"});
-  if (std::exchange(request.is_location_fresh, true))
+  const std::string name = range.elements.front().dataset->name;
+  if (std::exchange(range.is_location_fresh, true))
     return report_failure(make_holders_lost_failure(name, kNoNode));
   // The lookup can wait for a node that has failed, so a loss does not wait for the lookup.
-  if (request.avoided_node != kNoNode && services_.locator.find_record(name))
+  if (range.avoided_node != kNoNode && services_.locator.find_record(name))
     report_failure(make_holders_lost_failure(name, kNoNode));
   // An entry may be cut off from the catalog although its caller is not.
   const bool is_entry = flow->upstream != get_self();
-  const auto return_to_caller = [=, this, id = request.id] {
-    accept_report(kNoNode, {{id}, ResultKind::kMisplaced, get_self(), name});
+  const auto return_to_caller = [=, this] {
+    accept_report(kNoNode, {ids, ResultKind::kMisplaced, get_self(), {name}});
   };
   const TimerId lookup_timer =
       is_entry ? services_.endpoint.start_timer(kEntryLookupTimeout, return_to_caller) : TimerId();
   services_.locator.refresh_location(
-      name, [=, this, request = std::move(request)](const std::optional<Failure>& failure) {
+      name, [=, this, range = std::move(range)](const std::optional<Failure>& failure) mutable {
         services_.endpoint.cancel_timer(lookup_timer);
         if (is_entry && failure && failure->kind == FailureKind::kNodeDownNotApplied)
           return return_to_caller();
         if (failure) return report_failure(*failure);
-        if (!routes_.contains(request.id)) return;
-        flow->unplaced_requests.push_back({request});
+        if (!find_route(range)) return;
+        flow->unplaced_ranges.push_back({std::move(range)});
         flow->blockage = {};
         request_flush(flow);
       });
 }
 
-void TaskRelay::forward_placed_attempts() {
-  std::vector<AttemptRequest> requests = std::exchange(placed_requests_, {});
-  // Only the node that has placed an attempt, and so has a window for it, plans its path.
-  const auto may_use_relay = [&](const AttemptRequest& request, const Route& route) {
-    return route.window && !request.batch->is_pinned && request.executor != get_self() &&
-           request.id.number == 1 && !services_.servers.is_on_client();
+void TaskRelay::forward_placed_ranges() {
+  std::vector<AttemptRange> ranges = std::exchange(placed_ranges_, {});
+  // Only the node that has placed a range, and so has a window for it, plans its path.
+  const auto may_use_relay = [&](const AttemptRange& range, const Route& route) {
+    return route.window && !range.batch->is_pinned && range.executor != get_self() &&
+           range.number == 1 && !services_.servers.is_on_client();
   };
   std::set<NodeId> executors;
-  for (const AttemptRequest& request : requests) {
-    if (executors.contains(request.executor)) continue;
-    const auto entry = routes_.find(request.id);
-    if (entry != routes_.end() && may_use_relay(request, entry->second) &&
-        !peers_.is_silent(request.executor) && !peers_.is_degraded(request.executor))
-      executors.insert(request.executor);
+  for (AttemptRange& range : ranges) {
+    if (range.executor == get_self() || executors.contains(range.executor)) continue;
+    const RoutePtr route = find_route(range);
+    if (route && may_use_relay(range, *route) && !peers_.is_silent(range.executor) &&
+        !peers_.is_degraded(range.executor))
+      executors.insert(range.executor);
   }
   const std::map<NodeId, NodeId> relays = plan_relay_tree(executors);
-  for (AttemptRequest& request : requests) {
-    const auto entry = routes_.find(request.id);
-    if (entry == routes_.end()) continue;
-    const auto relay = relays.find(request.executor);
-    const NodeId next_hop = relay != relays.end() && may_use_relay(request, entry->second)
-                                ? relay->second
-                                : request.executor;
-    set_next_hop(entry->second, next_hop);
+  for (AttemptRange& range : ranges) {
+    const RoutePtr route = find_route(range);
+    if (!route) continue;
+    const auto relay = relays.find(range.executor);
+    const NodeId next_hop =
+        relay != relays.end() && may_use_relay(range, *route) ? relay->second : range.executor;
+    set_next_hop(*route, next_hop);
     if (next_hop == get_self()) {
-      adopt_if_pinned(request);
-      executor_->start_attempt(std::move(request));
+      adopt_if_pinned(range);
+      executor_->start_range(std::move(range));
     } else {
-      sender_.add_request(next_hop, std::move(request));
+      sender_.add_range(next_hop, std::move(range));
     }
   }
 }
 
-void TaskRelay::set_route_executor(Route& route, NodeId executor) {
-  const uint64_t account = route.flow->level.account;
-  if (route.executor != kNoNode) placement_.count_attempts(route.executor, account, -1);
-  route.executor = executor;
-  if (executor != kNoNode) placement_.count_attempts(executor, account, 1);
-}
-
-void TaskRelay::set_next_hop(Route& route, NodeId next_hop) {
-  TaskFlow& flow = *route.flow;
-  if (next_hop == get_self()) {
-    ++flow.local_route_count;
-    placement_.add_local_attempt(flow.level);
-  } else if (next_hop != kNoNode) {
-    peers_.add_attempt(next_hop, !flow.is_pinned);
-  }
-  if (route.next_hop == get_self()) {
-    --flow.local_route_count;
-    placement_.remove_local_attempt(flow.level);
-  } else if (route.next_hop != kNoNode) {
-    peers_.remove_attempt(route.next_hop, !flow.is_pinned);
-  }
-  if (next_hop != kNoNode) ++route_counts_[next_hop];
-  if (route.next_hop != kNoNode) decrement_route_count(route.next_hop);
-  route.next_hop = next_hop;
-}
-
-void TaskRelay::decrement_route_count(NodeId node) {
-  if (--route_counts_.at(node) == 0) route_counts_.erase(node);
-}
-
-void TaskRelay::adopt_if_pinned(const AttemptRequest& request) {
-  if (request.batch->is_pinned)
-    caller_->adopt_attempt(request.id, request.executor, request.batch->is_permitted);
+void TaskRelay::adopt_if_pinned(const AttemptRange& range) {
+  if (!range.batch->is_pinned) return;
+  for (const RangeElement& element : range.elements)
+    caller_->adopt_attempt(range.get_id(element.serial), range.executor, range.batch->is_permitted);
 }
 
 bool TaskRelay::make_route_direct(const AttemptId& id, NodeId executor) {
-  const auto entry = routes_.find(id);
-  if (entry == routes_.end()) return false;
-  Route& route = entry->second;
-  route.is_direct = true;
-  if (route.next_hop != executor) release_window(route);  // Its start report may be lost.
-  set_route_executor(route, executor);
-  set_next_hop(route, executor);
+  RoutePtr route = routes_.find_value(id);
+  if (!route) return false;
+  // A pinned range is adopted whole when it is sent, and needs its window until it starts.
+  if (!route->flow->is_pinned) route = split_route(route, AttemptSet(id));
+  route->is_direct = true;
+  set_route_executor(*route, executor);
+  set_next_hop(*route, executor);
   return true;
 }
 
 void TaskRelay::remove_attempt(const AttemptId& id) {
-  if (const auto entry = routes_.find(id); entry != routes_.end()) cancel_route(entry);
+  accept_added_range();
+  for (const auto& [route, ids] : routes_.select_parts(AttemptSet(id)))
+    cancel_attempts(*route, ids);
 }
 
-void TaskRelay::cancel_route(RouteMap::iterator entry) {
-  const AttemptId id = entry->first;
-  const NodeId next_hop = entry->second.is_direct ? kNoNode : entry->second.next_hop;
-  erase_route(entry);
+void TaskRelay::forget_attempts(const AttemptSet& ids) {
+  for (const auto& [route, part] : routes_.select_parts(ids)) remove_from_route(*route, part);
+}
+
+void TaskRelay::cancel_attempts(Route& route, const AttemptSet& ids) {
+  const NodeId next_hop = route.is_direct ? kNoNode : route.next_hop;
+  remove_from_route(route, ids);
   if (next_hop == get_self()) {
-    executor_->cancel_relayed_attempt(id);
+    executor_->cancel_relayed_attempts(ids);
   } else if (next_hop != kNoNode) {
-    sender_.add_id(next_hop, RelayFrame::kCancel, id);
+    sender_.add_ids(next_hop, RelayFrame::kCancel, ids);
   }
-}
-
-void TaskRelay::erase_route(RouteMap::iterator entry) {
-  Route& route = entry->second;
-  release_window(route);
-  set_route_executor(route, kNoNode);
-  set_next_hop(route, kNoNode);
-  set_silent(route, false);
-  --route.flow->route_count;
-  decrement_route_count(route.flow->upstream);
-  request_flush(route.flow);
-  routes_.erase(entry);
 }
 
 void TaskRelay::handle_epoch_end(NodeId peer) {
   sender_.handle_epoch_end(peer);
-  if (const auto ids = detached_ids_.extract(peer)) report_adoptions(ids.mapped(), false);
+  if (const auto sets = released_ids_.extract(peer)) report_adoptions(sets.mapped(), false);
   if (!route_counts_.contains(peer)) return;
-  std::vector<AttemptId> orphaned_ids;
-  std::vector<AttemptId> lost_ids;
-  for (auto& [id, route] : routes_) {
-    if (route.flow->upstream == peer) {
-      orphaned_ids.push_back(id);
-    } else if (route.next_hop == peer) {
-      release_window(route);
-      if (is_enabled(Safeguard::kRelayLossReport)) lost_ids.push_back(id);
+  for (const RoutePtr& route : list_routes([&](const Route& candidate) {
+         return candidate.flow->upstream == peer || candidate.next_hop == peer;
+       })) {
+    const AttemptSet ids = route->ids;
+    if (ids.is_empty()) continue;
+    if (route->flow->upstream == peer) {
+      cancel_attempts(*route, ids);
+    } else {
+      release_window(*route, ids);
+      if (is_enabled(Safeguard::kRelayLossReport))
+        accept_report(peer, {ids, ResultKind::kLost, peer});
     }
   }
-  for (const AttemptId& id : orphaned_ids) remove_attempt(id);
-  for (const AttemptId& id : lost_ids) accept_report(peer, {{id}, ResultKind::kLost, peer});
 }
 
 }  // namespace alate

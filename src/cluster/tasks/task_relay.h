@@ -1,11 +1,11 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <tuple>
 #include <vector>
 
+#include "cluster/tasks/attempt_map.h"
 #include "cluster/tasks/attempt_sender.h"
 #include "cluster/tasks/flow_limiter.h"
 #include "cluster/tasks/hedge_budget.h"
@@ -13,10 +13,10 @@
 
 namespace alate {
 
-/// One node's part of the tree that carries attempts from their caller to their executors, and
-/// reports and partial sums back. The path is: the caller, a client's entry, in a large cluster one
-/// more relay, and the executor. A relay is soft state: the caller makes every attempt and
-/// decision.
+/// One node's part of the tree that carries ranges of attempts from their caller to their
+/// executors, and reports and partial sums back. The path is: the caller, a client's entry, in a
+/// large cluster one more relay, and the executor. A relay is soft state: the caller makes every
+/// attempt and decision.
 ///
 /// An attempt becomes *direct* when its executor asks the caller to adopt it. Those two then
 /// exchange all of its frames, and the relays forget it. A pinned attempt is direct once it is
@@ -43,14 +43,15 @@ class TaskRelay final : public Service {
   class Executor {
    public:
     virtual ~Executor() = default;
-    /// A call of `report_attempt` or `detach_attempts` must follow, unless the attempt is
+    /// A call of `report_attempts` or `detach_attempts` must follow for each attempt, unless it is
     /// cancelled.
-    virtual void start_attempt(AttemptRequest request) = 0;
-    /// These do nothing if the attempt is direct or has ended.
-    virtual void cancel_relayed_attempt(const AttemptId& id) = 0;
-    virtual void make_direct(const AttemptId& id) = 0;
+    virtual void start_range(AttemptRange range) = 0;
+    /// Ignores the attempts that are direct or have ended.
+    virtual void cancel_relayed_attempts(const AttemptSet& ids) = 0;
+    /// As TaskAdmission::set_unplaced_time.
+    virtual void set_unplaced_time(const TaskLevel& level, Instant time) = 0;
     /// Whether a task that is not batch work waits for a worker.
-    virtual bool has_interactive_backlog() const = 0;
+    virtual bool has_interactive_backlog() = 0;
   };
 
   TaskRelay(const ClusterServices& services, TaskHost& host);
@@ -59,27 +60,33 @@ class TaskRelay final : public Service {
 
   // For the caller, which gets no report during these calls.
 
-  void add_attempt(AttemptRequest request) { accept_attempt(get_self(), std::move(request)); }
+  /// Attempts with equal headers and ascending serials that are added in a row form one range.
+  void add_attempt(const RangeHeader& header, RangeElement element);
   /// Places the added attempts of a new group now, so that TaskAdmission sees at once if they must
   /// wait. May call Caller::supply_attempts.
-  void place_group(GlobalId group) { place_attempts(flows_.at({group, get_self(), kNoNode})); }
+  void place_group(GlobalId group);
   /// Forgets the attempt, and cancels it unless it is direct.
   void remove_attempt(const AttemptId& id);
+  /// Forgets attempts whose results have bypassed the relays. Their executor tells the others.
+  void forget_attempts(const AttemptSet& ids);
   /// Watches `executor` for the attempt from now on. Returns false if it has a final report.
   bool make_route_direct(const AttemptId& id, NodeId executor);
 
   // For the executor, which none of these calls back.
 
-  void report_start(const AttemptId& id);
-  void report_attempt(AttemptReport report) { accept_report(get_self(), std::move(report)); }
-  /// Asks `caller` to adopt its attempts `ids`, ahead of any later frame to it.
-  void detach_attempts(NodeId caller, std::span<const AttemptId> ids);
+  void report_start(const AttemptSet& ids);
+  void report_attempts(AttemptReport report) { accept_report(get_self(), std::move(report)); }
+  /// Asks their caller to adopt `ids`, ahead of any frame that follows `send_adoptions`.
+  void detach_attempts(const AttemptSet& ids);
+  void send_adoptions(NodeId caller) { sender_.send_ids(caller, RelayFrame::kAdopt); }
+  /// The relays forget `ids` once their caller has the frames that this flush sends to it.
+  void release_attempts(const AttemptSet& ids);
   void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
   SumMerger& get_sum_merger() { return sum_merger_; }
   TaskPacer& get_pacer() { return pacer_; }
   /// The number of attempts and flows that this node tracks.
-  size_t get_entry_count() const { return routes_.size() + flows_.size(); }
+  size_t get_entry_count() const { return routes_.get_size() + flows_.size(); }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -87,56 +94,76 @@ class TaskRelay final : public Service {
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  /// An attempt without a final report.
+  /// Attempts without a final report that have followed the same path so far.
   struct Route {
     TaskFlowPtr flow;
     Instant start_time;
-    uint8_t weight = 0;
+    AttemptSet ids;
     bool needs_start_report = false;  // For the upstream node.
     bool is_summable = false;
-    bool is_silent = false;     // Reported by this node or a later one.
     bool is_direct = false;     // Only at the caller.
     NodeId executor = kNoNode;  // If this node knows it. Counted by the TaskPlacement.
     NodeId next_hop = kNoNode;  // Watched by the PeerMonitor. May be this node.
-    std::optional<TaskWindow> window;
+
+    std::optional<TaskWindow> window;  // Set while it has `unstarted_ids`.
+    AttemptSet unstarted_ids;
+    size_t window_byte_count = 0;
+    Instant placement_time;
+
+    AttemptSet silent_ids;  // Reported by this node or a later one.
     Duration reported_silence{};
     Instant silence_time;  // When `next_hop` was last found silent.
   };
-  /// Not a hash table, whose growth would stall the node.
-  using RouteMap = std::map<AttemptId, Route>;
+  using RoutePtr = std::shared_ptr<Route>;
 
   NodeId get_self() const { return services_.endpoint.get_node_id(); }
 
   // Towards the executors.
   void handle_run(NodeId source, ByteReader& reader);
-  void accept_attempt(NodeId source, AttemptRequest request);
+  void accept_added_range();
+  void accept_range(NodeId source, AttemptRange range);
   const TaskFlowPtr& obtain_flow(NodeId upstream, const AttemptBatch& batch);
   void request_flush(const TaskFlowPtr& flow);
   void place_attempts(const TaskFlowPtr& flow);
-  bool try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& attempt);
-  void handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request);
+  /// Returns the parts of `range` that must wait for room.
+  std::list<UnplacedRange> place_range(const TaskFlowPtr& flow, AttemptRange range);
+  void place_piece(const RoutePtr& source, AttemptRange range, const TaskPlacement::Piece& piece);
+  void handle_missing_candidate(const TaskFlowPtr& flow, AttemptRange range);
+  /// Abandons the hedges that exceed the budget.
+  void admit_hedges(AttemptRange& range);
   bool admit_hedge(HedgeReason reason);
-  void forward_placed_attempts();
+  void forward_placed_ranges();
+  void adopt_if_pinned(const AttemptRange& range);
+  void cancel_attempts(Route& route, const AttemptSet& ids);
+
+  // Bookkeeping, in task_relay_routes.cpp.
+  /// Removes the cancelled attempts of `range`, and returns the route of the others, or null.
+  RoutePtr find_route(AttemptRange& range);
+  void add_route(const RoutePtr& route);
+  /// Returns a route that has exactly `ids`, which are some of those of `route`, and no window.
+  RoutePtr split_route(const RoutePtr& route, const AttemptSet& ids);
+  /// `ids` are some of those of `route`, but not the same object.
+  void remove_from_route(Route& route, const AttemptSet& ids);
   void set_route_executor(Route& route, NodeId executor);
-  void decrement_route_count(NodeId node);
   void set_next_hop(Route& route, NodeId next_hop);
-  void adopt_if_pinned(const AttemptRequest& request);
-  void cancel_route(RouteMap::iterator entry);
-  void erase_route(RouteMap::iterator entry);
+  void count_attempts(const Route& route, int change);
+  void decrement_route_count(NodeId node);
+  void release_window(Route& route, const AttemptSet& ids);
+  static void set_silent(Route& route, const AttemptSet& ids, bool is_silent);
+  /// In a deterministic order.
+  std::vector<RoutePtr> list_routes(const std::function<bool(const Route&)>& matches) const;
 
   // Towards the caller, in task_relay_reports.cpp.
-  void release_window(Route& route);
-  void send_start_report(const AttemptId& id, Route& route);
-  void handle_start(const AttemptId& id);
+  void send_start_report(const Route& route, const AttemptSet& ids);
   void handle_reports(NodeId source, ByteReader& reader);
-  void record_downstream_service(const AttemptId& id, NodeId next_hop, Duration service);
+  void record_downstream_service(const AttemptSet& ids, NodeId next_hop, Duration service);
   /// Ignores the attempts whose next hop is not `source`, which is kNoNode for unsent ones.
   void accept_report(NodeId source, AttemptReport report);
   void queue_report(const TaskFlowPtr& flow, AttemptReport report, bool may_wait);
   void flush_reports(const TaskFlowPtr& flow);
   void send_reports(const TaskFlowPtr& flow);
   void confirm_adoptions();
-  void report_adoptions(const std::vector<AttemptId>& ids, bool is_acknowledged);
+  void report_adoptions(const std::vector<AttemptSet>& sets, bool is_acknowledged);
 
   // Timeouts, in task_relay_timeouts.cpp.
   void schedule_tick();
@@ -144,8 +171,6 @@ class TaskRelay final : public Service {
   void check_awaited_nodes();
   void handle_tick();
   void report_silent_hops();
-  static void set_silent(Route& route, bool is_silent);
-  void schedule_detachment();
 
   ClusterServices services_;
   TaskHost& host_;
@@ -159,7 +184,8 @@ class TaskRelay final : public Service {
   SumMerger sum_merger_{services_.requests, host_};
   AttemptSender sender_;
 
-  RouteMap routes_;
+  AttemptMap<Route> routes_;
+  AttemptRange added_range_;  // From the caller. It has no route yet.
   /// How often each node is a route's upstream node or next hop, so that the end of an epoch with
   /// any other needs no scan. Never zero.
   boost::unordered_flat_map<NodeId, size_t> route_counts_;
@@ -167,14 +193,12 @@ class TaskRelay final : public Service {
   std::map<std::tuple<GlobalId, NodeId, NodeId>, TaskFlowPtr> flows_;
   uint64_t flow_count_ = 0;
   std::vector<TaskFlowPtr> flows_to_flush_;
-  std::vector<AttemptRequest> placed_requests_;  // Each has an executor, and no next hop yet.
-  std::map<NodeId, std::vector<AttemptId>> detached_ids_;  // By caller, since the last flush.
-  std::deque<std::pair<Instant, AttemptId>> local_starts_;
-  bool is_detachment_scheduled_ = false;
+  std::vector<AttemptRange> placed_ranges_;  // Each has an executor, and no next hop yet.
+  std::map<NodeId, std::vector<AttemptSet>> released_ids_;  // By caller, since the last flush.
   TimerId tick_timer_;
-  std::set<NodeId> awaited_nodes_;         // At the last check_awaited_nodes.
-  Instant send_time_;                      // Of the latest attempt.
-  std::optional<AttemptId> unchecked_id_;  // Where report_silent_hops continues its pass.
+  std::set<NodeId> awaited_nodes_;          // At the last check_awaited_nodes.
+  Instant send_time_;                       // Of the latest attempt.
+  std::vector<RoutePtr> unchecked_routes_;  // The rest of a pass of report_silent_hops.
   bool has_reported_silence_ = false;
 };
 

@@ -17,70 +17,66 @@ constexpr size_t kMaxUnmergedSize = 256 << 10;
 
 }  // namespace
 
-void TaskRelay::release_window(Route& route) {
-  if (const auto window = std::exchange(route.window, std::nullopt))
-    pacer_.remove_attempt(*window, route.weight);
+void TaskRelay::send_start_report(const Route& route, const AttemptSet& ids) {
+  if (route.needs_start_report) sender_.add_ids(route.flow->upstream, RelayFrame::kStarted, ids);
 }
 
-void TaskRelay::send_start_report(const AttemptId& id, Route& route) {
-  if (std::exchange(route.needs_start_report, false))
-    sender_.add_id(route.flow->upstream, RelayFrame::kStarted, id, route.weight);
-}
-
-void TaskRelay::handle_start(const AttemptId& id) {
-  const auto entry = routes_.find(id);
-  if (entry == routes_.end()) return;
-  release_window(entry->second);
-  send_start_report(id, entry->second);
-}
-
-void TaskRelay::report_start(const AttemptId& id) {
-  handle_start(id);
-  while (!local_starts_.empty() && !routes_.contains(local_starts_.front().second))
-    local_starts_.pop_front();
-  local_starts_.emplace_back(services_.endpoint.get_now(), id);
-  schedule_detachment();
+void TaskRelay::report_start(const AttemptSet& ids) {
+  for (const auto& [route, part] : routes_.select_parts(ids)) {
+    release_window(*route, part);
+    send_start_report(*route, part);
+  }
 }
 
 void TaskRelay::handle_reports(NodeId source, ByteReader& reader) {
   placement_.record_load(source, reader.read_byte());
-  const auto caller = reader.read_fixed<NodeId>();
   const Duration service = read_service(reader);
   for (bool is_first = true; !reader.is_at_end(); is_first = false) {
-    AttemptReport report = read_attempt_report(reader, caller);
-    if (is_first) record_downstream_service(report.ids.front(), source, service);
+    AttemptReport report = AttemptReport::read(reader);
+    if (is_first) record_downstream_service(report.ids, source, service);
     accept_report(source, std::move(report));
   }
 }
 
-void TaskRelay::record_downstream_service(const AttemptId& id, NodeId next_hop, Duration service) {
-  const auto entry = routes_.find(id);
-  if (entry == routes_.end() || services_.servers.is_on_client()) return;
-  TaskFlow& flow = *entry->second.flow;
+void TaskRelay::record_downstream_service(const AttemptSet& ids, NodeId next_hop,
+                                          Duration service) {
+  const RoutePtr route = routes_.find_value(ids.get_first_id());
+  if (!route || services_.servers.is_on_client()) return;
+  TaskFlow& flow = *route->flow;
   flow.downstream_services[next_hop] = service;
   flow.service->inherit_time(flow.compute_service());
 }
 
+// A report with results is passed on whole, because a partial sum cannot be split. Any other names
+// only the attempts that it is still true of.
 void TaskRelay::accept_report(NodeId source, AttemptReport report) {
   TaskFlowPtr flow;
-  for (const AttemptId& id : report.ids) {
-    const auto entry = routes_.find(id);
-    if (entry == routes_.end() || entry->second.is_direct || entry->second.next_hop != source)
+  AttemptSet accepted_ids(report.ids.get_caller(), report.ids.get_number());
+  report.is_summable = true;
+  for (const auto& [route, ids] : routes_.select_parts(report.ids)) {
+    if (route->is_direct || route->next_hop != source) continue;
+    if (flow && route->flow != flow) {
+      // Several groups share a report only if it has no results, such as that of an adoption.
+      if (report.kind >= ResultKind::kAbandoned)
+        accept_report(source, {ids, report.kind, report.node, report.values, report.failure});
       continue;
-    flow = entry->second.flow;
-    report.is_summable = entry->second.is_summable;
-    set_silent(entry->second, report.kind == ResultKind::kSilent);
-    if (report.is_final()) erase_route(entry);
+    }
+    flow = route->flow;
+    report.is_summable &= route->is_summable;
+    accepted_ids.add_attempts(ids);
+    set_silent(*route, ids, report.kind == ResultKind::kSilent);
+    if (report.is_final()) remove_from_route(*route, ids);
   }
   if (!flow) return;
+  if (report.kind >= ResultKind::kAbandoned) report.ids = std::move(accepted_ids);
   if (report.kind == ResultKind::kMisplaced)
-    services_.locator.remove_holder(report.value, report.node);
+    services_.locator.remove_holder(report.values.front(), report.node);
   // A probe of its own makes this node place elsewhere.
   if (report.kind == ResultKind::kSilent && !services_.servers.is_on_client())
     peers_.probe_peer(report.node);
   if (report.kind == ResultKind::kAdopted && flow->upstream == flow->group.node) return;
-  const bool is_local_result = report.kind == ResultKind::kReturned && source == get_self() &&
-                               report.ids.front().number == 1;
+  const bool is_local_result =
+      report.kind == ResultKind::kReturned && source == get_self() && report.ids.get_number() == 1;
   const bool may_wait =
       flow->reports.is_summable(report) || is_local_result || report.kind == ResultKind::kAdopted;
   queue_report(flow, std::move(report), may_wait);
@@ -124,10 +120,10 @@ void TaskRelay::send_reports(const TaskFlowPtr& flow) {
     for (AttemptReport& report : reports) caller_->handle_report(std::move(report));
     return;
   }
-  Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load(), flow->group.node);
+  Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load());
   ByteWriter writer(frame);
   write_service(writer, flow->compute_service());
-  for (const AttemptReport& report : reports) write_attempt_report(writer, report);
+  for (const AttemptReport& report : reports) report.write(writer);
   services_.endpoint.send_frame(flow->upstream, ServiceId::kTaskRelay, frame);
   if (flow->service->is_interactive()) request_urgency(flow->upstream);
   if (!flow->reports.is_sum() || frame.size() <= SumMerger::kMaxUnthrottledSize) return;
@@ -138,33 +134,36 @@ void TaskRelay::send_reports(const TaskFlowPtr& flow) {
   });
 }
 
-void TaskRelay::detach_attempts(NodeId caller, std::span<const AttemptId> ids) {
-  for (const AttemptId& id : ids) {
-    sender_.add_id(caller, RelayFrame::kAdopt, id);
-    const auto entry = routes_.find(id);
-    if (entry == routes_.end() || caller == get_self()) continue;
-    send_start_report(id, entry->second);
+void TaskRelay::detach_attempts(const AttemptSet& ids) {
+  sender_.add_ids(ids.get_caller(), RelayFrame::kAdopt, ids);
+  release_attempts(ids);
+}
+
+void TaskRelay::release_attempts(const AttemptSet& ids) {
+  const NodeId caller = ids.get_caller();
+  if (caller == get_self()) return;
+  for (const auto& [route, part] : routes_.select_parts(ids)) {
     // Without a relay between them, the caller notices by itself if the frame is lost.
-    if (entry->second.flow->upstream == caller || !is_enabled(Safeguard::kAdoptionWait)) {
-      report_attempt({{id}, ResultKind::kAdopted});
+    if (route->flow->upstream == caller || !is_enabled(Safeguard::kAdoptionWait)) {
+      report_attempts({part, ResultKind::kAdopted});
     } else {
-      detached_ids_[caller].push_back(id);
+      append_attempts(released_ids_[caller], part);
+      services_.endpoint.request_flush(ServiceId::kTaskRelay);
     }
   }
-  sender_.send_ids(caller, RelayFrame::kAdopt);
 }
 
 void TaskRelay::confirm_adoptions() {
-  for (auto& [caller, ids] : std::exchange(detached_ids_, {})) {
+  for (auto& [caller, sets] : std::exchange(released_ids_, {})) {
     services_.endpoint.call_when_acknowledged(
-        caller, std::bind_front(&TaskRelay::report_adoptions, this, std::move(ids)));
+        caller, std::bind_front(&TaskRelay::report_adoptions, this, std::move(sets)));
   }
 }
 
-// A caller that has adopted an attempt ignores the report of its loss.
-void TaskRelay::report_adoptions(const std::vector<AttemptId>& ids, bool is_acknowledged) {
-  for (const AttemptId& id : ids)
-    report_attempt({{id}, is_acknowledged ? ResultKind::kAdopted : ResultKind::kLost, get_self()});
+// A caller that has adopted an attempt, or has its result, ignores the report of its loss.
+void TaskRelay::report_adoptions(const std::vector<AttemptSet>& sets, bool is_acknowledged) {
+  for (const AttemptSet& ids : sets)
+    report_attempts({ids, is_acknowledged ? ResultKind::kAdopted : ResultKind::kLost, get_self()});
 }
 
 }  // namespace alate

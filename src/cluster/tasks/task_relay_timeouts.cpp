@@ -1,4 +1,4 @@
-// The part of TaskRelay that acts on silent nodes, on attempts that run long, and on a drain.
+// The part of TaskRelay that acts on silent nodes and on a drain.
 #include <algorithm>
 #include <utility>
 
@@ -14,23 +14,22 @@ constexpr Duration kMinTickInterval = 4ms;
 constexpr Duration kMaxTickInterval = 100ms;
 constexpr Duration kMaxTickDelay = 6ms;
 /// A longer hold of the node's lock would make this node seem silent to others.
-constexpr size_t kMaxRoutesPerTick = 2048;
+constexpr size_t kMaxAttemptsPerTick = 2048;
 constexpr Duration kMaxLinkDelay = 1s;
 /// Hedging whole windows of batch work after each brief stall would prolong the stall.
 constexpr Duration kMinBatchSilence = 200ms;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
-/// The failure of a relay loses at most this much of each attempt's work.
-constexpr Duration kDetachmentAge = 2s;
-constexpr size_t kMaxDetachmentsPerStep = 1024;
 
 }  // namespace
 
 void TaskRelay::schedule_tick() {
   Endpoint& endpoint = services_.endpoint;
+  if (routes_.get_size() == 0) unchecked_routes_.clear();
   const Instant now = endpoint.get_now();
   const Duration delay = std::clamp((now - send_time_) / 16, kMinTickInterval, kMaxTickInterval);
-  if (routes_.empty() || (tick_timer_ != TimerId() && tick_timer_.first <= now + delay)) return;
+  if (routes_.get_size() == 0 || (tick_timer_ != TimerId() && tick_timer_.first <= now + delay))
+    return;
   endpoint.cancel_timer(tick_timer_);
   tick_timer_ = endpoint.start_timer(delay, [this] { handle_tick(); });
 }
@@ -58,8 +57,8 @@ void TaskRelay::handle_tick() {
   const bool is_on_time =
       services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
   // Under overload, silence is no sign of a failure, and a hedge would be dropped.
-  if ((peers_.probe_busy_peers() || has_reported_silence_ || unchecked_id_) && is_on_time &&
-      !limiter_.has_waiting_ticket())
+  if ((peers_.probe_busy_peers() || has_reported_silence_ || !unchecked_routes_.empty()) &&
+      is_on_time && !limiter_.has_waiting_ticket())
     report_silent_hops();
   schedule_tick();
 }
@@ -68,11 +67,19 @@ void TaskRelay::report_silent_hops() {
   const Instant now = services_.endpoint.get_now();
   // On a client's slow link, an answer can wait behind the results of other nodes.
   const Duration link_delay = peers_.is_client_link_busy() ? kMaxLinkDelay : Duration::zero();
-  if (!unchecked_id_) has_reported_silence_ = false;
-  auto entry = unchecked_id_ ? routes_.lower_bound(*unchecked_id_) : routes_.begin();
-  for (size_t count = 0; entry != routes_.end() && count < kMaxRoutesPerTick; ++count, ++entry) {
-    auto& [id, route] = *entry;
+  if (unchecked_routes_.empty()) {
+    has_reported_silence_ = false;
+    unchecked_routes_ = list_routes([&](const Route& route) {
+      return route.reported_silence > Duration::zero() || peers_.is_silent(route.next_hop);
+    });
+    std::ranges::reverse(unchecked_routes_);
+  }
+  for (size_t count = 0; !unchecked_routes_.empty() && count < kMaxAttemptsPerTick;
+       unchecked_routes_.pop_back()) {
+    Route& route = *unchecked_routes_.back();
+    const AttemptSet& ids = route.ids;
     if (route.next_hop == kNoNode || route.next_hop == get_self()) continue;
+    count += ids.get_size();
     const Duration silence = peers_.get_overdue_duration(route.next_hop);
     const bool was_reported = route.reported_silence > Duration::zero();
     // The longer a task has run, the longer a silence it takes to start it again. The report is
@@ -85,54 +92,31 @@ void TaskRelay::report_silent_hops() {
       if (silence >= std::max(min_silence, link_delay) &&
           (silence >= kMinBatchSilence || route.flow->service->is_interactive())) {
         route.reported_silence = silence;
-        set_silent(route, true);
-        queue_report(route.flow, {{id}, ResultKind::kSilent, route.next_hop}, false);
+        set_silent(route, ids, true);
+        queue_report(route.flow, {ids, ResultKind::kSilent, route.next_hop}, false);
       }
     } else if (was_reported && now - route.silence_time >= kRecoveryDelay) {
       route.reported_silence = {};
-      set_silent(route, false);
-      queue_report(route.flow, {{id}, ResultKind::kRecovered, route.next_hop}, false);
+      set_silent(route, ids, false);
+      queue_report(route.flow, {ids, ResultKind::kRecovered, route.next_hop}, false);
     }
     has_reported_silence_ |= route.reported_silence > Duration::zero();
   }
-  unchecked_id_ = entry != routes_.end() ? std::optional(entry->first) : std::nullopt;
-}
-
-void TaskRelay::set_silent(Route& route, bool is_silent) {
-  if (std::exchange(route.is_silent, is_silent) == is_silent) return;
-  is_silent ? ++route.flow->silent_route_count : --route.flow->silent_route_count;
-}
-
-void TaskRelay::schedule_detachment() {
-  if (local_starts_.empty() || std::exchange(is_detachment_scheduled_, true)) return;
-  Endpoint& endpoint = services_.endpoint;
-  const Duration delay = local_starts_.front().first + kDetachmentAge - endpoint.get_now();
-  endpoint.start_timer(std::max(delay, kMinTickInterval), [this, &endpoint] {
-    is_detachment_scheduled_ = false;
-    for (size_t count = 0; count < kMaxDetachmentsPerStep && !local_starts_.empty() &&
-                           endpoint.get_now() - local_starts_.front().first >= kDetachmentAge;
-         ++count, local_starts_.pop_front()) {
-      if (is_enabled(Safeguard::kLongAttemptAdoption))
-        executor_->make_direct(local_starts_.front().second);
-    }
-    schedule_detachment();
-  });
 }
 
 // Attempts that have started become direct by themselves. The caller places the others again.
 void TaskRelay::continue_drain(std::vector<std::string>& remaining) {
   const bool has_other_relay = !services_.servers.is_executor(get_self());
-  std::vector<AttemptId> abandoned_ids;
   size_t relayed_count = 0;
-  for (const auto& [id, route] : routes_) {
-    if (route.flow->upstream == get_self() || route.next_hop == get_self()) continue;
-    ++relayed_count;
-    if (has_other_relay && services_.endpoint.get_now() - route.start_time > 2 * kDetachmentAge)
-      abandoned_ids.push_back(id);
-  }
-  for (const AttemptId& id : abandoned_ids) {
-    queue_report(routes_.at(id).flow, {{id}, ResultKind::kAbandoned, get_self()}, false);
-    remove_attempt(id);
+  for (const RoutePtr& route : list_routes([&](const Route& candidate) {
+         return candidate.flow->upstream != get_self() && candidate.next_hop != get_self();
+       })) {
+    const AttemptSet ids = route->ids;
+    relayed_count += ids.get_size();
+    if (!has_other_relay || services_.endpoint.get_now() - route->start_time <= 2 * kDetachmentAge)
+      continue;
+    queue_report(route->flow, {ids, ResultKind::kAbandoned, get_self()}, false);
+    cancel_attempts(*route, ids);
   }
   for (const auto& [key, flow] : flows_) relayed_count += flow->reports.is_empty() ? 0 : 1;
   if (relayed_count > 0) remaining.push_back(format_count(relayed_count, "relayed task"));

@@ -39,8 +39,8 @@ void TaskExecutor::handle_epoch_end(NodeId peer) {
   Endpoint& endpoint = services_.endpoint;
   if (may_be_client(peer) && !endpoint.has_exited(peer)) keep_unacknowledged_results(peer);
   for (const Result& result : unsent_results_[peer]) {
-    if (result.needs_adoption)
-      relay_.report_attempt({{result.id}, ResultKind::kLost, endpoint.get_node_id()});
+    if (result.is_relayed)
+      relay_.report_attempts({AttemptSet(result.id), ResultKind::kLost, endpoint.get_node_id()});
   }
   unsent_results_.erase(peer);
 

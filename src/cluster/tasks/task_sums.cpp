@@ -24,19 +24,18 @@ constexpr size_t kMaxUnmergedSize = 4 << 20;
 // A partial sum cannot be split. So it replaces the single terms of other attempts, and is
 // discarded if one of its tasks is bound to another attempt.
 void TaskDispatcher::handle_partial_sum(AttemptReport report) {
-  const TaskGroupPtr group = find_attempt(report.ids.front()).group;
+  const TaskGroupPtr group = find_attempt(report.ids.get_first_id()).group;
   if (!group || group->is_done) return;
-  const auto is_acceptable = [&](const AttemptId& id) {
+  bool is_acceptable = true;
+  report.ids.visit_ids([&](const AttemptId& id) {
     const AttemptLocation location = find_attempt(id);
-    return location.group == group &&
-           (location.attempt != nullptr || !group->tasks[location.index].is_bound ||
-            !is_enabled(Safeguard::kPartialSumCheck));
-  };
-  if (!std::ranges::all_of(report.ids, is_acceptable)) {
-    for (const AttemptId& id : report.ids) handle_report({{id}, ResultKind::kAbandoned});
-    return;
-  }
-  for (const AttemptId& id : report.ids) {
+    is_acceptable &= location.group == group &&
+                     (location.attempt != nullptr || !group->tasks[location.index].is_bound ||
+                      !is_enabled(Safeguard::kPartialSumCheck));
+  });
+  if (!is_acceptable) return handle_report({std::move(report.ids), ResultKind::kAbandoned});
+  auto part = report.values.begin();
+  report.ids.visit_ids([&](const AttemptId& id) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt != nullptr) {
       accept_attempt(location, false);
@@ -45,9 +44,10 @@ void TaskDispatcher::handle_partial_sum(AttemptReport report) {
     }
     group->tasks[location.index].is_bound = true;
     if (group->tasks[location.index].is_complete && !is_enabled(Safeguard::kSummandReplacement))
-      continue;
-    store_result(*group, location.index, {std::exchange(report.value, {})});
-  }
+      return;
+    store_result(*group, location.index,
+                 {part != report.values.end() ? std::move(*part++) : Bytes()});
+  });
   handle_progress(group);
 }
 

@@ -46,20 +46,32 @@ class OwnedProcesses final : public AttemptProcesses {
 
 class ChargedAccount final : public BatchAccount {
  public:
-  ChargedAccount(TaskLevel level, std::shared_ptr<Account> account, size_t byte_count)
-      : level_(level),
-        account_(std::move(account)),
-        service_(account_, &account_->get_service()),
-        charge_(std::in_place, *account_, byte_count) {}
+  ChargedAccount(ByteReader context, GlobalId group, size_t byte_count)
+      : owner{read_owner_id(context)},
+        has_read_trailer(context.read_byte() != 0),
+        level_(get_task_level(owner.id)) {
+    owner.account = get_runtime().owners.obtain_account(owner.id);
+    owner.id.leave_task();
+    owner.id.task = group;
+    ++owner.id.task_depth;
+    service_ = {owner.account, &owner.account->get_service()};
+    charge_.emplace(*owner.account, byte_count);
+  }
+
+  static ChargedAccount& from_attempt(const StartedAttempt& attempt) {
+    return static_cast<ChargedAccount&>(*attempt.get_batch().account);
+  }
 
   TaskLevel get_level() const override { return level_; }
-  double get_memory_pressure() const override { return account_->get_memory_pressure(); }
+  double get_memory_pressure() const override { return owner.account->get_memory_pressure(); }
   const std::shared_ptr<AttainedService>& get_service() const override { return service_; }
   void release_queue_memory() override { charge_.reset(); }
 
+  TaskOwnerTemplate owner;
+  const bool has_read_trailer;
+
  private:
   TaskLevel level_;
-  std::shared_ptr<Account> account_;
   std::shared_ptr<AttainedService> service_;
   std::optional<MemoryCharge> charge_;
 };
@@ -78,7 +90,7 @@ ResultKind classify_raised_value(Value raised) {
 
 /// With a `task_index`, a raised value is encoded as (value . task_index).
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value,
-                                             std::optional<size_t> summand_index,
+                                             const std::optional<size_t>& summand_index,
                                              std::optional<Value> task_index) {
   if (kind == ExitKind::kReturned && summand_index) {
     return {ResultKind::kReturned, encode_summand(heap, value, *summand_index)};
@@ -94,17 +106,19 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
   return {result_kind, encode_value(heap, value, {.moves_large_graphs = false})};
 }
 
-std::optional<Bytes> merge_sums_and_reads(const std::vector<Bytes>& results) {
-  TaskReads reads;
-  std::vector<ByteView> parts;
-  parts.reserve(results.size());
-  for (const Bytes& result : results) parts.push_back(parse_read_trailer(result, reads));
-  std::optional<Bytes> sum = merge_sums(parts);
-  if (sum) append_read_trailer(*sum, reads);
-  return sum;
+AttemptResult make_memory_refusal(bool has_read_trailer) {
+  const ScratchHeap scratch;
+  auto [kind, value] = encode_result(scratch.get_heap(), ExitKind::kMemoryLimit, kFalse, {},
+                                     has_read_trailer ? std::optional(kFalse) : std::nullopt);
+  if (has_read_trailer) append_read_trailer(value.bytes, {});
+  return {kind, std::move(value)};
 }
 
 }  // namespace
+
+StartedAttempt& get_current_attempt() {
+  return *static_cast<StartedAttempt*>(get_current_attachment());
+}
 
 TaskLevel get_task_level(const OwnerId& caller) {
   return {boost::hash_value(std::tie(caller.client, caller.user, caller.job)), caller.task_depth};
@@ -135,7 +149,7 @@ Bytes encode_task_context(const OwnerId& owner, bool has_read_trailer) {
 TaskComponent::TaskComponent(Node& node)
     : scheduler_(node.get_scheduler()),
       storage_(node.get_component<StorageComponent>()),
-
+      thread_count_(std::max(node.get_membership().get_self().thread_count, 1U)),
       services_{node.get_endpoint(),
                 node.get_membership(),
                 node.get_requests(),
@@ -195,60 +209,48 @@ void TaskComponent::join_attempt(const OwnerPtr& owner) {
   executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner));
 }
 
-std::unique_ptr<BatchAccount> TaskComponent::open_account(ByteView context, size_t byte_count) {
-  ByteReader reader(context);
-  const OwnerId caller = read_owner_id(reader);
-  std::shared_ptr<Account> account = get_runtime().owners.obtain_account(caller);
-  if (const AttainedService& service = account->get_service(); service.is_interactive()) {
+std::unique_ptr<BatchAccount> TaskComponent::open_account(const AttemptBatch& batch,
+                                                          size_t byte_count) {
+  auto account =
+      std::make_unique<ChargedAccount>(ByteReader(batch.context), batch.group, byte_count);
+  if (const AttainedService& service = *account->get_service(); service.is_interactive()) {
     get_runtime().pool.get_batch_limiter().record_interactive_task(&service,
                                                                    services_.endpoint.get_now());
   }
-  return std::make_unique<ChargedAccount>(get_task_level(caller), std::move(account), byte_count);
+  return account;
 }
 
-std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest request,
-                                                               bool is_permitted) {
+bool TaskComponent::start_attempt(StartedAttempt started) {
   static const Value kEntryPoint = find_named_procedure("%run-task").value();
-  ByteReader reader(request.batch->context);
-  OwnerId id = read_owner_id(reader);
-  const bool has_read_trailer = reader.read_byte() != 0;
-  id.leave_task();
-  id.task = request.id.task;
-  id.attempt = request.id.number;
-  ++id.task_depth;
-  OwnerPtr owner = scheduler_.intern_owner(id);
-  if (owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
+  ChargedAccount& account = ChargedAccount::from_attempt(started);
+  const AttemptId id = started.get_id();
+  SpawnOptions options{
+      .owner = get_runtime().owners.intern_task_owner(account.owner, id.task.serial, id.number),
+      .lineage = started.get_lineage()};
+  if (!started.attach_processes(std::make_shared<OwnedProcesses>(options.owner))) return false;
+  auto attempt = std::make_shared<StartedAttempt>(std::move(started));
+  if (account.get_memory_pressure() > kMaxRemoteSpawnPressure) {
     // Without a process, because attempts can arrive faster than refused processes exit.
-    services_.endpoint.start_timer(Duration::zero(), [=, this, attempt = request.id] {
-      const ScratchHeap scratch;
-      auto [kind, result] = encode_result(scratch.get_heap(), ExitKind::kMemoryLimit, kFalse, {},
-                                          has_read_trailer ? std::optional(kFalse) : std::nullopt);
-      if (has_read_trailer) append_read_trailer(result.bytes, {});
-      executor_.complete_attempt(attempt, kind, std::move(result), false);
+    post_to_node([attempt, &account] {
+      attempt->report_result(make_memory_refusal(account.has_read_trailer), false);
     });
-    return std::make_unique<OwnedProcesses>(std::move(owner));
+    return true;
   }
-  if (is_permitted) scheduler_.permit_effects(*owner);
-  SpawnOptions options{.owner = owner, .lineage = request.get_lineage()};
-  const auto summand_index =
-      request.batch->is_sum ? std::optional(request.get_task_index()) : std::nullopt;
-  options.on_exit = [this, owner, summand_index, has_read_trailer](ExitKind kind, Value value) {
-    handle_attempt_exit(*owner, kind, value, summand_index, has_read_trailer);
+  options.on_exit = [this, attempt](ExitKind kind, Value value) {
+    handle_attempt_exit(*attempt, kind, value);
   };
-  if (const Payload* value = storage_.get_service().get_datasets().find_held_value(
-          request.dataset_name, request.dataset_hash)) {
-    request.dataset_value = *value;
-  }
-  options.attachment_bytes = kAttemptBytes + request.argument.bytes.size();
-  options.attachment = std::make_shared<AttemptRequest>(std::move(request));
+  options.attachment_bytes = kAttemptBytes + attempt->argument.bytes.size();
+  options.attachment = std::move(attempt);
   scheduler_.spawn_process(make_message(kEntryPoint), std::move(options));
-  return std::make_unique<OwnedProcesses>(std::move(owner));
+  return true;
 }
 
-void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
-                                        std::optional<size_t> summand_index,
-                                        bool has_read_trailer) {
+void TaskComponent::handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, Value value) {
   Worker& worker = Worker::get_current();
+  const Owner& owner = get_current_owner();
+  const bool has_read_trailer = ChargedAccount::from_attempt(attempt).has_read_trailer;
+  const auto summand_index =
+      attempt.get_batch().is_sum ? std::optional(attempt.get_task_index()) : std::nullopt;
   // No client flushes a job's files at its exit. An error repeats this call with kRaised.
   if (kind == ExitKind::kReturned && !owner.get_id().job.empty())
     FileOutputPort::flush_opened_files(get_global_id(worker.get_process().get_pid()));
@@ -274,12 +276,6 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
       job_presence_.report_arrival(survivors);
     });
   }
-  auto complete = [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
-                   result = std::move(result), has_survivors = owner.get_process_count() > 1,
-                   charge = std::move(charge)]() mutable {
-    executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
-                               std::move(charge));
-  };
   const auto fence =
       kind == ExitKind::kKilled ? get_runtime().owners.find_fence(owner.get_id()) : std::nullopt;
   if (fence) {
@@ -288,11 +284,16 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
       get_fence_service().forward_fence(caller, *fence);
     });
   }
-  // The output that was buffered for a client precedes the result.
-  post_to_node([caller = owner.get_id().task.node, complete = std::move(complete)]() mutable {
-    if (!is_client_node(get_node().get_membership(), caller)) return complete();
+  attempt.report_result(
+      {result_kind, std::move(result), owner.get_process_count() > 1, std::move(charge)},
+      worker.get_process().child_count > 0);
+}
+
+void TaskComponent::post_after_output(NodeId caller, std::function<void()> callback) {
+  post_to_node([caller, callback = std::move(callback)]() mutable {
+    if (!is_client_node(get_node().get_membership(), caller)) return callback();
     get_node().get_component<ProxyComponent>().get_console_relay().call_when_flushed(
-        caller, std::move(complete));
+        caller, std::move(callback));
   });
 }
 
@@ -308,17 +309,28 @@ void TaskComponent::fence_task(GlobalId task) {
 void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {
   const void* key = parts.get();
   get_runtime().urgent_background.submit_work(
-      key, [parts = std::move(parts), on_done = std::move(on_done)]() mutable {
-        std::optional<Bytes> sum = merge_sums_and_reads(*parts);
+      key, [this, parts = std::move(parts), on_done = std::move(on_done)]() mutable {
+        std::optional<Bytes> sum = add_sums(*parts);
         if (sum) parts->clear();
         const NodeLock lock;
         std::exchange(on_done, nullptr)(std::move(sum));
       });
 }
 
+std::optional<Bytes> TaskComponent::add_sums(const std::vector<Bytes>& parts) {
+  // They are not the work of the process that this thread may be running.
+  const CallLimits::Scope unlimited(nullptr);
+  TaskReads reads;
+  std::vector<ByteView> terms;
+  terms.reserve(parts.size());
+  for (const Bytes& part : parts) terms.push_back(parse_read_trailer(part, reads));
+  std::optional<Bytes> sum = alate::merge_sums(terms);
+  if (sum) append_read_trailer(*sum, reads);
+  return sum;
+}
+
 uint8_t TaskComponent::get_load() {
-  const size_t thread_count = services_.membership.get_self().thread_count;
-  return kFullLoad * std::min(scheduler_.get_runnable_count(), thread_count) / thread_count;
+  return kFullLoad * std::min(scheduler_.get_runnable_count(), thread_count_) / thread_count_;
 }
 
 }  // namespace alate

@@ -40,19 +40,23 @@ class TaskComponent final : private TaskHost {
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
 
  private:
-  std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
-  std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
-                                                  bool is_permitted) override;
+  std::unique_ptr<BatchAccount> open_account(const AttemptBatch& batch, size_t byte_count) override;
   void kill_untracked_attempt(const AttemptId& id) override;
   void fence_task(GlobalId task) override;
-  uint8_t get_load() override;
   void merge_sums(SumParts parts, SumCallback on_done) override;
+  bool start_attempt(StartedAttempt attempt) override;
+  std::optional<Bytes> add_sums(const std::vector<Bytes>& parts) override;
+  void post_callback(std::function<void()> callback) override { post_to_node(std::move(callback)); }
+  void post_after_output(NodeId caller, std::function<void()> callback) override;
+  uint8_t get_load() override;
+  Instant read_clock() override { return Clock::now(); }
+
   void join_attempt(const OwnerPtr& owner);
-  void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
-                           std::optional<size_t> summand_index, bool has_read_trailer);
+  void handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, Value value);
 
   Scheduler& scheduler_;
   StorageComponent& storage_;
+  const size_t thread_count_;
   ClusterServices services_;
   TaskRelay relay_;
   TaskDispatcher dispatcher_;
@@ -67,6 +71,9 @@ inline TaskComponent& get_task_component() { return get_node().get_component<Tas
 /// for that, and the process must suspend: it is then woken, or killed if another attempt was
 /// first.
 bool acquire_exclusive_run(Exclusivity reason);
+
+/// The attempt whose first process is running.
+StartedAttempt& get_current_attempt();
 
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);

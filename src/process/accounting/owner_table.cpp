@@ -131,9 +131,10 @@ std::shared_ptr<Account> OwnerTable::obtain_account(const OwnerId& id) {
   return intern_account(id);
 }
 
-OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
-  const std::lock_guard guard(mutex_);
-  auto& [owners, prune_threshold] = get_shard(id.task);
+template <typename Id, typename Create>
+OwnerPtr OwnerTable::find_or_create_owner(Id&& id, const Create& create_owner) {
+  auto& [mutex, owners, prune_threshold] = get_shard(id.task);
+  const std::lock_guard guard(mutex);
   if (owners.size() > prune_threshold) {
     erase_if(owners, [](const auto& entry) { return entry.second.expired(); });
     prune_threshold = 2 * owners.size() + 4;
@@ -144,15 +145,47 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
     if (owner && owner->get_id() == id) return owner;
     entry = owner ? std::next(entry) : owners.erase(entry);
   }
-  OwnerPtr owner = std::make_shared<Owner>(id, intern_account(id));
-  owner->is_killed_ = killed_client_expiries_.contains(id.client) || find_matching_fence(id);
+  OwnerPtr owner = create_owner(std::forward<Id>(id));
   owners.emplace(hash, owner);
   return owner;
+}
+
+bool OwnerTable::is_born_killed(const OwnerId& id) const {
+  return killed_client_expiries_.contains(id.client) || find_matching_fence(id);
+}
+
+OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
+  return find_or_create_owner(id, [this](const OwnerId& new_id) {
+    const std::lock_guard guard(mutex_);
+    OwnerPtr owner = std::make_shared<Owner>(new_id, intern_account(new_id));
+    owner->is_killed_ = is_born_killed(new_id);
+    return owner;
+  });
+}
+
+// A kill that this misses is counted later, so its list_owners() waits for the shard's mutex.
+OwnerPtr OwnerTable::intern_task_owner(TaskOwnerTemplate& common, uint64_t task_serial,
+                                       uint32_t attempt) {
+  OwnerId id = common.id;
+  id.task.serial = task_serial;
+  id.attempt = attempt;
+  return find_or_create_owner(std::move(id), [&](OwnerId new_id) {
+    OwnerPtr owner = std::make_shared<Owner>(std::move(new_id), common.account);
+    if (common.verified_kill_count == kill_count_) return owner;
+    const std::lock_guard guard(mutex_);
+    owner->is_killed_ = is_born_killed(owner->get_id());
+    const auto fence = fences_.lower_bound({Fence::Kind::kTask, common.id.task});
+    if (!owner->is_killed() && (fence == fences_.end() || fence->kind != Fence::Kind::kTask ||
+                                fence->id.node != common.id.task.node))
+      common.verified_kill_count = kill_count_.load();
+    return owner;
+  });
 }
 
 void OwnerTable::record_killed_client(NodeId client) {
   const std::lock_guard guard(mutex_);
   killed_client_expiries_[client] = Clock::now() + kKilledClientRetention;
+  ++kill_count_;
 }
 
 bool OwnerTable::is_killed_client(NodeId client) {
@@ -163,6 +196,7 @@ bool OwnerTable::is_killed_client(NodeId client) {
 void OwnerTable::add_fence(const Fence& fence) {
   const std::lock_guard guard(mutex_);
   fences_.insert(fence);
+  ++kill_count_;
 }
 
 void OwnerTable::remove_fence(const Fence& fence) {
@@ -190,8 +224,8 @@ std::optional<Fence> OwnerTable::find_matching_fence(const OwnerId& id) const {
 
 std::vector<OwnerPtr> OwnerTable::list_owners() {
   std::vector<OwnerPtr> owners;
-  const std::lock_guard guard(mutex_);
-  for (const OwnerShard& shard : owner_shards_) {
+  for (OwnerShard& shard : owner_shards_) {
+    const std::lock_guard guard(shard.mutex);
     for (const auto& entry : shard.owners) {
       if (OwnerPtr owner = entry.second.lock()) owners.push_back(std::move(owner));
     }
@@ -201,8 +235,9 @@ std::vector<OwnerPtr> OwnerTable::list_owners() {
 
 std::vector<OwnerPtr> OwnerTable::list_attempt_owners(GlobalId task, uint32_t attempt) {
   std::vector<OwnerPtr> owners;
-  const std::lock_guard guard(mutex_);
-  const auto [begin, end] = get_shard(task).owners.equal_range(hash_attempt(task, attempt));
+  OwnerShard& shard = get_shard(task);
+  const std::lock_guard guard(shard.mutex);
+  const auto [begin, end] = shard.owners.equal_range(hash_attempt(task, attempt));
   for (auto entry = begin; entry != end; ++entry) {
     OwnerPtr owner = entry->second.lock();
     if (owner && owner->get_id().task == task && owner->get_id().attempt == attempt)

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/adaptive_mutex.h"
 #include "base/fence.h"
 #include "process/accounting/account.h"
 #include "process/accounting/machine_limit.h"
@@ -13,6 +14,14 @@
 #include "process/workers/core_tokens.h"
 
 namespace alate {
+
+/// What the owners of the attempts in one frame of tasks have in common.
+struct TaskOwnerTemplate {
+  OwnerId id;  ///< Its `task` precedes or equals theirs, and has the same node.
+  std::shared_ptr<Account> account;
+  /// The OwnerTable's count of kills when none could match any of the attempts.
+  std::atomic<uint64_t> verified_kill_count = UINT64_MAX;
+};
 
 /// Interns the owners, accounts and memory shares of a node. Thread-safe.
 class OwnerTable {
@@ -25,6 +34,8 @@ class OwnerTable {
   void attach_machine(const CoreTokenTable& table);
 
   OwnerPtr intern_owner(const OwnerId& id);
+  /// As intern_owner, but usually takes no lock that all workers share.
+  OwnerPtr intern_task_owner(TaskOwnerTemplate& common, uint64_t task_serial, uint32_t attempt);
   std::shared_ptr<Account> obtain_account(const OwnerId& id);
   /// For some minutes, new owners with this `client` are born killed.
   void record_killed_client(NodeId client);
@@ -69,15 +80,20 @@ class OwnerTable {
 
   /// Each task has an owner. With one table for all, a rehash would hold the node's lock for tens
   /// of milliseconds.
-  struct OwnerShard {
+  struct alignas(64) OwnerShard {
+    AdaptiveMutex mutex;  // Guards the shard. It precedes `mutex_`.
     /// By the hash of the attempt, or of the whole OwnerId outside a task.
     boost::unordered_multimap<size_t, std::weak_ptr<Owner>> owners;
     size_t prune_threshold = 0;
   };
 
   void decay_accounts(Instant now);
-  // These need `mutex_`.
   OwnerShard& get_shard(GlobalId task) { return owner_shards_[task.serial % owner_shards_.size()]; }
+  /// `create_owner` takes `id`, and is called with the shard's mutex if no owner has it.
+  template <typename Id, typename Create>
+  OwnerPtr find_or_create_owner(Id&& id, const Create& create_owner);
+  // These need `mutex_`.
+  bool is_born_killed(const OwnerId& id) const;
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
   const std::shared_ptr<Account>& intern_account(const OwnerId& id);
   void update_share_limits(Instant now);
@@ -85,7 +101,8 @@ class OwnerTable {
 
   const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<Instant> last_decay_ = Clock::now();
-  std::mutex mutex_;
+  std::atomic<uint64_t> kill_count_ = 0;  // Of added fences and killed clients.
+  alignas(64) std::mutex mutex_;
   std::map<std::tuple<NodeId, std::string, std::string>, std::shared_ptr<Account>> accounts_;
   std::map<std::string, std::shared_ptr<AttainedService::UserTotal>> user_services_;
   /// The user is empty for a client.

@@ -104,14 +104,6 @@ struct FieldCodec<SignalHeader> {
   }
 };
 
-template <>
-struct FieldCodec<AttemptReport> {
-  static void write(ByteWriter& writer, const AttemptReport& report) {
-    write_attempt_report(writer, report);
-  }
-  static AttemptReport read(ByteReader& reader) { return read_attempt_report(reader, kNode); }
-};
-
 namespace {
 
 void add_channel_samples(FrameSamples& samples) {
@@ -393,16 +385,20 @@ void add_job_samples(FrameSamples& samples) {
                      TrailingOptional<PayloadLayout>(make_payload()));
 }
 
-/// See RequestCodec::write_request().
-void skip_attempt_request(ByteReader& reader) {
-  skip_fields<Varint, Varint>(reader);
-  const uint8_t flags = reader.read_byte();
-  if ((flags & 2) != 0) skip_fields<ContentHash>(reader);
-  if ((flags & 4) != 0) skip_fields<NodeId>(reader);
-  if ((flags & 8) != 0) skip_fields<NodeId, uint8_t>(reader);
-  skip_fields<Varint, Varint, Bytes>(reader);
-  if ((flags & 16) != 0) skip_fields<Varint, Varint>(reader);
-  skip_fields<Bytes, DependencyLayout>(reader);
+/// See RangeCodec::write_range().
+void skip_attempt_range(ByteReader& reader) {
+  const uint8_t range_flags = reader.read_byte();
+  if ((range_flags & 2) != 0) skip_fields<NodeId>(reader);
+  if ((range_flags & 4) != 0) skip_fields<Varint, NodeId, uint8_t>(reader);
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const uint8_t flags = reader.read_byte();
+    skip_fields<Varint>(reader);
+    if ((flags & 1) != 0) skip_fields<Varint, Varint, Bytes>(reader);
+    if ((flags & 2) != 0) skip_fields<ContentHash>(reader);
+    if ((flags & 4) != 0) skip_fields<Varint, Varint>(reader);
+    skip_fields<Bytes>(reader);
+    if ((flags & 8) != 0) skip_fields<DependencyLayout>(reader);
+  }
 }
 
 /// The frames of src/cluster/tasks are encoded by hand, so tuples give their layouts.
@@ -423,23 +419,21 @@ void add_task_samples(FrameSamples& samples) {
   samples.add_frame(ServiceId::kTaskDispatcher, DispatcherFrame::kResults,
                     TrailingList(std::vector{result}));
 
+  const AttemptSet ids(AttemptId{kPid, 1});
   for (const auto type : {RelayFrame::kCancel, RelayFrame::kStarted, RelayFrame::kAdopt})
-    samples.add_frame(ServiceId::kTaskRelay, type,
-                      TrailingList(std::vector{make_tuple(kNode, id)}));
+    samples.add_frame(ServiceId::kTaskRelay, type, TrailingList<AttemptSet>{ids, ids});
   const auto batch = make_tuple(kPid, kNode, kSerial, true, false, true, false, true,
                                 Bytes("context"), make_payload());
-  const TrailingList<ScannedField<skip_attempt_request>> requests{
-      {concatenate_fields(id, uint8_t{30}, kHash, kNode, kOtherNode, uint8_t{1}, id,
-                          Bytes("dataset"), id, make_payload())}};
+  const TrailingList<ScannedField<skip_attempt_range>> ranges{{concatenate_fields(
+      uint8_t{15}, kNode, Varint(2), kOtherNode, uint8_t{1}, Varint(1), uint8_t{15},
+      Varint(kSerial), id, Bytes("dataset"), kHash, id, make_payload())}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kRun,
-                    make_tuple(uint32_t{1}, batch, requests));
-  const TrailingList<AttemptReport> reports{{.ids = {{kPid, 1}},
-                                             .kind = ResultKind::kUnplaced,
-                                             .node = kNode,
-                                             .value = "value",
-                                             .failure = make_failure()}};
+                    make_tuple(uint32_t{1}, batch, ranges));
+  const TrailingList<AttemptReport> reports{
+      {.ids = ids, .values = {"value"}},
+      {.ids = ids, .kind = ResultKind::kUnplaced, .node = kNode, .failure = make_failure()}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kReports,
-                    make_tuple(kFullLoad, kNode, uint32_t{1}, reports));
+                    make_tuple(kFullLoad, uint32_t{1}, reports));
 
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),

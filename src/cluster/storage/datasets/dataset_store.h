@@ -58,8 +58,8 @@ class DatasetStore {
 
   /// The value if it is in this node's memory as a holder, else null.
   const Payload* find_held_value(const std::string& name) const { return holder_.find_value(name); }
-  void record_task(const std::string& name, Duration duration) {
-    extra_holders_.record_task(name, duration);
+  void record_tasks(const std::string& name, size_t count, Duration duration) {
+    extra_holders_.record_tasks(name, count, duration);
   }
   /// Increases when this node learns of a drop. Thread-safe.
   uint64_t get_removal_count() const { return removal_count_; }

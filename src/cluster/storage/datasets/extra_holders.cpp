@@ -24,11 +24,10 @@ ExtraHolders::ExtraHolders(const StorageContext& context, DatasetLocator& locato
       std::bind_front(&ExtraHolders::handle_offer, this));
 }
 
-void ExtraHolders::record_task(const std::string& name, Duration duration) {
-  if (name.empty()) return;
+void ExtraHolders::record_tasks(const std::string& name, size_t count, Duration duration) {
   Usage& usage = usages_[name];
-  ++usage.task_count;
-  usage.task_time += duration;
+  usage.task_count += count;
+  usage.task_time += duration * static_cast<int64_t>(count);
 }
 
 void ExtraHolders::handle_tick(Duration interval) {

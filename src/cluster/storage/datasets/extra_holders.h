@@ -16,8 +16,8 @@ class ExtraHolders {
  public:
   ExtraHolders(const StorageContext& context, DatasetLocator& locator, DatasetHolder& holder);
 
-  /// Accounts for a task on `name` that spent `duration` on this node, queueing included.
-  void record_task(const std::string& name, Duration duration);
+  /// Accounts for `count` tasks on `name` that each spent `duration` here, queueing included.
+  void record_tasks(const std::string& name, size_t count, Duration duration);
   void handle_tick(Duration interval);
 
  private:

@@ -49,7 +49,7 @@ class PartitionedCluster : public TaskCluster {
   void expect_values(const TaskGroupPtr& group, Duration timeout) {
     expect_success(*this, group, timeout);
     for (const Task& task : group->tasks)
-      EXPECT_TRUE(task.result.bytes.ends_with(*task.dataset_name));
+      EXPECT_TRUE(task.result.bytes.ends_with(task.get_dataset_name()));
   }
 };
 

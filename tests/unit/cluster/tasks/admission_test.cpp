@@ -29,6 +29,23 @@ TEST(TaskPacer, PlacesOnlyAWindowOfALargeMap) {
   EXPECT_EQ(group->completed_count, 20'000);
 }
 
+TEST(TaskPacer, WidensAWindowOnlyWhileItsTasksStartPromptly) {
+  const auto measure_max_queue_length = [](Duration start_delay) {
+    TaskCluster cluster(1);
+    TaskNode& server = *cluster.servers[0];
+    server.start_delay = start_delay;
+    const TaskGroupPtr group = cluster.submit_tasks({}, 20'000);
+    size_t max_length = 0;
+    EXPECT_TRUE(cluster.network.run_until([&] {
+      max_length = std::max(max_length, server.executor.get_attempt_count());
+      return group->is_done;
+    }));
+    return max_length;
+  };
+  EXPECT_LE(measure_max_queue_length(1ms), 2 * 256);
+  EXPECT_GT(measure_max_queue_length(5us), 4 * 256);
+}
+
 TEST(TaskPacer, DoesNotCountTasksThatHaveStarted) {
   TaskCluster cluster(2);
   run_tasks(cluster, {10s}, 5000, 11s);
@@ -36,6 +53,7 @@ TEST(TaskPacer, DoesNotCountTasksThatHaveStarted) {
 
 TEST(TaskPacer, LetsASmallMapPassALargeOne) {
   TaskCluster cluster(1);
+  cluster.servers[0]->start_delay = 100us;
   const TaskGroupPtr large_group = cluster.submit_tasks({}, 50'000);
   run_tasks(cluster, {}, 10, 1s);
   EXPECT_LT(large_group->completed_count, 10'000);

@@ -25,8 +25,9 @@ Bytes add_results(const TaskGroup& group) {
 }
 
 struct TaskNode::Process {
-  AttemptRequest request;
+  AttemptId id;
   TaskScript script;
+  Payload argument;
   bool is_permitted = false;
   bool is_killed = false;
   bool awaits_permission = false;
@@ -42,7 +43,11 @@ class TaskNode::ProcessHandle final : public AttemptProcesses {
     process_->is_permitted = true;
     if (std::exchange(process_->awaits_permission, false)) node_.cause_effect(process_);
   }
-  void kill_processes() override { process_->is_killed = true; }
+  void kill_processes() override {
+    process_->is_killed = true;
+    if (std::exchange(process_->awaits_permission, false))
+      node_.finish_process(process_, ResultKind::kKilled);
+  }
 
  private:
   TaskNode& node_;
@@ -86,26 +91,29 @@ bool TaskNode::continue_drain() {
   return remaining.empty();
 }
 
-std::unique_ptr<BatchAccount> TaskNode::open_account(ByteView context, size_t /*byte_count*/) {
-  return std::make_unique<FakeAccount>(*this, context);
+std::unique_ptr<BatchAccount> TaskNode::open_account(const AttemptBatch& batch,
+                                                     size_t /*byte_count*/) {
+  return std::make_unique<FakeAccount>(*this, batch.context);
 }
 
-std::unique_ptr<AttemptProcesses> TaskNode::start_attempt(AttemptRequest request,
-                                                          bool is_permitted) {
+bool TaskNode::start_attempt(StartedAttempt attempt) {
+  const Payload& procedure = attempt.get_batch().procedure;
+  const auto script = ByteReader(procedure.bytes).read_fixed<TaskScript>();
+  const auto process = std::make_shared<Process>(Process{attempt.get_id(), script});
+  if (!attempt.attach_processes(std::make_shared<ProcessHandle>(*this, process))) return false;
+  process->argument = script.job_number != 0 ? procedure : attempt.argument;
+  attempt.argument = {};
+  attempt.dataset_value.reset();
+  attempts_.emplace(process.get(), std::move(attempt));
   ++started_count;
   max_running_count = std::max(max_running_count, ++running_count);
-  node.endpoint.start_timer({},
-                            [this, level = request.batch->account->get_level(), id = request.id] {
-                              executor.get_admission().report_running(level, id);
-                            });
-  const auto script = ByteReader(request.batch->procedure.bytes).read_fixed<TaskScript>();
-  const auto process = std::make_shared<Process>(Process{std::move(request), script, is_permitted});
+  node.endpoint.start_timer(start_delay,
+                            [=, this] { attempts_.at(process.get()).report_running(); });
   if (omits_effects) process->script.has_effect = 0;
-  if (script.job_number != 0) process->request.argument = process->request.batch->procedure;
   const Duration extra_time(node.endpoint.generate_random() % (max_extra_time.count() + 1));
-  node.endpoint.start_timer(script.time_before_effect + extra_time,
+  node.endpoint.start_timer(start_delay + script.time_before_effect + extra_time,
                             [=, this] { run_process(process); });
-  return std::make_unique<ProcessHandle>(*this, process);
+  return true;
 }
 
 void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
@@ -129,23 +137,22 @@ static ResultKind classify_failure(const std::optional<Failure>& failure) {
 }
 
 void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
-  const AttemptRequest& request = process->request;
   const auto return_value = [=, this](const DatasetStore::FetchResult& result) {
     const auto* value = std::get_if<Payload>(&result);
-    if (value != nullptr) process->request.argument = *value;
+    if (value != nullptr) process->argument = *value;
     finish_process(process, value != nullptr ? ResultKind::kReturned
                                              : classify_failure(std::get<Failure>(result)));
   };
-  executor.fetch_dataset(request, return_value);
+  executor.fetch_dataset(process->id, *attempts_.at(process.get()).get_dataset(), return_value);
 }
 
 void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {
-  const AttemptId id = process->request.id;
+  const AttemptId id = process->id;
   join_attempt(process);
   node.requests.send_request(
       process->script.child_node, "spawn_child",
       encode_fields(id.task, id.number, process->script, process->is_permitted) +
-          process->request.argument.bytes,
+          process->argument.bytes,
       [](auto) {});
   finish_process(process, ResultKind::kReturned);
 }
@@ -153,11 +160,11 @@ void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {
 void TaskNode::handle_spawn(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const auto child = std::make_shared<Process>(
-      Process{.request = {{reader.read_fixed<GlobalId>(), reader.read_fixed<uint32_t>()}},
+      Process{.id = {reader.read_fixed<GlobalId>(), reader.read_fixed<uint32_t>()},
               .script = reader.read_fixed<TaskScript>(),
               .is_permitted = reader.read_byte() != 0,
               .is_child = true});
-  child->request.argument.bytes = reader.get_remaining();
+  child->argument.bytes = reader.get_remaining();
   join_attempt(child);
   node.endpoint.start_timer(child->script.time_before_effect, [=, this] { run_process(child); });
   node.requests.send_reply(address, {});
@@ -165,18 +172,18 @@ void TaskNode::handle_spawn(ReplyAddress address, ByteView request) {
 
 void TaskNode::join_attempt(const std::shared_ptr<Process>& process) {
   if (process->is_permitted) return;
-  executor.join_attempt(process->request.id, std::make_unique<ProcessHandle>(*this, process));
+  executor.join_attempt(process->id, std::make_unique<ProcessHandle>(*this, process));
 }
 
 void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
   if (process->script.has_effect != 0 && !process->is_permitted) {
     process->awaits_permission = true;
-    return executor.request_claim(process->request.id);
+    return executor.request_claim(process->id);
   }
   if (process->script.has_effect != 0) {
-    Bytes& argument = process->request.argument.bytes;
+    Bytes& argument = process->argument.bytes;
     ++effect_counts_[argument];
-    if (process->script.child_node == kNoNode && process->request.batch->is_sum)
+    if (process->script.child_node == kNoNode && attempts_.at(process.get()).get_batch().is_sum)
       argument = add_terms({argument, argument});
   }
   finish_process(process, ResultKind::kReturned);
@@ -186,12 +193,12 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
   TaskScript script = process->script;
   --script.nesting_depth;
   script.job_number = 0;
-  const AttemptId id = process->request.id;
+  const AttemptId id = process->id;
   const auto group = std::make_shared<TaskGroup>();
   group->procedure = script.encode();
-  group->context = process->request.batch->context + '+';
+  group->context = attempts_.at(process.get()).get_batch().context + '+';
   for (size_t count = 0; count < script.nested_count; ++count) {
-    group->add_task(process->request.argument, nested_dataset_name);
+    group->add_task(process->argument, nested_dataset_name);
   }
   group->parent = id;
   if (!process->is_permitted) {
@@ -209,8 +216,9 @@ void TaskNode::finish_process(const std::shared_ptr<Process>& process, ResultKin
   if (process->is_child) return;
   node.endpoint.start_timer(process->script.time_after_effect, [=, this] {
     --running_count;
-    executor.complete_attempt(process->request.id, process->is_killed ? ResultKind::kKilled : kind,
-                              process->request.argument, false);
+    attempts_.extract(process.get())
+        .mapped()
+        .report_result({process->is_killed ? ResultKind::kKilled : kind, process->argument}, false);
   });
 }
 

@@ -84,15 +84,26 @@ class TaskNode final : private TaskHost {
   /// These make the attempts of one task differ.
   bool omits_effects = false;
   Duration max_extra_time{};
+  /// How long a new process waits for a worker.
+  Duration start_delay{};
 
  private:
   struct Process;
   class ProcessHandle;
   class FakeAccount;
 
-  std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
-  std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
-                                                  bool is_permitted) override;
+  std::unique_ptr<BatchAccount> open_account(const AttemptBatch& batch, size_t byte_count) override;
+  bool start_attempt(StartedAttempt attempt) override;
+  std::optional<Bytes> add_sums(const std::vector<Bytes>& parts) override {
+    return add_terms(parts);
+  }
+  void post_callback(std::function<void()> callback) override {
+    node.endpoint.start_timer({}, std::move(callback));
+  }
+  void post_after_output(NodeId /*caller*/, std::function<void()> callback) override {
+    post_callback(std::move(callback));
+  }
+  Instant read_clock() override { return node.endpoint.get_now(); }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
   void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
@@ -107,6 +118,7 @@ class TaskNode final : private TaskHost {
   void finish_process(const std::shared_ptr<Process>& process, ResultKind kind);
 
   std::map<Bytes, int>& effect_counts_;
+  std::map<const Process*, StartedAttempt> attempts_;  ///< Of the first processes.
 };
 
 }  // namespace alate
