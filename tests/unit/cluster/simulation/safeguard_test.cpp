@@ -186,7 +186,7 @@ constexpr SafeguardCase kCases[] = {
     {"PartialSums", kPartialSums, "TaskSums.ReachTheClientAsOnePart"},
     {"DisjointSummands", kDisjointSummands,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
-    {"SumsPerPath", kSumsPerPath, "TaskSums.CompleteWhenAClientChangesItsEntryInALargeCluster"},
+    {"SumsPerPath", kSumsPerPath, "TaskSums.CompleteWhenRangesFromTwoEntriesMeetOnOneExecutor"},
     {"SummandReplacement", kSummandReplacement,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
     {"PartialSumCheck", kPartialSumCheck,

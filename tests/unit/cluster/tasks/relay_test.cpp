@@ -376,6 +376,23 @@ TEST(TaskSums, CompleteWhenAClientChangesItsEntryInALargeCluster) {
   }
 }
 
+// The entry is paused as soon as its ranges have arrived, before the client has sent the others.
+TEST(TaskSums, CompleteWhenRangesFromTwoEntriesMeetOnOneExecutor) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(20, 0, seed);
+    TaskNode& entry = find_entry(cluster);
+    for (TaskNode* server : cluster.servers) {
+      server->max_extra_time = 500ms;
+      server->is_fully_loaded = true;  // No straggler is hedged.
+    }
+    const Sum sum = submit_sum(cluster, {}, 12'000);
+    ASSERT_TRUE(cluster.network.run_until([&] { return count_starts(cluster) > 1000; }));
+    cluster.network.pause_node(entry.node);
+    expect_correct_sum(cluster, sum, 20s);
+  }
+}
+
 TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
   size_t hedged_run_count = 0;
   for (uint64_t seed = 1; seed <= 1200; ++seed) {
