@@ -387,7 +387,7 @@ TEST(TaskSums, CompleteWhenRangesFromTwoEntriesMeetOnOneExecutor) {
       server->is_fully_loaded = true;  // No straggler is hedged.
     }
     const Sum sum = submit_sum(cluster, {}, 12'000);
-    ASSERT_TRUE(cluster.network.run_until([&] { return count_starts(cluster) > 1000; }));
+    ASSERT_TRUE(cluster.network.run_until([&] { return entry.started_count > 1; }));
     cluster.network.pause_node(entry.node);
     expect_correct_sum(cluster, sum, 20s);
   }
