@@ -40,8 +40,10 @@
         ((output-port? destination) (procedure destination))
         (else (%raise-argument-error caller "a path or an output port" destination))))
 
+;; `text` is a string, or its UTF-8.
 (define (%write-text text port)
-  (if (textual-port? port) (write-string text port) (write-bytevector (string->utf8 text) port)))
+  (let ((bytes (if (string? text) (string->utf8 text) text)))
+    (if (textual-port? port) (%write-utf8 bytes port) (write-bytevector bytes port))))
 
 ;; Writes `table` as CSV to `destination`, a path or an output port. #f becomes an empty field. Text
 ;; that a spreadsheet would evaluate as a formula gets a leading apostrophe, which `read-csv`

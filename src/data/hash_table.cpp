@@ -70,7 +70,7 @@ HashTableRef HashTableRef::copy_table(Heap& heap) const {
   return copy;
 }
 
-inline bool HashTableRef::is_hashed_by_address(Value key) const {
+[[gnu::always_inline]] inline bool HashTableRef::is_hashed_by_address(Value key) const {
   if (!key.is_pointer() || is_symbol(key)) return false;
   if (get_equivalence() == KeyEquivalence::kEqv) {
     return !is_number(key) && !ParameterRef::matches(key);

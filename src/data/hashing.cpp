@@ -22,8 +22,9 @@ constexpr int kSiblingReserve = 16;
 
 uint64_t combine_hashes(uint64_t state, uint64_t hash) { return fold_multiply(state + hash + 1); }
 
-uint64_t hash_immediate(Value value) {
-  if (!value.is_pid() && !value.is_ref()) return fold_multiply(value.get_bits());
+[[gnu::always_inline]] inline uint64_t hash_immediate(Value value) {
+  if (!value.is_pid() && !value.is_ref()) [[likely]]
+    return fold_multiply(value.get_bits());
   return fold_multiply(hash_value(get_global_id(value)));
 }
 
@@ -97,6 +98,18 @@ uint64_t compute_bytes_hash(std::string_view bytes) {
 }
 
 uint64_t compute_equal_hash(Value value) {
+  // As hash_list, for a list of atoms that is too short to exhaust the budget.
+  constexpr int kMaxShortLength = 8;
+  uint64_t state = Value::kPairTag;
+  Value rest = value;
+  for (int index = 0; index < kMaxShortLength && rest.is_pair(); ++index) {
+    const Value element = get_car(rest);
+    if (element.is_pointer() && !is_symbol(element)) break;
+    state = combine_hashes(state, element.is_pointer() ? Symbol::from_value(element).get_hash()
+                                                       : hash_immediate(element));
+    rest = get_cdr(rest);
+    if (!rest.is_pointer()) return combine_hashes(state, hash_immediate(rest));
+  }
   int budget = kHashBudget;
   return hash_element(value, budget);
 }

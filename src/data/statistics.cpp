@@ -83,15 +83,18 @@ double compute_expected_shortfall(std::span<const double> sample, double probabi
 double compute_dot_product(std::span<const double> left, std::span<const double> right) {
   // Independent partial sums hide the latency of addition and let the compiler use vectors.
   constexpr size_t kLaneCount = 8;
-  std::array<double, kLaneCount> sums{};
   size_t index = 0;
-  for (; index + kLaneCount <= left.size(); index += kLaneCount) {
+  double total = 0;
+  if (left.size() >= kLaneCount) {
+    std::array<double, kLaneCount> sums{};
+    for (; index + kLaneCount <= left.size(); index += kLaneCount) {
 #pragma GCC unroll 8
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      sums[lane] += left[index + lane] * right[index + lane];
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        sums[lane] += left[index + lane] * right[index + lane];
+      }
     }
+    total = std::accumulate(sums.begin(), sums.end(), 0.0);
   }
-  double total = std::accumulate(sums.begin(), sums.end(), 0.0);
   for (; index < left.size(); ++index) total += left[index] * right[index];
   return total;
 }

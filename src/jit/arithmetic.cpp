@@ -226,19 +226,55 @@ Condition emit_float_comparison(Compiler& compiler, const Operation& operation,
   return condition == Condition::kL || condition == Condition::kG ? Condition::kA : Condition::kAE;
 }
 
+/// As emit_float_comparison, for any two numbers that specialize_numbers has accepted.
+Condition emit_comparison(Compiler& compiler, const Operation& operation, Condition condition) {
+  if (specialize_numbers(compiler, operation) == Type::kFloat)
+    return emit_float_comparison(compiler, operation, condition);
+  const x86::Gp left = compiler.state.load_gpr(operation[0]);
+  compiler.code.emit(Inst::kIdCmp, left, compiler.state.load_operand(operation[1]));
+  return condition;
+}
+
 template <Condition kCondition, typename Function>
 bool compile_comparison(Compiler& compiler, const Operation& operation) {
-  const Type type = specialize_numbers(compiler, operation);
-  if (type == Type::kUnknown) return false;
-  Condition condition = kCondition;
-  if (type == Type::kFloat) {
-    condition = emit_float_comparison(compiler, operation, kCondition);
-  } else {
-    const x86::Gp left = compiler.state.load_gpr(operation[0]);
-    compiler.code.emit(Inst::kIdCmp, left, compiler.state.load_operand(operation[1]));
-  }
-  compiler.define_boolean(operation.result, condition,
+  if (specialize_numbers(compiler, operation) == Type::kUnknown) return false;
+  compiler.define_boolean(operation.result, emit_comparison(compiler, operation, kCondition),
                           evaluate_samples(compiler, operation, Function()));
+  return true;
+}
+
+/// A comparison of three numbers.
+template <Condition kCondition>
+bool compile_range_test(Compiler& compiler, const Operation& operation) {
+  if (specialize_numbers(compiler, operation) == Type::kUnknown) return false;
+  for (const size_t index : {0, 1}) {
+    compiler.state.unpin_registers();
+    const Condition condition = emit_comparison(
+        compiler, {operation.arguments.subspan(index, 2), operation.result}, kCondition);
+    compiler.code.set(condition, index == 0 ? dl : al);
+  }
+  compiler.code.test(al, dl);
+  compiler.define_boolean(operation.result, Condition::kNZ, std::nullopt);
+  return true;
+}
+
+/// Compares the magnitude of a float with infinity, as unsigned bits.
+template <Condition kCondition>
+bool compile_float_class_test(Compiler& compiler, const Operation& operation) {
+  constexpr bool kIsFiniteTest = kCondition == Condition::kB;
+  const Type type = specialize_numbers(compiler, operation);
+  if (type == Type::kFixnum)
+    compiler.define_constant(operation.result, Value::from_boolean(kIsFiniteTest));
+  if (type != Type::kFloat) return type == Type::kFixnum;
+  compiler.code.movq(rax, compiler.state.load_xmm(operation[0]));
+  compiler.code.add(rax, rax);
+  compiler.code.cmp(rax, compiler.cache.intern_constant(std::bit_cast<uint64_t>(HUGE_VAL) << 1));
+  compiler.define_boolean(operation.result, kCondition,
+                          evaluate_samples(compiler, operation, [](double x) {
+                            return kIsFiniteTest                 ? std::isfinite(x)
+                                   : kCondition == Condition::kE ? std::isinf(x)
+                                                                 : std::isnan(x);
+                          }));
   return true;
 }
 
@@ -334,8 +370,37 @@ bool compile_rounding(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// Specializes on whether the sample is a perfect square, whose root is exact.
+bool compile_fixnum_square_root(Compiler& compiler, const Operation& operation) {
+  if (!compiler.require_sample(operation[0])) return false;
+  const int64_t sample = compiler.samples[operation[0]].get_fixnum();
+  if (sample < 0) return false;
+  const double root_sample = std::sqrt(static_cast<double>(sample));
+  const int64_t nearest_sample = std::llround(root_sample);
+  const bool is_square = nearest_sample * nearest_sample == sample;
+  Assembler& code = compiler.code;
+  const x86::Gp number = compiler.state.load_gpr(operation[0]);
+  const x86::Xmm root = copy_double(compiler, operation[0]);
+  code.test(number, number);
+  compiler.generalize_if(Condition::kS);
+  code.sqrtsd(root, root);
+  code.cvtsd2si(rcx, root);
+  code.lea(rax, x86::ptr(rcx, rcx));
+  code.imul(rcx, rax);
+  code.cmp(rcx, number);
+  compiler.retry_if(is_square ? Condition::kNE : Condition::kE);
+  if (is_square) {
+    compiler.define_gpr(operation.result, rax, Type::kFixnum, Value::from_fixnum(nearest_sample));
+  } else {
+    compiler.define_xmm(operation.result, root, root_sample);
+  }
+  return true;
+}
+
 bool compile_square_root(Compiler& compiler, const Operation& operation) {
-  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  const Type type = specialize_numbers(compiler, operation);
+  if (type != Type::kFloat)
+    return type == Type::kFixnum && compile_fixnum_square_root(compiler, operation);
   const x86::Xmm result = copy_double(compiler, operation[0]);
   compiler.code.sqrtsd(result, result);
   compiler.define_xmm(operation.result, result,
@@ -379,7 +444,7 @@ bool compile_draw(Compiler& compiler, const Operation& operation) {
 
 template <auto kFunction>
 bool compile_math_call(Compiler& compiler, const Operation& operation) {
-  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  if (specialize_numbers(compiler, operation) == Type::kUnknown) return false;
   for (uint32_t index = 0; index < operation.arguments.size(); ++index) {
     emit_double_move(compiler.code, x86::xmm(index), load_double(compiler, operation[index]));
   }
@@ -431,6 +496,12 @@ bool compare_rounded_ratios(Compiler& compiler, const Operation& operation) {
   return kCompile(compiler, {arguments, operation.result});
 }
 
+bool compile_reciprocal(Compiler& compiler, const Operation& operation) {
+  const int one = compiler.append_slots(1);
+  compiler.define_constant(one, Value::from_fixnum(1));
+  return compile_division(compiler, {{{one, operation[0]}}, operation.result});
+}
+
 constexpr Intrinsic kIntrinsics[] = {
     {"+", Intrinsic::kFolded,
      round_ratio_operand<compile_arithmetic<Inst::kIdAdd, Inst::kIdAddsd, std::plus<>>>},
@@ -445,6 +516,15 @@ constexpr Intrinsic kIntrinsics[] = {
     {"<=", 2, compare_rounded_ratios<compile_comparison<Condition::kLE, std::less_equal<>>>},
     {">", 2, compare_rounded_ratios<compile_comparison<Condition::kG, std::greater<>>>},
     {">=", 2, compare_rounded_ratios<compile_comparison<Condition::kGE, std::greater_equal<>>>},
+    {"=", 3, compile_range_test<Condition::kE>},
+    {"<", 3, compile_range_test<Condition::kL>},
+    {"<=", 3, compile_range_test<Condition::kLE>},
+    {">", 3, compile_range_test<Condition::kG>},
+    {">=", 3, compile_range_test<Condition::kGE>},
+    {"finite?", 1, compile_float_class_test<Condition::kB>},
+    {"infinite?", 1, compile_float_class_test<Condition::kE>},
+    {"nan?", 1, compile_float_class_test<Condition::kA>},
+    {"/", 1, compile_reciprocal},
     {"zero?", 1, round_ratio_operand<compile_sign_test<Condition::kE, std::equal_to<>>>},
     {"negative?", 1, round_ratio_operand<compile_sign_test<Condition::kL, std::less<>>>},
     {"positive?", 1, round_ratio_operand<compile_sign_test<Condition::kG, std::greater<>>>},
@@ -476,6 +556,11 @@ constexpr Intrinsic kIntrinsics[] = {
 };
 
 }  // namespace
+
+x86::Xmm load_number(Compiler& compiler, int slot) {
+  return compiler.state[slot].type == Type::kFloat ? compiler.state.load_xmm(slot)
+                                                   : copy_double(compiler, slot);
+}
 
 std::span<const Intrinsic> get_arithmetic_intrinsics() { return kIntrinsics; }
 

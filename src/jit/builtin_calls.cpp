@@ -13,8 +13,9 @@ namespace {
 const Intrinsic* find_intrinsic(const Builtin& builtin, int argument_count) {
   static const auto* const intrinsics = [] {
     auto* table = new std::unordered_multimap<std::string_view, const Intrinsic*>();
-    for (const auto group : {get_arithmetic_intrinsics(), get_integer_intrinsics(),
-                             get_object_intrinsics(), get_predicate_intrinsics()}) {
+    for (const auto group :
+         {get_arithmetic_intrinsics(), get_integer_intrinsics(), get_object_intrinsics(),
+          get_sequence_intrinsics(), get_predicate_intrinsics()}) {
       for (const Intrinsic& intrinsic : group) table->emplace(intrinsic.name, &intrinsic);
     }
     return table;

@@ -12,7 +12,8 @@ constexpr ObjectType kObjectTypes[] = {ObjectType::kSymbol,         ObjectType::
                                        ObjectType::kRecord,         ObjectType::kString,
                                        ObjectType::kBytevector,     ObjectType::kF64Vector,
                                        ObjectType::kMultipleValues, ObjectType::kPromise,
-                                       ObjectType::kVariable,       ObjectType::kBox};
+                                       ObjectType::kVariable,       ObjectType::kBox,
+                                       ObjectType::kRecordType};
 constexpr int kFirstObjectType = static_cast<int>(Type::kSymbol);
 
 }  // namespace

@@ -34,6 +34,7 @@ enum class Type : uint8_t {
   kPromise,
   kVariable,
   kBox,
+  kRecordType,
 };
 
 Type classify_value(Value value);

@@ -86,6 +86,34 @@ bool compile_division(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// `floor-quotient`, and with `kHasRemainder`, `floor/`.
+template <bool kHasRemainder>
+bool compile_floor_division(Compiler& compiler, const Operation& operation) {
+  const std::vector<int> results = list_slots(compiler.append_slots(2), 2);
+  if (!compile_division<Division::kQuotient>(compiler, {operation.arguments, results[0]}))
+    return false;
+  compiler.state.unpin_registers();
+  compile_division<Division::kRemainder>(compiler, {operation.arguments, results[1]});
+  compiler.state.unpin_registers();
+  Assembler& code = compiler.code;
+  const x86::Gp divisor = compiler.state.load_gpr(operation[1]);
+  const x86::Gp quotient = compiler.state.load_gpr(results[0]);
+  const x86::Gp remainder = compiler.state.load_gpr(results[1]);
+  code.mov(rax, remainder);
+  code.sar(rax, 63);
+  code.lea(quotient, x86::ptr(quotient, rax, 1));
+  code.and_(rax, divisor);
+  code.add(remainder, rax);
+  compiler.define_gpr(results[0], quotient, Type::kFixnum, compiler.samples[results[0]]);
+  compiler.define_gpr(results[1], remainder, Type::kFixnum, compiler.samples[results[1]]);
+  if (kHasRemainder) {
+    compile_allocation(compiler, operation.result, ObjectType::kMultipleValues, results);
+  } else {
+    compiler.define_copy(operation.result, results[0]);
+  }
+  return true;
+}
+
 template <bool kIsEven>
 bool compile_parity(Compiler& compiler, const Operation& operation) {
   if (!expect_arguments(compiler, operation)) return false;
@@ -213,25 +241,7 @@ bool compile_ascii_lookup(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-/// A comparison of three fixnums, such as `(<= 0 index limit)`.
-template <Condition kCondition>
-bool compile_range_test(Compiler& compiler, const Operation& operation) {
-  if (!expect_arguments(compiler, operation)) return false;
-  const x86::Gp first = compiler.state.load_gpr(operation[0]);
-  const x86::Gp second = compiler.state.load_gpr(operation[1]);
-  const x86::Gp third = compiler.state.load_gpr(operation[2]);
-  const asmjit::Label done = compiler.code.newLabel();
-  compiler.code.cmp(first, second);
-  compiler.code.short_().j(x86::negateCond(kCondition), done);
-  compiler.code.cmp(second, third);
-  compiler.code.bind(done);
-  compiler.define_boolean(operation.result, kCondition, std::nullopt);
-  return true;
-}
-
 constexpr Intrinsic kIntrinsics[] = {
-    {"<", 3, compile_range_test<Condition::kL>},
-    {"<=", 3, compile_range_test<Condition::kLE>},
     {"char-alphabetic?", 1, compile_ascii_lookup<is_alphabetic>},
     {"char-numeric?", 1, compile_ascii_lookup<is_decimal_digit>},
     {"char-whitespace?", 1, compile_ascii_lookup<is_whitespace>},
@@ -245,6 +255,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"truncate-remainder", 2, compile_division<Division::kRemainder>},
     {"modulo", 2, compile_division<Division::kModulo>},
     {"floor-remainder", 2, compile_division<Division::kModulo>},
+    {"floor-quotient", 2, compile_floor_division<false>},
+    {"floor/", 2, compile_floor_division<true>},
     {"even?", 1, compile_parity<true>},
     {"odd?", 1, compile_parity<false>},
     {"bitwise-and", Intrinsic::kFolded, compile_bitwise<Inst::kIdAnd, std::bit_and<>>},

@@ -86,18 +86,11 @@ bool compile_constructor(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-/// Guards that `slot` is a record type. A local type is not a constant, because each evaluation of
-/// its definition creates another.
-x86::Gp expect_record_type(Compiler& compiler, int slot) {
-  const x86::Gp type = compiler.state.load_gpr(slot);
-  emit_object_test(compiler.code, type, ObjectType::kRecordType);
-  compiler.generalize_if(Condition::kNZ);
-  return type;
-}
-
-/// `(%make-record type field ...)`
+/// `(%make-record type field ...)`. A local type is not a constant, because each evaluation of its
+/// definition creates another.
 bool compile_record_constructor(Compiler& compiler, const Operation& operation) {
-  const x86::Gp type = expect_record_type(compiler, operation[0]);
+  if (!expect_type(compiler, operation[0], Type::kRecordType)) return false;
+  const x86::Gp type = compiler.state.load_gpr(operation[0]);
   compiler.code.cmp(x86::qword_ptr(type, RecordTypeLayout::kFieldCount),
                     operation.arguments.size() - 1);
   compiler.generalize_if(Condition::kNE);
@@ -107,9 +100,9 @@ bool compile_record_constructor(Compiler& compiler, const Operation& operation) 
 /// `(%record? value type)`
 template <RecordTypeMatch kMatch>
 bool compile_record_predicate(Compiler& compiler, const Operation& operation) {
-  emit_record_test(compiler, operation.result, operation[0],
-                   expect_record_type(compiler, operation[1]), compiler.samples[operation[1]], 0,
-                   kMatch);
+  if (!expect_type(compiler, operation[1], Type::kRecordType)) return false;
+  emit_record_test(compiler, operation.result, operation[0], compiler.state.load_gpr(operation[1]),
+                   compiler.samples[operation[1]], 0, kMatch);
   return true;
 }
 
@@ -291,7 +284,8 @@ bool compile_element_load(Compiler& compiler, const Operation& operation) {
 bool expect_element(Compiler& compiler, int content, ArrayLayout layout) {
   const Type type = layout.element_type;
   if (type == Type::kUnknown) return true;
-  if (specialize_type(compiler, content) != type) return false;
+  const Type actual_type = specialize_type(compiler, content);
+  if (actual_type != type) return type == Type::kFloat && actual_type == Type::kFixnum;
   if (type == Type::kFixnum) {
     const Value constant = compiler.state[content].constant;
     if (constant != kAbsent) return std::in_range<uint8_t>(constant.get_fixnum());
@@ -310,7 +304,7 @@ bool compile_element_store(Compiler& compiler, const Operation& operation) {
   if (kLayout.element_type == Type::kUnknown) {
     emit_barrier_store(compiler, *address, content);
   } else if (kLayout.element_type == Type::kFloat) {
-    compiler.code.movsd(*address, compiler.state.load_xmm(content));
+    compiler.code.movsd(*address, load_number(compiler, content));
   } else if (compiler.state[content].constant.is_fixnum()) {
     compiler.code.mov(*address, compiler.state[content].constant.get_fixnum());
   } else {

@@ -19,6 +19,9 @@ void compile_instruction(Compiler& compiler);
 /// Whether the value in `slot` counts as true, if that is known.
 std::optional<bool> get_truth(const Slot& slot);
 
+/// Whether `eqv?` and `equal?` are `eq?` when one operand has `type`.
+bool has_only_identity(Type type);
+
 /// Sets the zero flag if `value` has `type`. For kFloat, it must also be immediate.
 void emit_type_test(Assembler& code, const x86::Gp& value, Type type);
 void emit_object_test(Assembler& code, const x86::Gp& value, ObjectType type);
@@ -93,6 +96,7 @@ struct Intrinsic {
 std::span<const Intrinsic> get_arithmetic_intrinsics();
 std::span<const Intrinsic> get_integer_intrinsics();
 std::span<const Intrinsic> get_object_intrinsics();
+std::span<const Intrinsic> get_sequence_intrinsics();
 std::span<const Intrinsic> get_predicate_intrinsics();
 
 /// Compiles `operation`, by an intrinsic if possible. `builtin` must accept its argument count.
@@ -103,6 +107,11 @@ void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Oper
 
 /// Returns `count` consecutive slots.
 std::vector<int> list_slots(int first, size_t count);
+
+// arithmetic.cpp
+
+/// As FrameState::load_xmm, for a slot that is known to be a float or a fixnum.
+x86::Xmm load_number(Compiler& compiler, int slot);
 
 // integers.cpp
 

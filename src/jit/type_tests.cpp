@@ -97,12 +97,6 @@ bool compile_eq(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-/// Whether `eqv?` and `equal?` are `eq?` when one operand has `type`.
-bool has_only_identity(Type type) {
-  return type == Type::kFixnum || type == Type::kNull || type == Type::kBoolean ||
-         type == Type::kCharacter || type == Type::kSymbol;
-}
-
 bool compile_equivalence(Compiler& compiler, const Operation& operation) {
   return (has_only_identity(compiler.state[operation[1]].type) ||
           has_only_identity(specialize_type(compiler, operation[0]))) &&
@@ -152,6 +146,11 @@ std::optional<bool> get_truth(const Slot& slot) {
   if (slot.is_constant()) return !slot.constant.is_false();
   if (slot.type == Type::kUnknown || slot.type == Type::kBoolean) return std::nullopt;
   return true;
+}
+
+bool has_only_identity(Type type) {
+  return type == Type::kFixnum || type == Type::kNull || type == Type::kBoolean ||
+         type == Type::kCharacter || type == Type::kSymbol;
 }
 
 void emit_object_test(Assembler& code, const x86::Gp& value, ObjectType type) {
@@ -270,22 +269,31 @@ void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Op
     emit_type_test(code, value, Type::kRecord);
     code.short_().jnz(done);
   }
-  code.emit(x86::Inst::kIdMov, rax, type);
-  code.cmp(rax, address_word(value, Value::kObjectTag, 1));
-  if (match == RecordTypeMatch::kQualifiedAndUnqualifiedForms) {
-    code.short_().je(done);
-    code.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
-    code.cmp(rax, address_word(value, Value::kObjectTag, 1));
-  }
+  const x86::Mem actual_type = address_word(value, Value::kObjectTag, 1);
+  if (type.isMem()) code.emit(x86::Inst::kIdMov, rax, type);
+  code.cmp(type.isMem() ? x86::Gp(rax) : type.as<x86::Gp>(), actual_type);
+  const Value sample_type = get_sample_word(compiler.samples[slot], Value::kObjectTag, 1);
   if (match != RecordTypeMatch::kExact) {
-    code.short_().je(done);
-    code.mov(rax, address_word(value, Value::kObjectTag, 1));
-    code.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
-    code.emit(x86::Inst::kIdCmp, rax, type);
+    // The other forms are out of line if the type is expected to match.
+    const bool is_cold = sample_type == type_sample || compiler.samples[slot] == kAbsent;
+    Assembler& rest = is_cold ? compiler.cache.get_cold_code() : code;
+    const asmjit::Label matched = rest.newLabel();
+    is_cold ? code.jne(rest.get_address()) : code.short_().je(done);
+    if (match == RecordTypeMatch::kQualifiedAndUnqualifiedForms) {
+      rest.emit(x86::Inst::kIdMov, rax, type);
+      rest.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
+      rest.cmp(rax, actual_type);
+      rest.short_().je(matched);
+    }
+    rest.mov(rax, actual_type);
+    rest.mov(rax, x86::qword_ptr(rax, RecordTypeLayout::kUnqualifiedType));
+    rest.emit(x86::Inst::kIdCmp, rax, type);
+    rest.bind(matched);
+    if (is_cold) rest.jmp(code.get_address());
   }
   code.bind(done);
   define_type_test(compiler, result, slot, Type::kRecord, detail != 0 ? detail : known.detail,
-                   get_sample_word(compiler.samples[slot], Value::kObjectTag, 1) == type_sample);
+                   sample_type == type_sample);
 }
 
 }  // namespace alate::jit

@@ -48,8 +48,8 @@ PRELUDE = """
   (newline))
 """
 
-# In a template, N is a numeric expression, I an integer, T a test and A any value. V and W are new
-# variables, and M is a numeric expression in which they are bound.
+# In a template, N is a numeric expression, I an integer, T a test, L usually a list and A any
+# value. V and W are new variables, and M is a numeric expression in which they are bound.
 NUMBER_TEMPLATES = [
     *["(+ N N)", "(- N N)", "(* N N)", "(if T N N)", "(let ((V N) (W N))\n M)"] * 5,
     "(/ N N)", "(min N N)", "(max N N N)", "(- N)", "(abs N)", "(square N)", "(inexact N)",
@@ -89,12 +89,30 @@ NUMBER_TEMPLATES = [
     "(guard (error (#t N))\n N)", "(parameterize ((setting N)) (+ N (setting)))",
     "(guard (error (#t 2)) (+ N (point-x A)))", "(guard (error (#t 2)) (vector-set! A 0 1) N)",
     "(begin (make-vector 3000 N) N)",
+    "(/ N)", "(sqrt I)", "(sqrt (square I))", "(log I)", "(atan I I)", "(asin I)", "(tan I)",
+    "(normal-cdf I)", "(floor-quotient I I)", "(let-values (((V W) (floor/ I I))) M)",
+    "(length L)", "(fold - 0 (reverse L))", "(list-ref L (modulo I 5))", "(list-ref L I)",
+    "(cdr (or (assq 'b (list (cons 'a N) (if T (cons 'b N) A))) '(0 . 1)))",
+    "(cond ((assv N (map (lambda (x) (cons x (- x))) (reverse L))) => cdr) (else N))",
+    "(cond ((assoc A (cons* '(a . 1) '(#f . 2) '(1 . 3) (if T '() A))) => cdr) (else 4))",
+    "(length (or (memv N L) '()))", "(length (or (member I L) '()))",
+    "(apply + (vector->list (make-vector (- (modulo I 40) 1) N)))",
+    "(apply + (f64vector->list (make-f64vector (modulo I 40) N)))",
+    "(+ (vector-ref (make-vector 4) (to-index N)) (f64vector-ref (make-f64vector 3) 2))",
+    "(f64vector-ref (f64vector N I N 2) (to-index N))",
+    "(begin (f64vector-set! floats 1 N) (f64vector-ref floats 1))",
+    "(let () (define-record-type local (make-local x) local? (x local-x))"
+    " (local-x (if T (make-local N) A)))",
 ]
+LIST_TEMPLATES = [*["(list N 2 N 0.5 I)", "(iota (modulo I 7) 1)"] * 3, "(iota (modulo I 300))",
+                  "(cons N (if T '() A))", "(if T (list N) (circular-list 1 2))"]
 TEST_TEMPLATES = [
     "(< N N)", "(<= N N)", "(> N N)", "(>= N N)", "(= N N)", "(zero? N)", "(negative? N)",
     "(positive? N)", "(even? I)", "(odd? I)", "(not T)", "(and T T)", "(or T T)", "(exact? N)",
     "(eqv? A I)", "(equal? I A)", "(eq? A 'a)", "(car (list T))", "A",
     "(char<? (string-ref text 2) #\\b)", "(<= I I I)", "(< N N N)",
+    "(>= N N N)", "(> I N I)", "(= N I N)", "(nan? N)", "(finite? N)", "(infinite? N)",
+    "(memq A '(a #f 1))",
     "(char-alphabetic? (integer->char (modulo I 200)))",
     "(char-upper-case? (char-upcase (integer->char (modulo I 230))))",
     *[f"({name}? A)" for name in ["pair", "null", "symbol", "boolean", "char", "string", "vector",
@@ -123,6 +141,7 @@ class ProgramGenerator:
             "M": lambda: self.generate_number(variables + [first, second] * 2, depth - 1),
             "I": lambda: choose([choose(INTEGERS), f"(to-integer {expansions['N']()})"]),
             "T": lambda: self.expand_template(choose(TEST_TEMPLATES), variables, depth - 1),
+            "L": lambda: self.expand_template(choose(LIST_TEMPLATES), variables, depth - 1),
             "A": lambda: f"(vector-ref (vector {choose(OTHER_VALUES)} {choose(OTHER_VALUES)} origin"
                          f" {expansions['N']()}) (to-index {choose(variables)}))",
         }

@@ -96,10 +96,10 @@ std::string format_header(Heap& heap, Value names, Value columns) {
   return format_csv_header(heap, get_list_elements(names), convert_columns(columns, 0));
 }
 
-std::string format_rows(Heap& heap, Value columns, size_t start, size_t end) {
-  std::string text = format_csv_rows(convert_columns(columns, end), start, end);
+BytevectorRef format_rows(Heap& heap, Value columns, size_t start, size_t end) {
+  const std::string text = format_csv_rows(convert_columns(columns, end), start, end);
   heap.charge_fuel(4 * text.size());
-  return text;
+  return heap.make_bytevector(text);
 }
 
 constexpr Builtin kCsvBuiltins[] = {
@@ -116,7 +116,7 @@ constexpr Builtin kCsvBuiltins[] = {
      .summary = "Returns the header line for the lists `names` and `columns`.",
      .entry = invoke_builtin<format_header>},
     {.signature = "(%format-csv-rows columns start end)",
-     .summary = "Returns the lines for the rows [`start`, `end`).",
+     .summary = "Returns the lines for the rows [`start`, `end`), as UTF-8.",
      .entry = invoke_builtin<format_rows>},
 };
 

@@ -52,13 +52,16 @@ HashTableRef copy_table(Heap& heap, HashTableRef table, std::optional<bool> /*is
   return table.copy_table(heap);
 }
 
-Value find_value(Heap& heap, HashTableRef table, Value key, Value fallback, Value custom_marker) {
+[[gnu::flatten]] Value find_value(Heap& heap, Value table_value, Value key, Value fallback,
+                                  Value custom_marker) {
+  const auto table = convert_argument<HashTableRef>(table_value);
   if (is_custom(table)) return custom_marker;
   const Value value = table.find_value(heap, key);
   return value == kAbsent ? fallback : value;
 }
 
-bool try_store_value(Heap& heap, HashTableRef table, Value key, Value value) {
+[[gnu::flatten]] bool try_store_value(Heap& heap, Value table_value, Value key, Value value) {
+  const auto table = convert_argument<HashTableRef>(table_value);
   if (is_custom(table)) return false;
   table.store_value(heap, key, value);
   return true;

@@ -1,6 +1,6 @@
 #include "data/statistics.h"
 
-#include <boost/container/small_vector.hpp>
+#include <array>
 #include <cmath>
 
 #include "builtins/data/array_operations.h"
@@ -26,16 +26,11 @@ constexpr size_t kMaxBinCount = 10'000;
 /// The elements of a list, vector or f64vector as doubles. An f64vector is not copied.
 class NumberSequence {
  public:
-  NumberSequence(Heap& heap, Value sequence) {
+  [[gnu::always_inline]] NumberSequence(Heap& heap, Value sequence) {
     if (F64VectorRef::matches(sequence)) {
       values_ = F64VectorRef(sequence).get_elements();
-    } else if (VectorRef::matches(sequence)) {
-      storage_.reserve(VectorRef(sequence).get_length());
-      convert_elements(VectorRef(sequence).get_slots());
-    } else if (sequence.is_pair() || sequence.is_null()) {
-      convert_elements(ListElements(sequence));
-    } else {
-      throw_type_error("a list, vector or f64vector", sequence);
+    } else if (!try_read_short_floats(sequence)) {
+      convert_sequence(sequence);
     }
     heap.charge_fuel(values_.size());
   }
@@ -43,6 +38,8 @@ class NumberSequence {
   NumberSequence& operator=(const NumberSequence&) = delete;
 
   std::span<const double> get_values() const { return values_; }
+  /// If so, no element needed a conversion, and none is exact.
+  bool has_only_floats() const { return storage_.empty(); }
 
   /// Throws if there is a NaN, or fewer than `min_size` values.
   std::span<const double> check_sample(size_t min_size) const {
@@ -62,19 +59,44 @@ class NumberSequence {
   }
 
  private:
+  [[gnu::always_inline]] bool try_read_short_floats(Value sequence) {
+    size_t count = 0;
+    const auto try_append = [&](Value element) {
+      if (count == short_storage_.size() || !element.is_immediate_float()) return false;
+      short_storage_[count++] = element.get_immediate_float();
+      return true;
+    };
+    if (VectorRef::matches(sequence)) {
+      if (!std::ranges::all_of(VectorRef(sequence).get_slots(), try_append)) return false;
+    } else {
+      while (sequence.is_pair() && try_append(get_car(sequence))) sequence = get_cdr(sequence);
+      if (!sequence.is_null()) return false;
+    }
+    values_ = {short_storage_.data(), count};
+    return true;
+  }
+
+  [[gnu::noinline]] void convert_sequence(Value sequence) {
+    if (VectorRef::matches(sequence)) {
+      storage_.reserve(VectorRef(sequence).get_length());
+      convert_elements(VectorRef(sequence).get_slots());
+    } else if (sequence.is_pair()) {
+      convert_elements(ListElements(sequence));
+    } else {
+      throw_type_error("a list, vector or f64vector", sequence);
+    }
+  }
+
   void convert_elements(const auto& elements) {
     for (const Value element : elements) {
-      if (element.is_immediate_float()) {
-        storage_.push_back(element.get_immediate_float());
-        continue;
-      }
       if (!is_number(element)) throw_element_error(storage_.size(), element);
       storage_.push_back(convert_to_double(element));
     }
-    values_ = {storage_.data(), storage_.size()};
+    values_ = storage_;
   }
 
-  boost::container::small_vector<double, 16> storage_;
+  std::array<double, 16> short_storage_;
+  std::vector<double> storage_;
   std::span<const double> values_;
 };
 
@@ -143,7 +165,9 @@ Value find_dot_product(Heap& heap, Value left, Value right) {
     throw_error("the lengths {} and {} differ", left_numbers.get_values().size(),
                 right_numbers.get_values().size());
   }
-  if (const auto exact_product = find_exact_dot_product(heap, left, right)) return *exact_product;
+  if (!left_numbers.has_only_floats() && !right_numbers.has_only_floats()) {
+    if (const auto exact_product = find_exact_dot_product(heap, left, right)) return *exact_product;
+  }
   const double product = compute_dot_product(left_numbers.get_values(), right_numbers.get_values());
   if (std::isnan(product)) {
     left_numbers.check_sample(0);

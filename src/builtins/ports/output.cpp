@@ -60,6 +60,10 @@ Value write_bytevector(CallContext& call, BytevectorRef bytes, PortArgument port
                        get_bytes(bytes).substr(start.value_or(0), size));
 }
 
+Value write_utf8(CallContext& call, BytevectorRef bytes, Value port) {
+  return write_text(call, port, get_bytes(bytes));
+}
+
 Value flush_port(CallContext& call, PortArgument port) {
   BoundObject& object = get_output_port(call, port, PortMode::kAny);
   if (object.has_flag(BoundObject::kConsole)) return flush_console(call, object);
@@ -83,6 +87,8 @@ constexpr Builtin kOutputBuiltins[] = {
     {"(write-u8 byte [port])", "Writes one byte.", invoke_builtin<write_byte>},
     {"(write-bytevector bytevector [port start end])",
      "Writes the bytes of `bytevector`, as one operation.", invoke_builtin<write_bytevector>},
+    {"(%write-utf8 bytevector port)", "Writes valid UTF-8 to a textual port.",
+     invoke_builtin<write_utf8>},
     {"(flush-output-port [port])", "Passes buffered output to the operating system.",
      invoke_builtin<flush_port>},
 };

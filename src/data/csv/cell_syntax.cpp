@@ -46,7 +46,7 @@ constexpr std::string_view kStatisticWords[] = {
 /// Removes one of `prefixes` from `text` and returns its index, or -1.
 int strip_prefix(std::string_view& text, Alternatives prefixes) {
   for (size_t index = 0; index < prefixes.size(); ++index) {
-    if (!text.starts_with(prefixes[index])) continue;
+    if (!text.starts_with(prefixes[index].front()) || !text.starts_with(prefixes[index])) continue;
     text.remove_prefix(prefixes[index].size());
     return static_cast<int>(index);
   }
@@ -56,7 +56,7 @@ int strip_prefix(std::string_view& text, Alternatives prefixes) {
 /// Removes one of `affixes` from either end of `text` and returns its index, or -1.
 int strip_affix(std::string_view& text, Alternatives affixes) {
   for (size_t index = 0; index < affixes.size(); ++index) {
-    if (!text.ends_with(affixes[index])) continue;
+    if (!text.ends_with(affixes[index].back()) || !text.ends_with(affixes[index])) continue;
     text.remove_suffix(affixes[index].size());
     return static_cast<int>(index);
   }

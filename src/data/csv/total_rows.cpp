@@ -7,6 +7,7 @@
 #include "data/arithmetic.h"
 #include "data/csv/cell_syntax.h"
 #include "data/dates.h"
+#include "data/hashing.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
 
@@ -82,6 +83,28 @@ bool is_code(Value cell) {
   return letter_count < 5;
 }
 
+SummaryLabel classify_summary_cell(Value cell) {
+  return classify_summary_label(get_cell_text(cell));
+}
+
+/// Remembers `kClassify` for recent cells, because a column of categories repeats a few objects.
+template <auto kClassify>
+class CellCache {
+ public:
+  auto classify_cell(Value cell) {
+    auto& [key, result] = entries_[fold_multiply(cell.get_bits()) % entries_.size()];
+    if (std::exchange(key, cell) != cell) result = kClassify(cell);
+    return result;
+  }
+
+ private:
+  struct Entry {
+    Value key = kAbsent;
+    decltype(kClassify(Value{})) result{};
+  };
+  std::array<Entry, 64> entries_;
+};
+
 class TotalRowFinder {
  public:
   TotalRowFinder(Columns numbers, Columns texts, std::string_view last_column_name)
@@ -90,8 +113,9 @@ class TotalRowFinder {
         last_column_name_(last_column_name),
         labels_(numbers[0].size()) {
     for (const auto column : texts) {
+      CellCache<classify_label> labels;
       for (size_t row = 0; row < column.size(); ++row)
-        labels_[row] = std::max(labels_[row], classify_label(column[row]));
+        labels_[row] = std::max(labels_[row], labels.classify_cell(column[row]));
     }
     for (const auto column : texts.empty() ? numbers.first(1) : texts) {
       size_t row = 0;
@@ -270,14 +294,13 @@ class TotalRowFinder {
     for (size_t index = 0; index < texts_.size(); ++index) {
       const Value cell = texts_[index][row];
       if (!is_footer && is_code(cell)) continue;
-      std::string text = get_cell_text(cell);
-      const SummaryLabel label = classify_summary_label(text);
-      if (is_footer && replaces_date(index, row)) return text;
+      const SummaryLabel label = summary_labels_.classify_cell(cell);
+      if (is_footer && replaces_date(index, row)) return get_cell_text(cell);
       if (label == SummaryLabel::kNone) continue;
       const bool is_suffix = label == SummaryLabel::kSuffix;
       if (lacks_key(row) || (is_suffix && is_footer && index == 0) ||
           ((is_suffix || is_footer) && !has_identifier(row))) {
-        return text;
+        return get_cell_text(cell);
       }
     }
     return "";
@@ -355,6 +378,7 @@ class TotalRowFinder {
   std::string_view last_column_name_;
   std::vector<TotalLabel> labels_;            ///< The strongest of each row.
   std::vector<std::span<const Value>> keys_;  ///< The columns that every ordinary row fills.
+  mutable CellCache<classify_summary_cell> summary_labels_;
 };
 
 }  // namespace

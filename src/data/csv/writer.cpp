@@ -11,6 +11,8 @@
 #include "data/errors.h"
 #include "data/number_text.h"
 #include "data/printer.h"
+#include "value/symbol.h"
+#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -26,15 +28,20 @@ void append_text(std::string& output, std::string_view text, bool forces_quotes 
   const bool is_quoted = forces_quotes || needs_quotes(text);
   if (is_quoted) output += '"';
   if (needs_formula_guard(text)) output += '\'';
-  for (const char byte : text) {
-    if (byte == '"') output += byte;
-    output += byte;
+  for (size_t quote = 0; is_quoted && (quote = text.find('"')) != std::string_view::npos;) {
+    output.append(text.substr(0, quote + 1)).push_back('"');
+    text.remove_prefix(quote + 1);
   }
+  output += text;
   if (is_quoted) output += '"';
 }
 
 void append_cell(std::string& output, Value cell) {
-  if (cell.is_boolean()) {
+  if (StringRef::matches(cell)) {
+    append_text(output, encode_utf8(StringRef(cell)));
+  } else if (is_symbol(cell)) {
+    append_text(output, get_symbol_name(cell));
+  } else if (cell.is_boolean()) {
     if (!cell.is_false()) output += "true";
   } else if (is_exact_integer(cell)) {
     append_number(output, cell);
