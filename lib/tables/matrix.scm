@@ -22,16 +22,9 @@
                        caller index (%get-row-length (vector-ref rows index)) width))))
     rows))
 
-;; As %get-matrix-rows, but if all rows are lists they stay so, which `dot-product` reads in place.
+;; As %get-matrix-rows, but short lists stay lists, which %multiply-rows reads in place.
 (define (%get-operand-rows caller matrix)
-  (let* ((rows (%sequence->vector caller matrix))
-         (first-row (and (not (vector-empty? rows)) (vector-ref rows 0))))
-    (define (has-same-length? row)
-      (let loop ((row row) (expected first-row))
-        (if (pair? expected) (and (pair? row) (loop (cdr row) (cdr expected))) (null? row))))
-    (if (and (pair? first-row) (list? first-row) (vector-every has-same-length? rows))
-        rows
-        (%get-matrix-rows caller matrix))))
+  (or (%collect-list-rows matrix) (%get-matrix-rows caller matrix)))
 
 ;; Converts `row`, a vector or f64vector, to the type of the sequence `prototype`.
 (define (%convert-row-like prototype row)
@@ -101,7 +94,13 @@
 
 (define (%pack-row row) (if (vector? row) (vector->f64vector row) row))
 
-(define (%multiply-rows rows operand) (vector-map (lambda (row) (dot-product row operand)) rows))
+(define (%multiply-rows rows operand)
+  (let* ((count (vector-length rows)) (results (make-vector count)))
+    (let loop ((start 0))
+      (let ((index (%multiply-float-rows! results rows operand start)))
+        (cond ((= index count) results)
+              (else (vector-set! results index (dot-product (vector-ref rows index) operand))
+                    (loop (+ index 1))))))))
 
 ;; Returns the product, or #f if it needs `dot-product`: to keep an element exact, or to raise for
 ;; a NaN operand. Such an operand makes a whole row or column of the product NaN.

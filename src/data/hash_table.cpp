@@ -109,7 +109,14 @@ inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const 
     hash = compute_equal_hash(key);
     heap.charge_fuel(8);
     // In an `eqv?` table these keys are numbers and parameters, on which the two predicates agree.
-    return search_bucket(hash, [&](size_t entry) { return is_equal(key, get_entry_key(entry)); });
+    const auto is_match = [&](size_t entry) { return is_equal(key, get_entry_key(entry)); };
+    // An update stores to the entry that it has just found. This saves its second probe.
+    thread_local constinit size_t last_entry = kNoEntry;
+    if (last_entry >= get_field(kEntryCount) || get_entry_hash(last_entry) != (hash & kHashMask) ||
+        !is_match(last_entry)) {
+      last_entry = search_bucket(hash, is_match);
+    }
+    return last_entry;
   }
   return search_bucket(hash, [&](size_t entry) { return get_entry_key(entry) == key; });
 }

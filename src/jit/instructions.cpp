@@ -110,9 +110,9 @@ bool expect_field(Compiler& compiler, int record, size_t index) {
   if (const uint64_t type = compiler.state[record].detail) {
     return index < count_fields(Value::from_bits(type));
   }
-  compiler.code.mov(x86::rax, address_word(compiler.state.load_gpr(record), Value::kObjectTag, 0));
-  compiler.code.shr(x86::rax, Header::kLengthShift);
-  compiler.code.cmp(x86::rax, 1 + index);
+  // The low 32 bits of the length, which can only understate it.
+  constexpr int kLengthOffset = Header::kLengthShift / 8 - static_cast<int>(Value::kObjectTag);
+  compiler.code.cmp(x86::dword_ptr(compiler.state.load_gpr(record), kLengthOffset), 1 + index);
   compiler.generalize_if(Condition::kBE);
   return true;
 }

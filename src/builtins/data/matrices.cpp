@@ -181,7 +181,29 @@ VectorRef copy_columns(Heap& heap, VectorRef matrix, Value column_range) {
   return make_array_of_arguments<VectorRef>(heap, results);
 }
 
+Value collect_list_rows(Heap& heap, Value matrix) {
+  constexpr size_t kMaxWidth = 16;
+  size_t row_count = 0, width = 0;
+  Value rest = matrix;
+  for (CycleDetector detector; rest.is_pair(); rest = get_cdr(rest), ++row_count) {
+    size_t length = 0;
+    Value row = get_car(rest);
+    for (; row.is_pair() && length < kMaxWidth; row = get_cdr(row)) ++length;
+    if (row_count == 0) width = length;
+    if (!row.is_null() || length != width || detector.detect_cycle(rest)) return kFalse;
+  }
+  if (!rest.is_null() || width == 0) return kFalse;
+  heap.charge_fuel(row_count * width);
+  return build_array<VectorRef>(heap, row_count, [&](Value* rows) {
+    for (rest = matrix; rest.is_pair(); rest = get_cdr(rest)) *rows++ = get_car(rest);
+  });
+}
+
 constexpr Builtin kMatrixBuiltins[] = {
+    {.signature = "(%collect-list-rows matrix)",
+     .summary = "Returns a vector of the rows if `matrix` is a list of short lists of one length, "
+                "else #f.",
+     .entry = invoke_builtin<collect_list_rows>},
     {.signature = "(%matrix-block-size)",
      .summary =
          "Returns the dimension of a block of a product on this CPU. No result depends on it.",

@@ -23,13 +23,34 @@ constexpr size_t kMaxBinCount = 10'000;
               format_value(element, kBriefPrintOptions), hint);
 }
 
+using ShortBuffer = std::array<double, 16>;
+
+/// The elements of an f64vector, or of a short list or vector of floats, which `buffer` receives.
+[[gnu::always_inline]] inline std::optional<std::span<const double>> read_floats(
+    Value sequence, ShortBuffer& buffer) {
+  if (F64VectorRef::matches(sequence)) return F64VectorRef(sequence).get_elements();
+  size_t count = 0;
+  const auto try_append = [&](Value element) {
+    if (count == buffer.size() || !element.is_immediate_float()) return false;
+    buffer[count++] = element.get_immediate_float();
+    return true;
+  };
+  if (VectorRef::matches(sequence)) {
+    if (!std::ranges::all_of(VectorRef(sequence).get_slots(), try_append)) return std::nullopt;
+  } else {
+    while (sequence.is_pair() && try_append(get_car(sequence))) sequence = get_cdr(sequence);
+    if (!sequence.is_null()) return std::nullopt;
+  }
+  return std::span(buffer.data(), count);
+}
+
 /// The elements of a list, vector or f64vector as doubles. An f64vector is not copied.
 class NumberSequence {
  public:
   [[gnu::always_inline]] NumberSequence(Heap& heap, Value sequence) {
-    if (F64VectorRef::matches(sequence)) {
-      values_ = F64VectorRef(sequence).get_elements();
-    } else if (!try_read_short_floats(sequence)) {
+    if (const auto floats = read_floats(sequence, short_storage_)) {
+      values_ = *floats;
+    } else {
       convert_sequence(sequence);
     }
     heap.charge_fuel(values_.size());
@@ -59,23 +80,6 @@ class NumberSequence {
   }
 
  private:
-  [[gnu::always_inline]] bool try_read_short_floats(Value sequence) {
-    size_t count = 0;
-    const auto try_append = [&](Value element) {
-      if (count == short_storage_.size() || !element.is_immediate_float()) return false;
-      short_storage_[count++] = element.get_immediate_float();
-      return true;
-    };
-    if (VectorRef::matches(sequence)) {
-      if (!std::ranges::all_of(VectorRef(sequence).get_slots(), try_append)) return false;
-    } else {
-      while (sequence.is_pair() && try_append(get_car(sequence))) sequence = get_cdr(sequence);
-      if (!sequence.is_null()) return false;
-    }
-    values_ = {short_storage_.data(), count};
-    return true;
-  }
-
   [[gnu::noinline]] void convert_sequence(Value sequence) {
     if (VectorRef::matches(sequence)) {
       storage_.reserve(VectorRef(sequence).get_length());
@@ -95,7 +99,7 @@ class NumberSequence {
     values_ = storage_;
   }
 
-  std::array<double, 16> short_storage_;
+  ShortBuffer short_storage_;
   std::vector<double> storage_;
   std::span<const double> values_;
 };
@@ -176,6 +180,25 @@ Value find_dot_product(Heap& heap, Value left, Value right) {
   return heap.make_float(product);
 }
 
+size_t multiply_float_rows(Heap& heap, VectorRef results, VectorRef rows, Value operand,
+                           size_t start) {
+  ShortBuffer operand_buffer, row_buffer;
+  const auto factors = read_floats(operand, operand_buffer);
+  select_range(results, start, rows.get_length());
+  if (!factors) return start;
+  const size_t end = std::min(rows.get_length(), start + 1 + 16'384 / (factors->size() + 8));
+  size_t index = start;
+  for (; index < end; ++index) {
+    const auto row = read_floats(rows.load_slot(index), row_buffer);
+    if (!row || row->size() != factors->size()) break;
+    const double product = compute_dot_product(*row, *factors);
+    if (std::isnan(product)) break;
+    heap.store_slot(results, index, heap.make_float(product));
+  }
+  heap.charge_fuel((index - start) * (factors->size() + 8) / 4);
+  return index;
+}
+
 F64VectorRef subtract_mean(Heap& heap, Symbol& caller, Value sequence) {
   return prefix_errors(caller.get_name(), [&] {
     const NumberSequence numbers(heap, sequence);
@@ -252,6 +275,10 @@ constexpr Builtin kStatisticsBuiltins[] = {
     {.signature = "(%histogram->text numbers bin-count)",
      .summary = "Returns the text of `display-histogram`. `bin-count` may be #f.",
      .entry = invoke_builtin<draw_text_histogram>},
+    {.signature = "(%multiply-float-rows! results rows operand start)",
+     .summary = "Stores the `dot-product` of `operand` and some of `rows` from `start` that have "
+                "only floats. Returns the next index.",
+     .entry = invoke_builtin<multiply_float_rows>},
     {.signature = "(%subtract-mean caller numbers)",
      .summary = "Returns the deviations of `numbers` from their mean, as an f64vector.",
      .entry = invoke_builtin<subtract_mean>},

@@ -204,6 +204,13 @@ bool is_identifier_with_exponent(std::string_view text) {
       std::ranges::none_of(text, is_ascii_digit)) {
     return kCellText;
   }
+  // Nor is a code such as AB12 a number, since a space separates a currency's letters from digits.
+  const auto is_alphanumeric = [](char byte) {
+    return is_ascii_letter(byte) || is_ascii_digit(byte);
+  };
+  if (is_ascii_letter(initial) && is_ascii_digit(text.back()) &&
+      std::ranges::all_of(text, is_alphanumeric))
+    return kCellText;
   if (is_missing_marker(text)) return 0;
   const NumberParts parts = split_number(text);
   std::string with_point;
