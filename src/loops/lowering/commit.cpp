@@ -22,6 +22,7 @@ class Committer {
   void commit_only_store(int64_t iteration_count) {
     const CommitPlan::Store& store = plan_.stores.front();
     const Location mask = store.mask;
+    if (stores_float_column(store)) return store_floats(store, iteration_count);
     for (int64_t iteration = 0; iteration < iteration_count; ++iteration) {
       if (mask.stride == 1) {
         const uint64_t* column = memory_.words + mask.offset;
@@ -90,6 +91,55 @@ class Committer {
     int64_t iteration = -1;
     Value value{};
   };
+
+  /// Whether `store` puts a column of floats at equidistant indexes of one vector.
+  static bool stores_float_column(const CommitPlan::Store& store) {
+    const auto has_step = [](const Location& location) {
+      return location.step_offset != workspace::kZero;
+    };
+    const auto& [type, object, index] = store.destination;
+    const Location& content = store.content.words[0];
+    return type == ObjectType::kVector && store.content.representation == Representation::kFloat &&
+           object.stride == 0 && !has_step(object) && index.stride == 0 && content.stride == 1 &&
+           !has_step(content) && !has_step(store.mask);
+  }
+
+  /// For such a store, whose floats usually need a box.
+  void store_floats(const CommitPlan::Store& store, int64_t iteration_count) {
+    const Value vector = read_value(store.destination.object);
+    const uint64_t* const masks = memory_.words + store.mask.offset;
+    const uint64_t* const numbers = memory_.words + store.content.words[0].offset;
+    const Location indexes = store.destination.index;
+    const size_t mask_stride = store.mask.stride, step = memory_.words[indexes.step_offset];
+    size_t element_index = indexes.read_word(memory_.words, 0);
+    const Heap::YoungRange nursery = heap_.get_young_range();
+    const bool is_young = nursery.contains(vector);
+    Value* top = heap_.registers.top;
+    for (int64_t iteration = 0; iteration < iteration_count; ++iteration, element_index += step) {
+      if (mask_stride == 1 && masks[iteration] == 0) {
+        const int64_t next =
+            std::find(masks + iteration, masks + iteration_count, simd::kTrueMask) - masks;
+        element_index += step * (next - iteration);
+        iteration = next;
+      }
+      if (iteration == iteration_count || masks[mask_stride * iteration] == 0) break;
+      const auto number = std::bit_cast<double>(numbers[iteration]);
+      Value element = Value::encode_float(number);
+      if (!element.is_immediate_float()) {
+        top[0] = Header(ObjectType::kFloat, sizeof(double)).get_word();
+        top[1] = std::bit_cast<Value>(number);
+        element = Value::from_address(std::exchange(top, top + 2), Value::kObjectTag);
+      }
+      const Value old_element = load_slot(vector, element_index);
+      if (is_young || (old_element.is_object() && nursery.contains(old_element))) {
+        initialize_slot(vector, element_index, element);  // The slot is already remembered.
+      } else {
+        heap_.registers.top = top;
+        heap_.store_slot(vector, element_index, element);
+      }
+    }
+    heap_.registers.top = top;
+  }
 
   uint64_t read_word(const Location& location) const {
     return location.read_word(memory_.words, iteration_);

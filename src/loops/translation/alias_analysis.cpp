@@ -90,7 +90,8 @@ class AliasAnalysis {
     return form && graph_.get_constant(form->stride).value_or(0) != 0;
   }
 
-  /// The body stores 0.0 for a float that may need a box, and the commit overwrites that.
+  /// The commit stores the floats that may need a box. The body leaves their slots alone, because
+  /// the write barrier tells from the old content whether a slot is already remembered.
   void split_store(size_t index) {
     Access rare_store = accesses_[index];
     graph_.current = rare_store.predicate;
@@ -104,8 +105,9 @@ class AliasAnalysis {
     accesses_[index].content =
         Term::make_tagged(convert_to_tagged_node(graph_, common), kOtherType);
     schedule_.store_stages[index] = Stage::kBody;
-    const Graph::Branch branch = {is_rare, 0};
-    rare_store.predicate = graph_.split_predicate({&branch, 1});
+    const Graph::Branch branches[] = {{graph_.add_not(is_rare), 1}, {is_rare, 0}};
+    accesses_[index].predicate = graph_.split_predicate(branches);
+    rare_store.predicate = accesses_[index].predicate + 1;
     accesses_.push_back(rare_store);
     schedule_.store_stages.push_back(Stage::kCommit);
   }
