@@ -13,6 +13,19 @@ namespace {
 
 constexpr size_t kMaxRecentBytes = size_t{16} << 20;
 
+/// Whether `form` has a lambda, calls a top-level procedure, and uses a cell that one could read.
+bool has_checks_of_callees(const Expression& form) {
+  const auto calls_global = [](const Expression& part) {
+    return part.kind == ExpressionKind::kCall && part.operands[0]->global;
+  };
+  const auto uses_cell = [](const Expression& part) {
+    const std::string_view name = get_called_builtin_name(part);
+    return name == "unbox" || name == "set-box!" || (part.global && part.global->is_assigned);
+  };
+  return contains_expression(form, std::mem_fn(&Expression::is_lambda)) &&
+         contains_expression(form, calls_global) && contains_expression(form, uses_cell);
+}
+
 }  // namespace
 
 void RedefinitionTracker::FormSource::record_expansion(const Expression& form) {
@@ -42,7 +55,9 @@ RedefinitionTracker::FormSource RedefinitionTracker::describe_form(const TopLeve
                                                                    Expression& form) {
   FormSource source{form.kind == ExpressionKind::kGlobalDefinition ? form.global : nullptr};
   const auto* expand_form = context.find_form_source(&form);
-  if (!expand_form || !(form.position.file || source.defined_variable)) return source;
+  if (!expand_form) return source;
+  if (!form.position.file && !source.defined_variable && !has_checks_of_callees(form))
+    return source;
   add_references(form, source.references);
   source.scope = &context.get_expander().get_scope();
   Arena& arena = context.get_expander().get_arena();
@@ -67,7 +82,9 @@ void RedefinitionTracker::add_source(FormSource source) {
 }
 
 void RedefinitionTracker::add_recent_source(FormSource source) {
-  if ((source.references.empty() && !source.has_lambda) || !source.is_from_file) return;
+  if (source.references.empty() && !source.has_lambda) return;
+  if (!source.is_from_file && !(source.expansion && has_checks_of_callees(*source.expansion)))
+    return;
   // The forms of a file share an arena, which only the last of them counts.
   if (!recent_sources_.empty() && recent_sources_.back().arena == source.arena)
     recent_bytes_ -= std::exchange(recent_sources_.back().arena_bytes, 0);
@@ -75,6 +92,13 @@ void RedefinitionTracker::add_recent_source(FormSource source) {
 }
 
 void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value programs) {
+  if (std::exchange(has_unused_source_, false)) {
+    std::erase_if(recent_sources_, [this](const FormSource& source) {
+      const bool is_unused = !source.is_from_file && !source.expansion;
+      if (is_unused) recent_bytes_ -= source.arena_bytes;
+      return is_unused;
+    });
+  }
   if (recent_bytes_ <= kMaxRecentBytes) return;
   for (; recent_bytes_ > kMaxRecentBytes / 2; recent_sources_.pop_front()) {
     recent_bytes_ -= recent_sources_.front().arena_bytes;
@@ -199,6 +223,7 @@ std::vector<RedefinitionTracker::Dependent> RedefinitionTracker::list_dependents
       dependents.push_back({source, false});
     } else {
       source->expansion = nullptr;  // Its code cannot run again, so it needs no further search.
+      has_unused_source_ |= !source->is_from_file;
     }
   }
   return dependents;

@@ -31,7 +31,8 @@ class RedefinitionTracker {
     std::set<Denotation> references;
     const Scope* scope = nullptr;
     std::shared_ptr<Arena> arena;
-    /// Of the forms from `eval`, only the current definitions are kept.
+    /// Of the forms from `eval`, only the current definitions are kept, and those whose checked
+    /// stores depend on a callee.
     bool is_from_file = false;
     /// Null for a form from `eval` that has no lambda, or that points into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
@@ -62,7 +63,8 @@ class RedefinitionTracker {
   static void add_references(Expression& expression, std::set<Denotation>& references);
 
   void add_source(FormSource source);
-  /// Once the sources are large, forgets the older ones that have no closures.
+  /// Once the sources are large, forgets the older ones that have no closures. It forgets one from
+  /// `eval` as soon as list_dependents has found that.
   void discard_unused_sources(BindingTable bindings, Value programs);
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
@@ -91,6 +93,7 @@ class RedefinitionTracker {
   /// The latest expressions and superseded definitions.
   std::deque<FormSource> recent_sources_;
   size_t recent_bytes_ = 0;
+  bool has_unused_source_ = false;         ///< Whether one from `eval` has lost its expansion.
   std::vector<FormSource> older_sources_;  ///< Each had closures when it was last examined.
 };
 

@@ -1,5 +1,5 @@
-;; An update whose operand reads its cell is checked. A running call, and a closure from `eval`,
-;; keep the atomic form that they were compiled to before the callee was redefined to read the
+;; An update whose operand reads its cell is checked. A running call, unlike a closure from `eval`,
+;; keeps the atomic form that it was compiled to before the callee was redefined to read the
 ;; cell. The control defines the final callee first.
 ;; case: severity=1
 (define total (box 1))
