@@ -29,7 +29,7 @@ In µs, with 4,000 cells, in three alternating runs at a load average of 42 on 3
 
 The last row is the price. That server used to drop the reads, and now exports all of them at each reply, adjusted by its own reads and writes, as it does for a small snapshot.
 Passing the snapshot on by reference would take constant time, but is stricter than the small case if the server has written one of the cells, so the size would again select the answer.
-Caching the export while the server's log has no other change would be exact. It needs about 30 lines, and was not built.
+Caching the export while the server's log has no other change would be exact. It was [built later](lost-update-archive.md).
 
 `snapshot_reads_test.scm` runs random programs with snapshots of 3 and of 150 cells, and compares all outcomes. The code before this change fails it.
 
@@ -55,7 +55,7 @@ The code for an unshared cell is unchanged. A short loop over a shared one takes
 In the first pair the process executes the same test, reads, sends and store in the same order, and `when-idle` calls its thunk in tail position, so no frame remains to be found at the first send. Failing closed
 on a flag that the test sets would reject the second program. A mark must be set before anyone knows whether the cell will be shared, so each test of an unshared cell would pay for it: a pin takes 70 ns or more, against 2.5 now.
 
-The third and fourth are not impossible, but cannot be closed by failing closed, and each needs a new mechanism:
+The third and fourth are not impossible, but cannot be closed by failing closed, and each needs a new mechanism ([the outcome](lost-update-archive.md)):
 
 - The earlier notes say that a node cannot tell a dead remote cell from one that will return. Its home can. A node could keep the hash of each collected proxy registered, and ask the homes in batches which are gone.
   But a process that scans a million live remote cells in batches, in bounded memory today, would then keep 600 MB. So it also needs the compact second tier of the log, and about 200 lines in all.

@@ -121,6 +121,7 @@ void BoundObject::set_successor(const BoundReference& successor) const {
   mark_if_collecting(cell.get_value());
   BoundObject* expected = nullptr;
   successor_.compare_exchange_strong(expected, &cell);
+  if (!is_proxy_) register_moved_cell(id_);
   if (!is_weak_key_) return;
   const std::lock_guard lock(get_moved_weak_keys().mutex);
   get_moved_weak_keys().ids.insert(id_);

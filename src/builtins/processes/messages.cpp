@@ -168,12 +168,13 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
   constexpr size_t kRequestIndex = 1;
   if (has_sent_request(get_process(call))) {
     CellAccessLog::prepare_import(call);
-    const Value reply = await_reply(call, target);
+    Value reply = await_reply(call, target);
     FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
     if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
     if (reply == kSignal) return kSignal;
     install_message_views(call, reply);
-    return detach_reads(call, detach_reads(call, reply));  // See attach_reply_reads.
+    while (is_carrier(reply)) reply = detach_reads(call, reply);  // See attach_reply_reads.
+    return reply;
   }
   const bool has_timeout = timeout && !timeout->is_false();
   const Value result =
@@ -195,9 +196,7 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .ref = get_cdr(from),
                       .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  TaskReads reads = CellAccessLog::export_reply_reads(call, remove_carrier(value));
-  const Value payload =
-      attach_views(call, attach_reply_reads(call.get_heap(), value, std::move(reads)));
+  const Value payload = attach_views(call, attach_reply_reads(call, value));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

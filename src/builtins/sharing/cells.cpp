@@ -284,7 +284,7 @@ Value finish_remote_update(CallContext& call, Value box, Value value) {
   const Value report = call.get_heap().make_object(ObjectType::kVector,
                                                    {value, version, save_default_generator(call)});
   TaskReads reads = CellAccessLog::export_reads(call);
-  std::erase_if(reads, [](auto read) { return read.first != kAnyCellHash && read.first % 2 == 0; });
+  std::erase_if(reads, [](auto read) { return (read.first & kReadKeyBit) == 0; });
   return call.finish(attach_reads(call.get_heap(), report, reads));
 }
 

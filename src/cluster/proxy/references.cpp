@@ -173,6 +173,7 @@ void ReferenceService::handle_epoch_end(NodeId peer) {
 
 // `peer` may have forwarded a reference to any node. The probes show which ones cannot register.
 void ReferenceService::handle_peer_exit(NodeId peer) {
+  exit_listener_(peer);
   const auto holder = holders_.find(peer);
   if (holder == holders_.end() || holder->second.exit_time) return;
   holder->second.exit_time = endpoint_.get_now();

@@ -45,6 +45,11 @@ class ReferenceService final : public Service {
     successor_listener_ = std::move(listener);
   }
 
+  /// `listener` is called at least once with each peer that has exited.
+  void set_exit_listener(std::function<void(NodeId)> listener) {
+    exit_listener_ = std::move(listener);
+  }
+
   void for_each_grant(const std::function<void(NodeId holder, const BoundReference&)>& visit) const;
   /// The objects of this node that another node holds.
   std::vector<BoundReference> list_exports() const;
@@ -115,6 +120,7 @@ class ReferenceService final : public Service {
   Instant last_recovery_time_;  ///< When a peer last became reachable again.
   TimerId check_timer_;
   std::function<void()> successor_listener_ = [] {};
+  std::function<void(NodeId)> exit_listener_ = [](NodeId) {};
 };
 
 }  // namespace alate

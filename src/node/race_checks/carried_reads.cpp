@@ -8,13 +8,14 @@ Value replace_carried_value(Heap& heap, Value carrier, Value value) {
   return make_carrier(heap, get_carried_reads(carrier), value);
 }
 
-Value attach_reply_reads(Heap& heap, Value reply, TaskReads reads) {
-  if (!is_carrier(reply)) return attach_reads(heap, reply, reads);
-  std::erase_if(reads, [&](const auto& read) {
-    const TaskReads carried_reads = decode_reads(get_carried_reads(reply), read.first);
-    return !carried_reads.empty() && carried_reads.begin()->second <= read.second;
-  });
-  return replace_carried_value(heap, reply, attach_reads(heap, get_carried_value(reply), reads));
+Value attach_reply_reads(CallContext& call, Value reply) {
+  Heap& heap = call.get_heap();
+  Value value = remove_carrier(reply);
+  const auto [reads, snapshot] = CellAccessLog::export_reply_reads(
+      call, value, is_carrier(reply) ? get_carried_reads(reply) : kFalse);
+  if (!snapshot.is_false()) value = make_carrier(heap, snapshot, value);
+  value = attach_reads(heap, value, reads);
+  return is_carrier(reply) ? replace_carried_value(heap, reply, value) : value;
 }
 
 Value encode_reads(Heap& heap, const TaskReads& reads) {

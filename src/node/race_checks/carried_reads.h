@@ -20,9 +20,9 @@ Value attach_reads(Heap& heap, Value value, const TaskReads& reads);
 
 /// Returns `value` with the reads of `carrier`, which satisfies is_carrier.
 Value replace_carried_value(Heap& heap, Value carrier, Value value);
-/// As attach_reads. If `reply` is a carrier, its reads stay as they are, since they may be those of
-/// a snapshot, and a carrier inside it gets the `reads` that they do not cover.
-Value attach_reply_reads(Heap& heap, Value reply, TaskReads reads);
+/// Returns `reply` in up to three nested carriers: its own, whose reads stay as they are, and one
+/// for each result of CellAccessLog::export_reply_reads.
+Value attach_reply_reads(CallContext& call, Value reply);
 
 /// Imports the reads of a result of attach_reads, and returns its value. It throws no request to
 /// retry after CellAccessLog::prepare_import.

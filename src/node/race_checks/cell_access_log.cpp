@@ -3,11 +3,13 @@
 #include <boost/container/small_vector.hpp>
 
 #include "codec/path_limits.h"
+#include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "data/lists.h"
 #include "heap/unlimited_allocation.h"
 #include "node/race_checks/carried_reads.h"
+#include "node/race_checks/entry_archive.h"
 #include "objects/shared_cell.h"
 #include "process/symbols.h"
 #include "vm/invoke_builtin.h"
@@ -45,6 +47,20 @@ uint64_t& get_recent_hash(std::span<uint64_t> hashes, int64_t time) {
   return hashes[time / 2 & (hashes.size() - 1)];
 }
 
+bool is_snapshot(Value reads) {
+  const SegmentInstance* segment =
+      reads.is_pointer() ? SegmentInstance::find_containing(reads) : nullptr;
+  return segment != nullptr && segment->get_kind() == SegmentKind::kFrozen;
+}
+
+/// Removes each of `reads` whose cell has a read in the encoded `carried_reads` that is no newer.
+void omit_covered_reads(TaskReads& reads, Value carried_reads) {
+  std::erase_if(reads, [&](const auto& read) {
+    const TaskReads cell_reads = decode_reads(carried_reads, read.first);
+    return !cell_reads.empty() && cell_reads.begin()->second <= read.second;
+  });
+}
+
 using Interval = std::pair<int64_t, int64_t>;
 
 Interval convert_interval(Value interval) {
@@ -64,30 +80,33 @@ class CellAccessLog::Table {
   enum Field : uint8_t {
     kEntries,
     kSize,
-    kEvictionTime,
+    kArchive,      ///< The state of an EntryArchive, or #f. No cell is also in kEntries.
+    kArchiveTime,  ///< No last read in the archive is later.
     kSharingTime,
     kReplyTime,
     kRecentHashes,
     kWriteCount,
     /// A list of (reads time ...), with the times of the last repetitions. Both are newest first.
-    kSnapshots
+    kSnapshots,
+    /// A list of (export carried-reads snapshot ...); see ensure_cached_export.
+    kCachedExports
   };
 
   explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
     state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
-                               {allocate_array<Entry>(2), Value{}, Value{}, Value{}, Value{},
-                                allocate_array<uint64_t>(2), Value{}, kNull});
+                               {allocate_array<Entry>(2), Value{}, kFalse, Value{}, Value{},
+                                Value{}, allocate_array<uint64_t>(2), Value{}, kNull, kNull});
     });
   }
 
   Entry& ensure_entry(uint64_t cell_hash, int64_t time) {
     Entry* entry = &find_slot(cell_hash);
-    if (entry->cell_hash == 0) {
-      if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
-      entry = &insert_entry({.cell_hash = cell_hash, .creation_time = time});
-    }
-    if (!get_snapshots(state_).is_null()) apply_snapshots(state_, *entry);
+    if (entry->cell_hash == 0) entry = &add_entry(cell_hash, time);
+    if (get_snapshots(state_).is_null()) return *entry;
+    if (!load_slot(state_, kCachedExports).is_null() && is_in_snapshot(cell_hash))
+      heap_.store_slot(state_, kCachedExports, kNull);
+    apply_snapshots(state_, *entry);
     return *entry;
   }
 
@@ -111,21 +130,61 @@ class CellAccessLog::Table {
 
   static TaskReads export_reads(Value state) {
     TaskReads reads;
-    if (load_slot(state, kEvictionTime).get_fixnum() > 0) reads[kAnyCellHash] = 0;
-    for (Entry entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
-      if (entry.cell_hash == 0) continue;
+    const auto export_entry = [&](Entry entry) {
+      if (entry.cell_hash == 0) return;
       apply_snapshots(state, entry);
       if (entry.own_write_count > 0 || entry.release_time >= 0)
         reads[entry.cell_hash ^ kReadKeyBit] = 0;
-      if (entry.exported_read_time == 0) continue;
+      if (entry.exported_read_time == 0) return;
       const int64_t count = entry.exported_foreign_write_count;
       reads[entry.cell_hash] = count < 0 ? count : count + entry.own_write_count;
-    }
+    };
+    std::ranges::for_each(EntriesRef(load_slot(state, kEntries)).get_elements(), export_entry);
+    visit_archived_entries(state, export_entry);
     return reads;
   }
 
+  /// Adds the last read of a cell to `reads`, if it follows the previous reply.
+  void export_reply_read(uint64_t cell_hash, TaskReads& reads) const {
+    const Entry entry = get_entry(call_, cell_hash);
+    if (entry.first_read_time != 0 && entry.last_read_time > get_integer(kReplyTime))
+      reads[cell_hash] = entry.find_last_read_version().value_or(-1);
+  }
+
+  /// Exports the cells of the snapshots that have been repeated since the previous reply. It either
+  /// adds their reads to `reads` and returns #f, or returns them as a snapshot.
+  ///
+  /// A repetition leaves the last read of a cell as the previous one did, unless the process has
+  /// used the cell in between, or the read was stale on arrival. So the result is cached once a
+  /// whole interval between two replies has had no such use, and until the next one.
+  Value export_repeated_snapshots(Value carried_reads, TaskReads& reads) {
+    const int64_t reply_time = get_integer(kReplyTime);
+    std::vector<Value> snapshots;
+    for (const Value snapshot : ListElements(get_snapshots(state_))) {
+      if (get_car(get_cdr(snapshot)).get_fixnum() > reply_time)
+        snapshots.push_back(get_car(snapshot));
+    }
+    if (snapshots.empty()) return kFalse;
+    const Value cache = ensure_cached_export(carried_reads, snapshots);
+    if (cache.is_pair() && !get_car(cache).is_fixnum()) return get_car(cache);
+    TaskReads new_reads;
+    for (const Value snapshot : snapshots) {
+      for (const auto& [cell_hash, version] : decode_reads(snapshot))
+        export_reply_read(cell_hash, new_reads);
+    }
+    if (!cache.is_pair() || get_car(cache).get_fixnum() > reply_time ||
+        std::ranges::any_of(new_reads, [](const auto& read) { return read.second < 0; })) {
+      reads.merge(new_reads);
+      return kFalse;
+    }
+    omit_covered_reads(new_reads, carried_reads);
+    heap_.store_car(cache,
+                    freeze_value(heap_, encode_reads(heap_, new_reads), SegmentKind::kFrozen));
+    return get_car(cache);
+  }
+
   /// Visits each entry with a last read after `start`, in time linear in the number of reads up to
-  /// `time`, or in the capacity if that is less.
+  /// `time`, or in the capacity if that is less. It scans the archive if that may have one.
   void visit_last_reads(int64_t start, int64_t time, const auto& visit) const {
     const auto visit_entry = [&](const Entry& entry) {
       if (entry.first_read_time != 0 && entry.last_read_time > start) visit(entry);
@@ -136,6 +195,7 @@ class CellAccessLog::Table {
     } else {
       for (; time > start; time -= 2) visit_entry(find_slot(get_recent_hash(hashes, time)));
     }
+    if (get_integer(kArchiveTime) > start) visit_archived_entries(state_, visit_entry);
   }
 
   /// Returns an unused entry if the running process has none for `cell_hash`.
@@ -143,6 +203,7 @@ class CellAccessLog::Table {
     const Value state = call.get_process_local(get_table_key());
     if (state.is_false()) return {};
     Entry entry = find_slot(EntriesRef(load_slot(state, kEntries)).get_elements(), cell_hash);
+    if (entry.cell_hash == 0) entry = find_archived_entry(state, cell_hash).value_or(entry);
     entry.cell_hash = cell_hash;
     apply_snapshots(state, entry);
     return entry;
@@ -177,6 +238,7 @@ class CellAccessLog::Table {
     Heap::ensure_writable(state_);
     get_entries();
     get_recent_hashes();
+    if (const auto archive = find_archive(state_)) archive->ensure_writable();
   }
 
   int64_t get_integer(Field field) const { return load_slot(state_, field).get_fixnum(); }
@@ -184,20 +246,6 @@ class CellAccessLog::Table {
     heap_.store_slot(state_, field, Value::from_fixnum(integer));
   }
   Value get_state() const { return state_; }
-
-  /// Returns a read of each cell in the table, from before any write.
-  TaskReads list_initial_reads() const {
-    TaskReads reads;
-    for (const Entry& entry : get_entries()) {
-      if (!entry.is_unused()) reads[entry.cell_hash] = 0;
-    }
-    return reads;
-  }
-
-  void set_eviction_time(int64_t time) {
-    set_integer(kEvictionTime, std::max(time, get_eviction_time()));
-  }
-  int64_t get_eviction_time() const { return get_integer(kEvictionTime); }
 
   /// Returns the last odd value of the clock, which is now `time`.
   int64_t update_sharing_time(int64_t time) {
@@ -214,8 +262,79 @@ class CellAccessLog::Table {
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
   using HashesRef = ArrayRef<ObjectType::kBytevector, uint64_t>;
-  /// So many of the cells that the node does not have stay in the table, since they may arrive.
+  using EntryWords = std::array<int64_t, sizeof(Entry) / sizeof(int64_t)>;
+  static_assert(std::has_unique_object_representations_v<Entry>);
+  /// So many of the cells that the node does not have stay out of the archive.
   static constexpr size_t kRetainedCount = 4096;
+  static constexpr size_t kMaxCachedExportCount = 8;
+
+  static std::optional<EntryArchive> find_archive(Value state) {
+    const Value archive = load_slot(state, kArchive);
+    return archive.is_false() ? std::nullopt : std::optional(EntryArchive(archive));
+  }
+
+  // The first word of an entry is its hash, which is the key in the archive.
+
+  static Entry convert_words(uint64_t cell_hash, EntryWords words) {
+    words[0] = static_cast<int64_t>(cell_hash);
+    return std::bit_cast<Entry>(words);
+  }
+
+  static std::optional<Entry> find_archived_entry(Value state, uint64_t cell_hash) {
+    const auto archive = find_archive(state);
+    EntryWords words;
+    if (!archive || !archive->try_load_entry(cell_hash, std::span(words).subspan(1))) return {};
+    return convert_words(cell_hash, words);
+  }
+
+  static void visit_archived_entries(Value state, const auto& visit) {
+    const auto archive = find_archive(state);
+    if (!archive) return;
+    EntryWords words;
+    archive->visit_entries(std::span(words).subspan(1),
+                           [&](uint64_t cell_hash) { visit(convert_words(cell_hash, words)); });
+  }
+
+  /// Only after ensure_writable. It throws no request to retry.
+  void archive_entries(std::span<const Entry> entries) {
+    const UnlimitedAllocation allocation(heap_);
+    for (const Entry& entry : entries) {
+      if (is_cell_collected(entry.cell_hash)) continue;
+      if (!find_archive(state_)) heap_.store_slot(state_, kArchive, EntryArchive::create(heap_));
+      const auto words = std::bit_cast<EntryWords>(entry);
+      find_archive(state_)->add_entry(heap_, entry.cell_hash, std::span(words).subspan(1));
+      set_integer(kArchiveTime, std::max(get_integer(kArchiveTime), entry.last_read_time));
+    }
+    if (const auto archive = find_archive(state_)) archive->remove_dead_cells(heap_);
+  }
+
+  bool is_in_snapshot(uint64_t cell_hash) const {
+    for (const Value snapshot : ListElements(get_snapshots(state_))) {
+      if (!decode_reads(get_car(snapshot), cell_hash).empty()) return true;
+    }
+    return false;
+  }
+
+  /// Returns the element of kCachedExports for the arguments, or #f if it can have none. Its car is
+  /// the time of its creation, until the export replaces that.
+  Value ensure_cached_export(Value carried_reads, std::vector<Value> key) {
+    // Unless they are a snapshot, the carried reads have another identity in each reply.
+    if (!is_snapshot(carried_reads)) {
+      for (const auto& [cell_hash, version] : decode_reads(std::exchange(carried_reads, kFalse))) {
+        if (is_in_snapshot(cell_hash)) return kFalse;
+      }
+    }
+    key.insert(key.begin(), carried_reads);
+    std::vector<Value> caches = get_list_elements(load_slot(state_, kCachedExports));
+    for (const Value cache : caches) {
+      if (get_list_elements(get_cdr(cache)) == key) return cache;
+    }
+    key.insert(key.begin(), Value::from_fixnum(get_read_clock(call_)));
+    caches.insert(caches.begin(), heap_.make_list(key));
+    caches.resize(std::min(caches.size(), kMaxCachedExportCount));
+    heap_.store_slot(state_, kCachedExports, heap_.make_list(caches));
+    return caches.front();
+  }
 
   template <typename Element>
   Value allocate_array(size_t capacity) {
@@ -230,22 +349,33 @@ class CellAccessLog::Table {
 
   template <typename Element>
   static Element& find_slot(std::span<Element> entries, uint64_t cell_hash) {
-    for (size_t index = cell_hash >> 1;; ++index) {
+    for (size_t index = cell_hash * kGoldenRatio >> 32;; ++index) {
       Element& entry = entries[index & (entries.size() - 1)];
       if (entry.cell_hash == cell_hash || entry.cell_hash == 0) return entry;
     }
   }
   Entry& find_slot(uint64_t cell_hash) const { return find_slot(get_entries(), cell_hash); }
 
-  Entry& insert_entry(const Entry& entry) {
+  Entry& insert_entry(const Entry& entry, int64_t time) {
+    const std::span<uint64_t> hashes = get_recent_hashes();
     set_integer(kSize, get_integer(kSize) + 1);
+    if (entry.last_read_time > 0 && time - entry.last_read_time < 2 * std::ssize(hashes))
+      get_recent_hash(hashes, entry.last_read_time) = entry.cell_hash;
     return find_slot(entry.cell_hash) = entry;
   }
 
-  /// Evicts the least recently used cells that the node does not have, and makes room for half as
+  /// Inserts the entry that the archive has, or else a new one.
+  Entry& add_entry(uint64_t cell_hash, int64_t time) {
+    ensure_writable();
+    if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
+    const std::optional<Entry> entry = find_archived_entry(state_, cell_hash);
+    if (entry) find_archive(state_)->remove_entry(heap_, cell_hash);
+    return insert_entry(entry.value_or(Entry{.cell_hash = cell_hash, .creation_time = time}), time);
+  }
+
+  /// Archives the least recently used cells that the node does not have, and makes room for half as
   /// many entries as remain.
   void rebuild_table(int64_t time) {
-    Heap::ensure_writable(state_);
     std::vector<Entry> entries;
     std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
     const auto absent = std::ranges::partition(entries, [&](const Entry& entry) {
@@ -257,19 +387,12 @@ class CellAccessLog::Table {
         std::bit_ceil<size_t>(std::max<ptrdiff_t>(2 * (evicted - entries.begin()), 4));
     const Value new_entries = allocate_array<Entry>(capacity);
     const Value new_hashes = allocate_array<uint64_t>(capacity);
-    for (const Entry& entry : std::span(evicted, entries.end())) {
-      if (!entry.is_unused()) set_eviction_time(entry.get_last_use_time());
-    }
+    archive_entries(std::span(evicted, entries.end()));
     entries.erase(evicted, entries.end());
     heap_.store_slot(state_, kEntries, new_entries);
     heap_.store_slot(state_, kRecentHashes, new_hashes);
     set_integer(kSize, 0);
-    const std::span<uint64_t> hashes = get_recent_hashes();
-    for (const Entry& entry : entries) {
-      insert_entry(entry);
-      if (entry.last_read_time > 0 && time - entry.last_read_time < 2 * std::ssize(hashes))
-        get_recent_hash(hashes, entry.last_read_time) = entry.cell_hash;
-    }
+    for (const Entry& entry : entries) insert_entry(entry, time);
   }
 
   CallContext& call_;
@@ -278,7 +401,7 @@ class CellAccessLog::Table {
 };
 
 int64_t CellAccessLog::Entry::find_read_after(int64_t time) const {
-  // The repetitions of a snapshot may precede the creation of an entry that was evicted.
+  // The repetitions of a snapshot may precede the creation of an entry.
   if (time < read_times.back())
     return (creation_time < read_times.back() ? std::max(time, creation_time) : time) + 1;
   const auto read = std::upper_bound(read_times.rbegin(), read_times.rend(), time);
@@ -324,7 +447,6 @@ CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call
   entry_ = &table.ensure_entry(cell_hash, get_read_clock(call));
   table_ = table.get_state();
   recent_hashes_ = table.get_recent_hashes();
-  eviction_time_ = table.get_eviction_time();
   sharing_time_ = table.update_sharing_time(get_read_clock(call));
 }
 
@@ -520,25 +642,23 @@ TaskReads CellAccessLog::export_reads(const CallContext& call, Value result) {
   return reads;
 }
 
-TaskReads CellAccessLog::export_reply_reads(CallContext& call, Value reply) {
+std::pair<TaskReads, Value> CellAccessLog::export_reply_reads(CallContext& call, Value reply,
+                                                              Value carried_reads) {
   const int64_t time = get_read_clock(call);
-  if (time == 0) return {};
+  if (time == 0) return {{}, kFalse};
   Table table(call);
   table.ensure_writable();  // For record_reply.
   TaskReads reads;
   const int64_t reply_time = table.get_integer(Table::kReplyTime);
-  const auto add_read = [&](uint64_t cell_hash) {
-    const Entry entry = Table::get_entry(call, cell_hash);
-    if (entry.first_read_time != 0 && entry.last_read_time > reply_time)
-      reads[cell_hash] = entry.find_last_read_version().value_or(-1);
-  };
-  table.visit_last_reads(reply_time, time, [&](const Entry& entry) { add_read(entry.cell_hash); });
-  for (const Value snapshot : ListElements(Table::get_snapshots(table.get_state()))) {
-    if (get_car(get_cdr(snapshot)).get_fixnum() <= reply_time) continue;
-    for (const auto& [cell_hash, version] : decode_reads(get_car(snapshot))) add_read(cell_hash);
-  }
+  table.visit_last_reads(reply_time, time, [&](const Entry& entry) {
+    table.export_reply_read(entry.cell_hash, reads);
+  });
+  const Value snapshot = table.export_repeated_snapshots(carried_reads, reads);
   Table::add_unshared_reads(call, reply, reply_time, reads);
-  return reads;
+  std::erase_if(reads,
+                [&](const auto& read) { return !decode_reads(snapshot, read.first).empty(); });
+  omit_covered_reads(reads, carried_reads);
+  return {std::move(reads), snapshot};
 }
 
 void CellAccessLog::record_reply(CallContext& call) {
@@ -553,20 +673,15 @@ void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
   for (const auto& [cell_hash, version] : reads) {
     if ((cell_hash & kReadKeyBit) != 0) {
       CellAccessLog(call, cell_hash).import_read(version);
-    } else if (cell_hash != kAnyCellHash) {
+    } else {
       CellAccessLog(call, cell_hash | kReadKeyBit).entry_->release_time = get_read_clock(call);
     }
   }
-  if (!reads.contains(kAnyCellHash)) return;
-  import_reads(call, Table(call).list_initial_reads());
-  Table(call).set_eviction_time(advance_read_clock(call));
 }
 
 void CellAccessLog::import_encoded_reads(CallContext& call, Value reads) {
   constexpr size_t kMaxSnapshotCount = 8;
-  const SegmentInstance* segment = SegmentInstance::find_containing(reads);
-  if (segment == nullptr || segment->get_kind() != SegmentKind::kFrozen)
-    return import_reads(call, decode_reads(reads));
+  if (!is_snapshot(reads)) return import_reads(call, decode_reads(reads));
   prepare_import(call);
   Heap& heap = call.get_heap();
   const UnlimitedAllocation allocation(heap);
@@ -625,9 +740,6 @@ std::optional<int64_t> CellAccessLog::find_expected_version(Value reads,
       continue;
     }
     const auto [start, end] = convert_interval(element);
-    // An unknown read is current only if no other process has ever written.
-    if (start < std::min({end, eviction_time_, entry_->creation_time}))
-      return entry_->own_write_count;
     const int64_t read_time = entry_->find_read_after(start);
     if (read_time > end) continue;
     if (read_time <= entry_->stale_read_time) return -1;

@@ -17,8 +17,8 @@
 //    reads between the clock values before and after it.
 // 4. A store that depends on a read of its cell is applied only if the number of writes by other
 //    processes is still the one that the read saw. The home checks that atomically.
-// 5. The log forgets only cells that the node no longer has. A read in a read set that it cannot
-//    exclude counts as made.
+// 5. The log forgets only cells that can no longer be used; see entry_archive.h. A read in a read
+//    set that it cannot exclude counts as made.
 // 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
 //    updates. So does receiving the result of a job, or a reply, for the last reads since the
 //    sender's previous reply, or a message, for those that its expression depends on.
@@ -104,8 +104,10 @@ class CellAccessLog {
   /// reaches include reads from before the cells were shared.
   static TaskReads export_reads(const CallContext& call, Value result = kFalse);
   /// Returns the last reads of the running process since its previous reply. Those of the cells
-  /// that `reply` reaches include reads from before the cells were shared.
-  static TaskReads export_reply_reads(CallContext& call, Value reply);
+  /// that `reply` reaches include reads from before the cells were shared. It omits those that the
+  /// encoded `carried_reads` cover. The second result is #f, or a snapshot with further reads.
+  static std::pair<TaskReads, Value> export_reply_reads(CallContext& call, Value reply,
+                                                        Value carried_reads);
   /// Call it once the reply has been sent.
   static void record_reply(CallContext& call);
   /// May throw a request to retry, so that import_reads will not.
@@ -148,6 +150,7 @@ class CellAccessLog {
     bool is_last_read_imported = false;
     bool has_own_access = false;  ///< Otherwise it has only imported reads.
     bool has_stored_literal = false;
+    std::array<bool, 5> padding{};
 
     /// Whether it records only a write by a task.
     bool is_unused() const { return !has_own_access && first_read_time == 0; }
@@ -174,8 +177,7 @@ class CellAccessLog {
   Value table_;
   Entry* entry_;
   std::span<uint64_t> recent_hashes_;
-  int64_t eviction_time_;  ///< No read after this time has been forgotten.
-  int64_t sharing_time_;   ///< When the process last shared a cell.
+  int64_t sharing_time_;  ///< When the process last shared a cell.
 };
 
 /// Returns the union of two read sets. To bound its length, it may include other reads.

@@ -17,9 +17,6 @@ using TaskReads = std::map<uint64_t, int64_t>;
 /// Selects the cell with one hash, or all cells.
 using CellFilter = std::optional<uint64_t>;
 
-/// The key that stands for every cell, if a log has evicted entries.
-inline constexpr uint64_t kAnyCellHash = 0;
-
 /// The hash of a cell is odd. Without this bit, the key says that the task wrote the cell.
 inline constexpr uint64_t kReadKeyBit = 1;
 

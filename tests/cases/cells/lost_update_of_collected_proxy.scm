@@ -1,5 +1,5 @@
-;; A computed store is checked against the process's last read. That read is forgotten if the node
-;; collects its proxy of the box, and the process uses thousands of others that the node drops too.
+;; A computed store is checked against the process's last read, even if the node has collected its
+;; proxy of the box, and the process has used thousands of others that the node dropped too.
 ;; The control keeps the proxy.
 ;; case: severity=1 nodes=2
 (define server

@@ -7,6 +7,7 @@
 #include "cluster/jobs/job_requests.h"
 #include "cluster/membership/membership_frames.h"
 #include "cluster/migration/migration_frames.h"
+#include "cluster/proxy/cell_liveness.h"
 #include "cluster/proxy/proxy_frames.h"
 #include "cluster/proxy/reference_frames.h"
 #include "cluster/request_frames.h"
@@ -241,6 +242,7 @@ void add_proxy_samples(FrameSamples& samples) {
   samples.add_request(ReportIdleGraphRequest{graph});
   samples.add_request(CheckIdleVerticesRequest{graph}, "\1");
   samples.add_request(ReleaseIdleVerticesRequest{graph});
+  samples.add_request(ListCollectedCellsRequest{{kSerial, 1}}, {1});
 }
 
 void add_transfer_samples(FrameSamples& samples) {
