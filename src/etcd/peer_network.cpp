@@ -162,9 +162,11 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
     link->input_time = Clock::now();
     if (!link->dialed_address.empty()) maintain_sentinel(link->dialed_address, link->store_id == 0);
     link->store_id = status.identity.store_id;
+    link->is_spare = status.phase == MemberPhase::kSpare;
     refusing_addresses_.erase(link->dialed_address);
     member_.handle_peer_status(status, link->dialed_address, link->input_time);
-    on_change_();
+    // A voter hears from every store, and `on_change` takes time in proportion to their number.
+    if (!link->is_spare) on_change_();
   });
   connection->on_close = [this, link] {
     const StoreId store_id = link->store_id;
@@ -193,9 +195,13 @@ bool PeerNetwork::has_exited(const std::string& address) const {
          sentinel->second.is_answered && sentinel->second.connection->was_closed_by_peer();
 }
 
-void PeerNetwork::broadcast_status(const SupervisorStatus& status) {
+void PeerNetwork::broadcast_status(const SupervisorStatus& status, bool includes_spares) {
   status_message_ = encode_checked_json(status);
-  for (const Link& link : links_) link.connection->send_message(status_message_);
+  const bool is_spare = status.phase == MemberPhase::kSpare;
+  for (const Link& link : links_) {
+    if (includes_spares || (!is_spare && !link.is_spare))
+      link.connection->send_message(status_message_);
+  }
 }
 
 }  // namespace alate

@@ -18,15 +18,15 @@ namespace alate {
 /// sentinel is idle, so the exit of its peer closes it without a reset, which a firewall does not.
 class PeerNetwork {
  public:
-  /// Passes statuses to `member`, and then calls `on_change`.
+  /// Passes statuses to `member`. Then it calls `on_change`, unless the peer is a spare.
   PeerNetwork(Reactor& reactor, Connector& connector, StoreDirectory directory, LocalMember& member,
               std::function<void()> on_change);
 
   void accept_stream(ReleasedStream stream);
   /// Closes silent links, and dials those of `addresses` that have none.
   void maintain_links(const std::set<std::string>& addresses);
-  /// Sends `status` on every link, and first on each later one.
-  void broadcast_status(const SupervisorStatus& status);
+  /// Sends `status` on each link between members, or on all, and first on each later one.
+  void broadcast_status(const SupervisorStatus& status, bool includes_spares);
 
   /// Whether the supervisor at `address` has closed its sentinel in order, and the last attempt to
   /// connect there was refused. A refusal alone may come from a firewall.
@@ -45,6 +45,7 @@ class PeerNetwork {
     std::string dialed_address;
     Instant input_time;
     StoreId store_id = 0;
+    bool is_spare = false;
   };
   struct Sentinel {
     StreamConnectionPtr connection;

@@ -30,6 +30,19 @@ constexpr Duration kDescendantRetention = 5s;
 
 constexpr std::array kPhaseNames = {"spare", "waiting", "retired", "running"};
 
+/// Progress changes several times a second, and most stores are spares, which need not follow it.
+bool differs_only_in_progress(SupervisorStatus status, const SupervisorStatus& previous) {
+  if (status.runs.empty() != previous.runs.empty()) return false;
+  if (!status.runs.empty()) status.runs.back().progress = previous.runs.back().progress;
+  for (auto& [store_id, record] : status.records) {
+    if (const auto entry = previous.records.find(store_id); entry != previous.records.end())
+      record.last_run.progress = entry->second.last_run.progress;
+  }
+  status.restart.log.position = previous.restart.log.position;
+  status.health.database_bytes = previous.health.database_bytes;
+  return status == previous;
+}
+
 /// Makes the disk, etcd, the peers and the nodes follow the decisions of LocalMember and, on the
 /// leader, of VoterPlanner.
 class Supervisor final : public CatalogSupervisor {
@@ -273,7 +286,9 @@ class Supervisor final : public CatalogSupervisor {
 
   void publish_status(SupervisorStatus status, Instant now) {
     status.sequence = status_.sequence;
-    if (status == status_ && now < publication_time_ + kHeartbeatInterval) return;
+    const bool is_heartbeat = now >= publication_time_ + kHeartbeatInterval;
+    if (status == status_ && !is_heartbeat) return;
+    const bool includes_spares = is_heartbeat || !differs_only_in_progress(status, status_);
     if (status.phase != status_.phase || status.identity != status_.identity) {
       log_info("catalog_phase", {{"phase", kPhaseNames[static_cast<size_t>(status.phase)]},
                                  {"is_damaged", member_.get_state().member.is_damaged},
@@ -282,8 +297,8 @@ class Supervisor final : public CatalogSupervisor {
     }
     ++status.sequence;
     status_ = std::move(status);
-    publication_time_ = now;
-    peers_.broadcast_status(status_);
+    if (includes_spares) publication_time_ = now;
+    peers_.broadcast_status(status_, includes_spares);
   }
 
   void observe_etcd(const MemberChange& change, bool is_lagging, Instant now) {
@@ -365,7 +380,7 @@ class Supervisor final : public CatalogSupervisor {
   ResumeListener resume_listener_{reactor_, directory_};
   SupervisorStatus status_;      // As last published.
   EtcdObservation observation_;  // The latest one of the running etcd.
-  Instant publication_time_;
+  Instant publication_time_;     // The last one to all peers.
   Instant observation_time_;
   Instant drain_start_time_ = Clock::now();
   bool is_saving_ = false;

@@ -1,5 +1,6 @@
 #include "cluster/catalog/voter_planner.h"
 
+#include <ranges>
 #include <tuple>
 
 namespace alate {
@@ -118,7 +119,7 @@ size_t VoterPlanner::compute_voter_target(const Candidates& candidates) {
 }
 
 void VoterPlanner::sort_by_preference(Candidates& candidates, StoreId leader, size_t voter_target) {
-  std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
+  const auto compute_rank = [&](const Candidate& candidate) {
     // The only voter cannot give up its leadership without its vote.
     const bool must_hand_over = voter_target == 1 && candidate.is_draining();
     return std::tuple(candidate.is_decommissioned, candidate.is_lost, must_hand_over,
@@ -126,7 +127,11 @@ void VoterPlanner::sort_by_preference(Candidates& candidates, StoreId leader, si
                       candidate.store_id != leader, candidate.is_draining(),
                       !candidate.is_learner(), learner_times_[candidate.store_id],
                       candidate.store_id);
-  });
+  };
+  std::map<decltype(compute_rank(candidates[0])), Candidate> by_rank;
+  for (Candidate& candidate : candidates)
+    by_rank.emplace(compute_rank(candidate), std::move(candidate));
+  std::ranges::move(by_rank | std::views::values, candidates.begin());
 }
 
 void VoterPlanner::select_members(Candidates& candidates, size_t voter_target) {
