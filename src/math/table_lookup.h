@@ -31,16 +31,31 @@ struct VectorRow {
 template <typename Row, typename Words>
 using RowOf = VectorRow<decltype(from_bits(Words{})), kColumnCountOf<Row>>;
 
+/// Stores `words` for scalar loads. Intel CPUs do not forward the upper half of a 64-byte store to
+/// those, which then wait until all earlier instructions have retired.
+template <typename Words>
+ALATE_KERNEL void store_offsets(uint64_t* offsets, Words words) {
+  if constexpr (HasBundle<Words>) {
+    store_offsets(offsets, words.first);
+    store_offsets(offsets + kLaneCount, words.second);
+  } else if constexpr (sizeof(Words) == 64) {
+    store_lanes(offsets, __builtin_shufflevector(words, words, 0, 1, 2, 3), 4);
+    store_lanes(offsets + 4, __builtin_shufflevector(words, words, 4, 5, 6, 7), 4);
+  } else {
+    store_lanes(offsets, words);
+  }
+}
+
 /// Stores the offset of each lane's row. Unless the number of rows is a power of two, an index may
 /// be out of range, and then selects any row.
 struct OffsetRecorder {
   template <typename Row, size_t kRowCount, typename Words>
   ALATE_KERNEL RowOf<Row, Words> load_row(const Row (&/*table*/)[kRowCount], Words indexes) const {
     if constexpr (std::has_single_bit(kRowCount)) {
-      store_lanes(offsets, indexes * kColumnCountOf<Row>);
+      store_offsets(offsets, indexes * kColumnCountOf<Row>);
     } else {
-      store_lanes(offsets, multiply_low_halves(limit_halves(indexes, kRowCount - 1),
-                                               WordVector{} + kColumnCountOf<Row>));
+      store_offsets(offsets, multiply_low_halves(limit_halves(indexes, kRowCount - 1),
+                                                 WordVector{} + kColumnCountOf<Row>));
     }
     return {};
   }

@@ -4,6 +4,7 @@
 
 #include "simd/lane_loop.h"
 #include "simd/uniform_emitter.h"
+#include "simd/vector_emitter.h"
 
 namespace alate::simd {
 namespace {
@@ -102,16 +103,36 @@ class CodeGenerator {
     code_.jl(pop_label());
   }
 
+  void clear_skipped_values(const Step& step) {
+    for (const SkippedValue& skipped : step.skipped_values) {
+      if (!skipped.is_varying) uniforms_.clear_value(skipped.value);
+    }
+    if (!step.skips_varying_values()) return;
+    constexpr int kChunkSize = kChunkLaneCount * sizeof(uint64_t);
+    const VectorEmitter vectors(code_, step.instruction_set);
+    const asmjit::Label head = code_.newLabel();
+    code_.vxorpd(x86::xmm0, x86::xmm0, x86::xmm0);
+    code_.xor_(x86::eax, x86::eax);
+    code_.bind(head);
+    for (const SkippedValue& skipped : step.skipped_values) {
+      for (int offset = 0; skipped.is_varying && offset < kChunkSize;
+           offset += vectors.get_register_size()) {
+        x86::Mem lanes = address_location(skipped).cloneAdjusted(offset);
+        lanes.setIndex(rax);
+        lanes.setSize(0);
+        code_.vmovupd(lanes, vectors.get_register(0));
+      }
+    }
+    code_.add(rax, kChunkSize);
+    code_.cmp(rax, kBatchSizeRegister);
+    code_.jb(head);
+  }
+
   void begin_if(const Step& step) {
     const asmjit::Label end = push_label();
     if (step.skipped_values.empty()) return uniforms_.jump_unless(step.operands[0], end);
     uniforms_.jump_unless(step.operands[0], code_.defer_code([this, &step, end] {
-      if (step.skips_varying_values()) {
-        code_.call_primitive(step);
-      } else {
-        for (const SkippedValue& skipped : step.skipped_values)
-          uniforms_.clear_value(skipped.value);
-      }
+      clear_skipped_values(step);
       code_.jmp(end);
     }));
   }

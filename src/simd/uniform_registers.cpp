@@ -106,7 +106,6 @@ class IntervalFinder {
 /// For each block, the registers that it overwrites or needs for other purposes.
 std::vector<RegisterSet> find_reserved_registers(const Schedule& schedule) {
   std::vector<RegisterSet> reserved;
-  std::vector<bool> skips_with_primitive;  // For each open kIf.
   bool is_in_body = false;
   for (const Block& block : schedule.blocks) {
     RegisterSet overwritten = 0;
@@ -114,11 +113,6 @@ std::vector<RegisterSet> find_reserved_registers(const Schedule& schedule) {
       overwritten = kXmms | make_set(list_pointer_registers(block));
     } else if (block.kind == Block::Kind::kPrimitive) {
       overwritten = kAllRegisters;
-    } else if (block.step->opcode == kIf) {
-      skips_with_primitive.push_back(block.step->skips_varying_values());
-    } else if (block.step->opcode == kEndIf) {
-      overwritten = skips_with_primitive.back() ? kAllRegisters : 0;
-      skips_with_primitive.pop_back();
     } else {
       is_in_body |= block.step->opcode == kBody;
     }

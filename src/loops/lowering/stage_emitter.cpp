@@ -115,7 +115,9 @@ class StageEmitter {
       const Node& node = graph_[id];
       std::ranges::copy(node.get_inputs(), std::back_inserter(pending));
       if (stage_ == Stage::kBody) {
-        pending.push_back(get_mask(get_region(id)));
+        for (PredicateId region = get_region(id); region > Graph::kEachIteration;
+             region = get_parent_region(region))
+          pending.push_back(get_mask(region));
       } else if (graph_.get_loop(id) > Graph::kEachIteration || node.opcode == kLoadPrivate ||
                  node.opcode == kStorePrivate) {
         throw Unsupported{
@@ -153,8 +155,14 @@ class StageEmitter {
   PredicateId get_region(NodeId id) const {
     PredicateId predicate = graph_[id].predicate;
     if (graph_[id].opcode == kEndLoop) predicate = graph_.get_predicate(predicate).parent;
-    while (schedule_.stages[get_mask(predicate)] == Stage::kTail)
+    return schedule_.stages[get_mask(predicate)] == Stage::kTail ? get_parent_region(predicate)
+                                                                 : predicate;
+  }
+
+  PredicateId get_parent_region(PredicateId predicate) const {
+    do {
       predicate = graph_.get_predicate(predicate).parent;
+    } while (schedule_.stages[get_mask(predicate)] == Stage::kTail);
     return predicate;
   }
 
@@ -364,7 +372,6 @@ class StageEmitter {
   }
 
   bool is_worth_skipping(NodeId mask, std::span<const NodeId> nodes) const {
-    if (stage_ != Stage::kBody) return false;
     double cost = 0;
     for (const NodeId id : nodes) {
       const Operation operation = graph_[id].opcode;
@@ -375,6 +382,37 @@ class StageEmitter {
     return cost >= (is_varying(mask) ? kMinSkippedCost : 1);
   }
 
+  /// Emits `nodes`, which lie in `region` or in the regions inside it. `is_reached` says that some
+  /// lane satisfies `region`.
+  void emit_region(std::span<const NodeId> nodes, PredicateId region, bool is_reached) {
+    const NodeId mask = get_mask(region);
+    // The outermost region around a node that has another mask, or else `region`.
+    const auto find_child = [&](NodeId id) {
+      PredicateId child = region;
+      for (PredicateId inner = get_region(id); inner > region; inner = get_parent_region(inner)) {
+        if (get_mask(inner) != mask) child = inner;
+      }
+      return child;
+    };
+    while (!nodes.empty()) {
+      const PredicateId child = find_child(nodes.front());
+      const std::span run(nodes.begin(), std::ranges::find_if(nodes, [&](NodeId id) {
+                            return find_child(id) != child;
+                          }));
+      nodes = nodes.subspan(run.size());
+      if (child == region) {
+        for (const NodeId id : run)
+          emit_node(id, is_reached && mask == get_mask(graph_[id].predicate));
+        emit_tag_check();
+        continue;
+      }
+      const bool is_skipped = is_worth_skipping(get_mask(child), run);
+      if (is_skipped) program_.append(kIf, get_value(get_mask(child)));
+      emit_region(run, child, is_skipped);
+      if (is_skipped) program_.append(kEndIf);
+    }
+  }
+
   void emit_nodes(LoopId loop) {
     std::vector<NodeId>& nodes = loop_nodes_[loop];
     const auto others = std::stable_partition(nodes.begin(), nodes.end(),
@@ -383,22 +421,12 @@ class StageEmitter {
     for (const NodeId phi : phis)
       values_[phi] = program_.append(kPhi, get_value(graph_[phi].operands[0]));
     for (const NodeId id : std::exchange(imported_columns_, {})) import_column(id);
-    const auto get_region_mask = [&](NodeId id) {
-      return get_mask(stage_ == Stage::kBody ? get_region(id) : graph_[id].predicate);
-    };
-    for (auto begin = others; begin != nodes.end();) {
-      const NodeId mask = get_region_mask(*begin);
-      const auto end =
-          std::find_if(begin, nodes.end(), [&](NodeId id) { return get_region_mask(id) != mask; });
-      const bool is_unconditional = mask == get_mask(graph_.get_loops()[loop].body);
-      const bool is_skipped = !is_unconditional && is_worth_skipping(mask, {begin, end});
-      if (is_skipped) program_.append(kIf, get_value(mask));
-      for (; begin != end; ++begin) {
-        emit_node(*begin,
-                  (is_unconditional || is_skipped) && mask == get_mask(graph_[*begin].predicate));
-      }
-      emit_tag_check();
-      if (is_skipped) program_.append(kEndIf);
+    const PredicateId body = graph_.get_loops()[loop].body;
+    if (stage_ == Stage::kBody) {
+      emit_region({others, nodes.end()}, body, /*is_reached=*/true);
+    } else {
+      for (const NodeId id : std::span(others, nodes.end()))
+        emit_node(id, get_mask(graph_[id].predicate) == get_mask(body));
     }
     for (const NodeId phi : phis)
       program_.instructions[values_[phi]].operands[1] = get_value(graph_[phi].operands[1]);
