@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "loops/fallback/claims.h"
 #include "loops/settings.h"
 #include "vm/call_context.h"
 
@@ -42,8 +43,10 @@ const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   }
   // Such a loop does little but fill long vectors, which its inner loops do faster.
   constexpr double kMinCostPerOwnedStore = 5;
-  if (!settings.is_eager && costs.scalar_iteration < kMinCostPerOwnedStore * loop.owned_store_count)
-    throw Unsupported{"has long inner loops that store into new objects in memory"};
+  if (!settings.is_eager &&
+      (loop.prefers_inner_loops ||
+       costs.scalar_iteration < kMinCostPerOwnedStore * loop.owned_store_count))
+    throw Unsupported{"has inner loops that store into memory faster by themselves"};
   return create(std::move(profile), std::move(loop));
 }
 
@@ -143,6 +146,7 @@ void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
         std::bit_width<uint64_t>(
             std::clamp<int64_t>(batch.iteration_count, kMinLaneCount, loop_.costs.lane_count) - 1);
     const simd::Outcome outcome = body->run(invocation);
+    if (loop_.has_claims) undo_claimed_stores(invocation.begin);
     // Another run would overwrite the private memory of the iterations that have completed.
     const bool can_run_again = invocation.begin == 0 || !loop_.commit.reads_private_memory;
     if (outcome == simd::Outcome::kCheckFailed && can_run_again) {
@@ -161,6 +165,7 @@ void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
 }
 
 uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
+  if (loop_.has_claims) clear_claims();
   thread_local workspace::Words buffer;
   uint64_t* const words = workspace::reserve_words(buffer, loop_.workspace_size);
   words[workspace::kAddress] = reinterpret_cast<uint64_t>(words);
@@ -235,6 +240,7 @@ CompiledLoop::Batch CompiledLoop::run_stages(CallContext& call, uint64_t* words,
     batch = {Outcome::kContinues};  // The first iteration has failed for no other reason.
   }
 
+  if (loop_.has_claims) undo_claimed_stores(batch.iteration_count);
   Heap& heap = call.get_heap();
   if (batch.iteration_count > 0) {
     commit_batch(loop_.commit,

@@ -47,6 +47,9 @@ PRELUDE = """
 (define (measure shape)
   (cond ((point? shape) (point-x shape)) (else (- (span-high shape) (span-low shape)))))
 
+(define rows #f)
+(define flat #f)
+(define stateful #f)
 (define (run-case name kernel seed size)
   (do ((round 0 (+ round 1))) ((= round 8))
     (let* ((source (make-rng seed round))
@@ -68,7 +71,12 @@ PRELUDE = """
            (cell (box 0.0))
            (generator (make-rng seed)))
       (set! total (if (odd? round) 0 0.0))
+      (set! rows (vector-tabulate (lambda (index) (f64vector-tabulate draw-float 4)) size))
+      (set! flat (if (= round 3) ys (f64vector-tabulate draw-float (+ (* 3 size) 3))))
+      (set! stateful (vector-tabulate (lambda (index) (make-counter)) size))
       (when (>= round 4)
+        (vector-set! rows (draw-index) (draw-from (vector xs work (vector-ref rows 30))))
+        (vector-set! stateful (draw-index) (vector-ref stateful (draw-index)))
         (f64vector-set! xs (draw-index) (draw-from irregular-floats))
         (vector-set! vs (draw-index) (draw-from irregular-floats))
         (vector-set! points (draw-index) (vector-ref points (draw-index))))
@@ -83,7 +91,8 @@ PRELUDE = """
                                 generator (if (= round 6) 3 0.75) (- round 2))))))
         (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
                      (point-n state) (unbox cell) (rng-uniform! generator) work slots
-                     (hash-table->alist tally) counters))
+                     (hash-table->alist tally) counters rows flat
+                     (vector-map (lambda (count) (count 0)) stateful)))
         (newline)))))
 """
 
@@ -256,6 +265,15 @@ STATEMENT_FORMS = [
     "(hash-table-update!/default tally (modulo I 5) (lambda (x) (+ x F)) 0.0)",
     "(s32vector-set! counters (modulo I 40) (+ (s32vector-ref counters 3) 1))",
     "(when (pair? (vector-ref out i)) (set-car! (vector-ref out i) F))",
+    "(let ((row (vector-ref rows i))) (do (($ 1 (+ $ 1))) ((= $ 4)) |"
+    " (f64vector-set! row $ (+ (f64vector-ref row (- $ 1)) F))))",
+    "(let ((row (vector-ref rows (modulo I size)))) (f64vector-set! row 0 F) (do (($ 0 (+ $ 1)))"
+    " ((= $ 3)) | (when B (f64vector-set! row $ (f64vector-ref (vector-ref rows 9) $)))))",
+    "(do (($ 1 (+ $ 1))) ((= $ 3)) | (f64vector-set! flat (+ (* 3 i) $)"
+    " (- F (f64vector-ref flat (+ (* 3 i) (modulo I 4))))))",
+    "(let ((p (vector-ref points i))) (do (($ 0 (+ $ 1))) ((= $ 3)) |"
+    " (set-point-x! p (+ (point-x p) N))))",
+    "(let ((count (vector-ref stateful i))) (do (($ 0 (+ $ 1))) ((= $ 3)) | (count F)))",
     "(when B S)", "(if B S S)", "(begin S S)", "(begin S S)",
     '(when (and (> i 60) (> F 3.5)) (error "too large"))',
 ]
@@ -296,6 +314,7 @@ LOOP_FORMS = [
     " (f64vector-set! ys j (- (if B before (f64vector-ref ys j)) 1.0)))))",
     "(let ((all (map (lambda (i) V) (iota size)))) (list (eq? (car all) (last all))"
     " (eq? (list-ref all 70) (list-ref all 71))))",
+    "(do ((i 0 (+ i 1)) (@ 0.0 | (begin S (+ @ F)))) ((or (= i size) (> @ 9.0)) @))",
     "(let ((a (+ 4000000000000000100 k)) (b (+ 4000000000000000000 k)))"
     " (map (lambda (i) (let ((d (- a b))) (if (< (+ i d d d) (+ i 10)) F 1.0))) (iota size)))",
 ]

@@ -59,9 +59,9 @@ LOAD = "iteration add shift_left add load_consecutive"
 STORE = "shift_left add store_consecutive"
 
 
-def compile_kernel(alate, body):
+def compile_kernel(alate, body, prelude=DEFINITIONS):
     """Returns the decision on the first loop in `body`, and the text of each of its programs."""
-    source = f"{DEFINITIONS} (define (kernel rate) {body}) (write (list (kernel 0.5) total ys))"
+    source = f"{prelude} (define (kernel rate) {body}) (write (list (kernel 0.5) total ys))"
     result = run_source(alate, source, {**EAGER, "ALATE_LOOP_LOG": "programs"})
     assert result.stdout == run_source(alate, source, INTERPRETER).stdout
     record = re.split(r"loop in kernel at line \d+: ", result.stderr)[1].split("\nloop in ")[0]
@@ -172,6 +172,39 @@ def test_lane_call_sees_earlier_stores_and_repeats_no_effect(alate, statement):
           (do ((i 1 (+ i 1))) ((or (= i 300) (= total 200))) {statement}))
         (kernel 0.5 (list 1.0 2.0 3.0))
         (write (list total ys))""")
+
+
+ROW_DEFINITIONS = """
+    (define rows (vector-tabulate (lambda (i) (make-f64vector 3 1.0)) 100))
+    (define walkers (vector-tabulate (lambda (i) (let ((x 1.0)) (lambda (y) (set! x (+ x y)) x)))
+                                     100))"""
+INNER_STORES = [
+    "(let ((row (vector-ref rows i))) (f64vector-set! row j (* rate i (f64vector-ref row 0))))",
+    "(f64vector-set! ys (+ (* i 3) j) (+ rate (f64vector-ref ys (+ (* i 3) (modulo (+ j 2) 3)))))",
+    "((vector-ref walkers i) (* rate i j))",
+]
+
+
+def format_nested_loops(statement):
+    return f"(do ((i 0 (+ i 1))) ((= i 100)) (do ((j 0 (+ j 1))) ((= j count)) {statement}))"
+
+
+@pytest.mark.parametrize("statement", INNER_STORES)
+def test_inner_loop_stores_into_the_objects_of_its_iteration(alate, statement):
+    prelude = DEFINITIONS + ROW_DEFINITIONS + "(define count 3)"
+    _, programs = compile_kernel(alate, format_nested_loops(statement), prelude)
+    assert "store_owned" in programs["body"]
+
+
+@pytest.mark.parametrize("statement", INNER_STORES)
+def test_claimed_stores_are_undone_after_aliasing_or_an_error(alate, statement):
+    failing_statement = f"(begin {statement} (f64vector-ref xs (* i j 2)))"
+    assert_same_as_interpreter(alate, DEFINITIONS + ROW_DEFINITIONS + f"""
+        (vector-set! rows 41 (vector-ref rows 38))
+        (vector-set! walkers 41 (vector-ref walkers 38))
+        (define (kernel rate count) {format_nested_loops(failing_statement)})
+        (guard (error (#t (display "failed"))) (kernel 0.5 3))
+        (write (list rows ys (vector-map (lambda (walk) (walk 0.0)) walkers)))""")
 
 
 def test_lookup_of_a_uniform_key_is_cached(alate):

@@ -39,12 +39,16 @@ const LaneHeap::CallCost* LaneHeap::find_call_cost(NodeId call) const {
 void LaneHeap::begin_attempt() {
   ordered_nodes_.clear();
   may_be_owned_.clear();
-  assumed_stored_types_ = stored_types_;
+  initial_assumptions_ = {stored_types_, claimed_types_, partitioned_objects_.size()};
 }
 
 bool LaneHeap::revise_assumptions() {
   constexpr size_t kMaxObjectCount = 8;
-  bool has_changed = assumed_stored_types_ != stored_types_;
+  bool has_changed = initial_assumptions_ !=
+                     std::tuple(stored_types_, claimed_types_, partitioned_objects_.size());
+  // A new claimed type has already made it true.
+  written_types_ |= claimed_types_;
+  varying_types_ |= claimed_types_;
   const auto add_write = [&](ObjectType type, NodeId object) {
     const ObjectTypeSet member = make_type_set(type);
     const bool is_listed =
@@ -134,7 +138,7 @@ NodeId LaneHeap::add_read(const simd::Instruction& instruction, ObjectTypeSet ty
       (stored_types_ & types) != 0 && instruction.mask != Graph::kFalseNode &&
       (instruction.opcode == kLoad ? reaches_owned(instruction.operands[0])
                                    : std::ranges::any_of(instruction.operands, reaches_owned));
-  if (is_ordered) return ordered_nodes_.emplace_back(graph_.add_pinned_node(instruction));
+  if (is_ordered) return add_ordered_load(instruction);
   const NodeId read = graph_.add_node(instruction);
   if (instruction.opcode == kCall) cacheable_calls_.insert(read);
   return read;

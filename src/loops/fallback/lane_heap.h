@@ -53,6 +53,13 @@ class LaneHeap {
   Term allocate_object(ObjectType type, std::span<const Term> fields);
   /// Stores at once if the profile says that `address` is owned. Returns whether it has.
   bool try_store(const Profile::Site& site, const Address& address, const Term& content);
+  /// Stores at once if the iteration can claim `address`; see claims.h. Returns whether it has.
+  bool try_claimed_store(const Address& address, const Term& content);
+  /// Must precede each access. Returns whether the lane may have claimed `address` for writing.
+  bool claim_address(const Address& address, bool is_write);
+  NodeId add_ordered_load(const simd::Instruction& load) {
+    return ordered_nodes_.emplace_back(graph_.add_pinned_node(load));
+  }
   /// Adds the checks for a store that is postponed.
   void check_postponed_store(const Address& address);
   /// Adds a kLoad or kCall that reads objects of `types` through its operands.
@@ -61,14 +68,30 @@ class LaneHeap {
   /// Whether `id` may be an object that its lane has allocated.
   bool may_be_owned(NodeId id);
   bool is_used() const { return is_used_; }
-  /// The types of the owned objects that change after their initialization.
-  ObjectTypeSet get_stored_types() const { return stored_types_; }
+  bool has_claims() const { return claimed_types_ != 0; }
+  /// False if each inner loop with a claimed store is better vectorized itself.
+  bool are_claims_profitable() const;
+  bool is_claimed_store(NodeId id) const { return claimed_stores_.contains(id); }
+  /// The types of the objects that change at once, after their initialization.
+  ObjectTypeSet get_stored_types() const { return stored_types_ | claimed_types_; }
   std::span<const NodeId> get_ordered_nodes() const { return ordered_nodes_; }
   /// Whether the result of `call` depends only on its operands during a batch.
   bool is_cacheable(NodeId call) const { return cacheable_calls_.contains(call); }
   const CallCost* find_call_cost(NodeId call) const;
 
+  bool allows_claims = false;
+
  private:
+  struct Row {
+    NodeId number;
+    NodeId length;
+    NodeId first_index;
+  };
+
+  bool is_per_iteration(NodeId id) const;
+  std::optional<Row> find_row(NodeId index) const;
+  /// Whether the word that `store` writes depends on an earlier pass of its loop.
+  bool has_recurrence(NodeId store) const;
   NodeId add_call(simd::Callback callback, NodeId a, NodeId b = Graph::kFalseNode,
                   NodeId c = Graph::kFalseNode);
   NodeId add_allocation(simd::Callback callback, NodeId a, NodeId b);
@@ -93,10 +116,13 @@ class LaneHeap {
   std::vector<bool> may_be_owned_;   ///< By node, for those before its size.
   std::map<NodeId, CallCost> call_costs_;
   std::set<NodeId> cacheable_calls_;
+  std::set<NodeId> claimed_stores_;
 
   // What an attempt assumes. Each only grows.
   ObjectTypeSet stored_types_ = 0;
-  ObjectTypeSet assumed_stored_types_ = 0;
+  ObjectTypeSet claimed_types_ = 0;
+  std::vector<NodeId> partitioned_objects_;  ///< The invariant vectors that are claimed by rows.
+  std::tuple<ObjectTypeSet, ObjectTypeSet, size_t> initial_assumptions_;  ///< Of the three above.
   ObjectTypeSet written_types_ = 0;  ///< See WriteSet, as for the next two.
   ObjectTypeSet varying_types_ = 0;
   std::vector<NodeId> written_objects_;

@@ -21,7 +21,7 @@ double estimate_commit_cost(const CommitPlan& plan) {
 
 LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
                        Translation& translation) {
-  translation.model.allows_scratch_arrays = true;
+  translation.model.allows_scratch_arrays = translation.model.lanes.allows_claims = true;
   InstructionTranslator instructions(profile, translation.graph, translation.model);
   const auto make_registers = [&](State& state) {
     instructions.load_frame(head, state);
@@ -84,6 +84,8 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   loop.costs.lane += estimate_commit_cost(loop.commit);
   loop.costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   loop.workspace_size = exports.get_workspace_size();
+  loop.has_claims = translation.model.lanes.has_claims();
+  loop.prefers_inner_loops = loop.has_claims && !translation.model.lanes.are_claims_profitable();
   loop.has_columns = exports.has_columns;
   loop.uses_lane_heap = translation.model.lanes.is_used();
   const auto has_stage = [&](Stage stage) {

@@ -290,7 +290,8 @@ class StageEmitter {
     if (call_cost != nullptr && is_varying(id)) {
       costs.lane += predicate.frequency * cost + frequency * get_vector_cost(kLoad, vector_width_);
     } else if (is_varying(id)) {
-      if (operation == kStoreOwned && frequency >= kMinLongFrequency)
+      if (operation == kStoreOwned &&
+          (frequency >= kMinLongFrequency || lanes_.is_claimed_store(id)))
         loop_.owned_store_count += frequency;
       costs.lane += frequency * get_vector_cost(operation, vector_width_);
     } else {

@@ -263,17 +263,22 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
     if (objects[object.index].layout != kSlots) return load_private_element(fields, index, types);
     return fields[get_virtual_field(object, index)];
   }
+  const Address address{type, object.get_node(), index};
+  const simd::Instruction load_instruction =
+      make_load(graph_, address.object, get_tag(type), index, is_valid);
+  const auto make_content = [&](NodeId word) {
+    return type == ObjectType::kF64Vector ? Term::make_float(word) : Term::make_tagged(word, types);
+  };
+  if (lanes.claim_address(address, /*is_write=*/false))
+    return make_content(lanes.add_ordered_load(load_instruction));
   if (const ScratchArray* array = find_scratch_array(object, type)) {
     return load_private_element({Term::make_fixnum(array->offset), {}, {}}, index, kFloatTypes);
   }
-  const Address address{type, object.get_node(), index};
   if (const auto promotion = find_promotion(address); promotion && *promotion < promoted_count) {
     return state.fields[*promotion]->front();
   }
-  const NodeId load = lanes.add_read(
-      make_load(graph_, address.object, get_tag(type), index, is_valid), make_type_set(type));
-  Term content =
-      type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
+  const NodeId load = lanes.add_read(load_instruction, make_type_set(type));
+  Term content = make_content(load);
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
   const Access access{address, graph_.current, load, content};
   for (const Access& store : accesses) {
@@ -333,6 +338,9 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
     }
     return state.set_field(object.index, get_virtual_field(object, index), content);
   }
+  const Address address{type, object.get_node(), index};
+  if (lanes.try_store(*current_site, address, content) || lanes.try_claimed_store(address, content))
+    return;
   if (const ScratchArray* array = find_scratch_array(object, type)) {
     const NodeId number =
         require_float(object, content, "stores values other than floats in a work vector");
@@ -340,8 +348,6 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
       check_different(graph_, number, Value::from_bits(kFillMarker));
     return store_private_word(array->offset, index, number);
   }
-  const Address address{type, object.get_node(), index};
-  if (lanes.try_store(*current_site, address, content)) return;
   lanes.check_postponed_store(address);
   const NodeId is_unshared = test_unshared(address.object);
   graph_.add_check(is_unshared);
