@@ -28,6 +28,11 @@ constexpr int kMaxUnsentBytes = 128 << 10;
 constexpr int kInitialReceiveWindowBytes = 1 << 20;
 /// The kernel caps it at net.core.rmem_max.
 constexpr int kDatagramBufferBytes = 2 << 20;
+/// The default of 200 ms is the delay of each lost packet that no other follows. A kernel
+/// refuses a value below two of its ticks, so the last one that it accepts applies.
+constexpr int kMinRetransmissionDelaysUs[] = {20'000, 8'000};
+/// TCP_RTO_MIN_US, which Linux has since 6.15. It also limits the delay of acknowledgements.
+constexpr int kMinRetransmissionDelayOption = 45;
 constexpr int kKeepAliveIdleSeconds = 60;
 /// Every user may select this algorithm. It does not pace, whereas BBR sends a burst at the rate of
 /// the connection's earlier, sparse traffic. See journal/job-latency.md.
@@ -181,6 +186,8 @@ void configure_tcp(int socket) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set_retransmission_timeout(socket, /*is_extended=*/false);
+  for (const int delay_us : kMinRetransmissionDelaysUs)
+    set_option(socket, IPPROTO_TCP, kMinRetransmissionDelayOption, delay_us);
   // With few packets in flight, the first retransmissions then do not back off.
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);

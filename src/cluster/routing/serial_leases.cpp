@@ -40,7 +40,8 @@ void SerialLeases::handle_frame(NodeId source, ByteView payload) {
   const auto handle_request = [&](LeaseRequestFrame frame) {
     const uint32_t count = std::clamp(frame.serial_count, kMinLeaseSize, kMaxLeaseSize);
     const SerialRange range{host_.lease_serials(count), count};
-    granted_leases_[range.first] = {source, std::vector<bool>(count)};
+    granted_leases_[range.first] = {source, count};
+    unspawned_serials_.insert_range(range.first, count);
     first_serials_by_holder_.add_key(source, range.first);
     LeaseFrames::send(endpoint_, source, LeaseGrantFrame{range});
   };
@@ -54,24 +55,18 @@ void SerialLeases::handle_frame(NodeId source, ByteView payload) {
 }
 
 SerialLeases::GrantedLeases::iterator SerialLeases::find_unspawned_lease(GlobalId pid) {
-  auto lease = granted_leases_.upper_bound(pid.serial);
-  if (pid.node != endpoint_.get_node_id() || lease == granted_leases_.begin()) {
-    return granted_leases_.end();
-  }
-  --lease;
-  const std::vector<bool>& is_spawned = lease->second.is_spawned;
-  const uint64_t index = pid.serial - lease->first;
-  return index < is_spawned.size() && !is_spawned[index] ? lease : granted_leases_.end();
+  return is_unspawned(pid) ? std::prev(granted_leases_.upper_bound(pid.serial))
+                           : granted_leases_.end();
 }
 
 std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, NodeId holder) {
   const auto entry = find_unspawned_lease(pid);
   if (entry == granted_leases_.end() || entry->second.holder != holder) return std::nullopt;
   GrantedLease& lease = entry->second;
-  lease.is_spawned[pid.serial - entry->first] = true;
+  unspawned_serials_.erase_range(pid.serial, 1);
   auto early_signals = lease.early_signals.extract(pid.serial);
   const bool has_ended = lease.has_ended;
-  if (++lease.spawned_count == lease.is_spawned.size() && !has_ended) {
+  if (++lease.spawned_count == lease.serial_count && !has_ended) {
     first_serials_by_holder_.remove_key(holder, entry->first);
     granted_leases_.erase(entry);
   }
@@ -126,8 +121,10 @@ void SerialLeases::end_lease(uint64_t first_serial, GrantedLease& lease) {
   }
   if (endpoint_.has_exited(holder)) revoke_lease(lease);
   for (const RoutedSignal& watch : watches) abandon_signal_(watch);
-  endpoint_.start_timer(kRedeliveryTimeout,
-                        [this, first_serial] { granted_leases_.erase(first_serial); });
+  endpoint_.start_timer(kRedeliveryTimeout, [this, first_serial, count = lease.serial_count] {
+    granted_leases_.erase(first_serial);
+    unspawned_serials_.erase_range(first_serial, count);
+  });
 }
 
 void SerialLeases::revoke_lease(GrantedLease& lease) {

@@ -8,6 +8,7 @@
 
 #include "cluster/channel/endpoint.h"
 #include "cluster/peer_index.h"
+#include "cluster/routing/serial_set.h"
 #include "cluster/routing/signal_host.h"
 
 namespace alate {
@@ -34,7 +35,9 @@ class SerialLeases final : public Service {
   /// `holder` holds its unused serial.
   std::optional<std::vector<HeldSignal>> accept_spawn(GlobalId pid, NodeId holder);
 
-  bool is_unspawned(GlobalId pid) { return find_unspawned_lease(pid) != granted_leases_.end(); }
+  bool is_unspawned(GlobalId pid) const {
+    return pid.node == endpoint_.get_node_id() && unspawned_serials_.contains(pid.serial);
+  }
   /// Takes over a signal whose local target is leased and not spawned. Otherwise returns false.
   bool buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
                            const Dependencies& dependencies);
@@ -52,7 +55,7 @@ class SerialLeases final : public Service {
   };
   struct GrantedLease {
     NodeId holder;  ///< kNoNode once the lease is revoked.
-    std::vector<bool> is_spawned;
+    size_t serial_count = 0;
     size_t spawned_count = 0;
     std::map<uint64_t, std::vector<HeldSignal>> early_signals;
     bool has_ended =
@@ -70,6 +73,7 @@ class SerialLeases final : public Service {
   std::function<void(const RoutedSignal&)> abandon_signal_;
   boost::unordered_flat_map<NodeId, HeldLease> held_leases_;
   GrantedLeases granted_leases_;
+  SerialSet unspawned_serials_;  // Of those leases.
   PeerIndex<uint64_t> first_serials_by_holder_;
 };
 
