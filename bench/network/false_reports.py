@@ -89,7 +89,7 @@ def run_scenario(options, stack):
         start_process(stack, [*prefix, ALATE, "node", f"--name={name}", f"--machine={name}",
                               f"--dir={directory / name}", "--threads=1",
                               f"--listen={address}:{PORT}", f"--join={seed}"],
-                      stderr=subprocess.DEVNULL)
+                      stderr=None if options.log else subprocess.DEVNULL)
         time.sleep(1 if name == "n0" else 0.01)
     program = directory / "program.scm"
     program.write_text(PRELUDE.format(node_count=options.nodes, task=TASKS[options.scenario],
@@ -119,6 +119,7 @@ def main():
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=TASKS)
     parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--log", action="store_true", help="print the log of each server")
     parser.add_argument("--block-udp", action="store_true")
     parser.add_argument("--loss-percent", type=float, default=3)
     parser.add_argument("--duration", type=int, default=30, help="of the loss, in seconds")

@@ -33,6 +33,10 @@ constexpr int kDatagramBufferBytes = 2 << 20;
 constexpr int kMinRetransmissionDelaysUs[] = {20'000, 8'000};
 /// TCP_RTO_MIN_US, which Linux has since 6.15. It also limits the delay of acknowledgements.
 constexpr int kMinRetransmissionDelayOption = 45;
+/// On a saturated link, one of many connections would otherwise back off for 20 s.
+constexpr int kMaxRetransmissionDelayMs = 2500;
+/// TCP_RTO_MAX_MS, likewise.
+constexpr int kMaxRetransmissionDelayOption = 44;
 constexpr int kKeepAliveIdleSeconds = 60;
 /// Every user may select this algorithm. It does not pace, whereas BBR sends a burst at the rate of
 /// the connection's earlier, sparse traffic. See journal/job-latency.md.
@@ -188,6 +192,7 @@ void configure_tcp(int socket) {
   set_retransmission_timeout(socket, /*is_extended=*/false);
   for (const int delay_us : kMinRetransmissionDelaysUs)
     set_option(socket, IPPROTO_TCP, kMinRetransmissionDelayOption, delay_us);
+  set_option(socket, IPPROTO_TCP, kMaxRetransmissionDelayOption, kMaxRetransmissionDelayMs);
   // With few packets in flight, the first retransmissions then do not back off.
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);

@@ -141,7 +141,8 @@ struct alignas(64) Channel {
   uint64_t datagram_timestamp_ms = 0;        ///< When the latest answered datagram was sent.
   uint64_t datagram_probe_timestamp_ms = 0;  ///< When a heartbeat was last sent as a datagram.
   uint32_t watch_count = 0;
-  uint8_t grace_tick_count = 0;  ///< The epoch does not time out in this many further ticks.
+  uint32_t deferrable_frame_count = 0;  ///< Sent since the last tick.
+  uint8_t grace_tick_count = 0;         ///< The epoch does not time out in this many further ticks.
   bool is_monitored = false;
   bool is_heartbeat_overdue = false;
   bool is_link_congested = false;  ///< A datagram was late or lost while an echo was overdue.
@@ -153,8 +154,7 @@ struct alignas(64) Channel {
   bool has_sent_greeting = false;
   bool has_used_bulk_lane = false;
   bool has_failed_since_tick = false;
-  bool has_deferred_since_tick = false;  ///< A deferrable frame was sent.
-  bool has_extended_deadline = false;    ///< Once per silence, after this node itself was stalled.
+  bool has_extended_deadline = false;  ///< Once per silence, after this node itself was stalled.
   std::array<LaneState, kLaneCount> lanes;
 };
 

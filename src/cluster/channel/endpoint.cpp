@@ -14,8 +14,8 @@
 // it answers, which tells it of the new epoch. A probe confirms nothing, so the peer's own timeout
 // continues.
 //
-// A node without a router that sends deferrable frames to many peers sends them as datagrams to
-// those that answer datagrams. Each has all unacknowledged bytes of its lane, so it repairs an
+// A node without a router that sends many deferrable frames to many peers sends them as datagrams
+// to those that answer datagrams. Each has all unacknowledged bytes of its lane, so it repairs an
 // earlier loss. Any other packet takes the connection, and repeats those bytes.
 
 // The calls that services make. Packet handling is in endpoint_packets.cpp, and timers and failure
@@ -88,7 +88,7 @@ void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payloa
   constexpr size_t kFullPacketSize = 4 << 10;
   Channel& channel = get_channel(destination);
   append_frame(channel, service, payload, Lane::kNormal, payload_suffix);
-  channel.has_deferred_since_tick = true;
+  ++channel.deferrable_frame_count;
   if (!is_batching_ ||
       channel.get_lane(Lane::kNormal).output.get_unsent_size() >= kFullPacketSize) {
     mark_dirty(channel);

@@ -286,6 +286,7 @@ class Endpoint {
   void schedule_tick(Duration interval);
   void handle_tick();
   bool check_channel(Channel& channel);
+  void send_due_heartbeats(Channel& channel, Duration unconfirmed_duration, bool may_use_datagrams);
   void send_heartbeat(Channel& channel, PacketPath path);
   void probe_silent_peers();
   void compact_idle_channels();

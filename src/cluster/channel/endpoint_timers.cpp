@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/log.h"
 #include "cluster/channel/channel.h"
 #include "cluster/channel/endpoint.h"
 
@@ -11,7 +12,7 @@ using namespace std::chrono_literals;
 /// Ticks fall on multiples of this interval, so the nodes of one machine send their heartbeats and
 /// acknowledgements together and its router carries them in few packets.
 constexpr auto kTickInterval = 250ms;
-/// While channels carry only heartbeats, the node wakes this often and sends them all.
+/// While channels carry only heartbeats, the node sends them all this often.
 constexpr auto kIdleTickInterval = 3 * kTickInterval;
 constexpr auto kHeartbeatInterval = 700ms;
 constexpr auto kMaxHealthySilence = kIdleTickInterval + kTickInterval;
@@ -28,8 +29,10 @@ constexpr int kGraceTickCount = 5;
 constexpr auto kConnectionGrace = 750ms;
 /// If datagrams are late or lost too, the link is congested, and TCP can back off for this long.
 constexpr auto kCongestedConnectionGrace = 16500ms;
-/// Traffic is diffuse if deferrable frames go to this many peers in one tick.
-constexpr int kMinDiffusePeerCount = 16;
+/// Traffic is diffuse if one tick has this many deferrable frames, for this many peers. With fewer,
+/// datagrams save little, and the packet that repairs a loss comes late.
+constexpr size_t kMinDiffuseFrameCount = 128;
+constexpr size_t kMinDiffusePeerCount = 16;
 constexpr auto kDatagramProbeInterval = 2s;
 constexpr auto kIdleSweepInterval = 30s;
 // A shorter stall does not by itself make a peer end an epoch.
@@ -39,6 +42,16 @@ constexpr Duration kLongStallDuration = kFailureTimeout / 2;
 uint64_t get_silent_probe_period(Duration duration) {
   if (duration < 1min) return 1;
   return duration < 10min ? 4 : 256;
+}
+
+bool is_traffic_diffuse(const std::vector<Channel*>& channels) {
+  size_t frame_count = 0;
+  size_t peer_count = 0;
+  for (const Channel* channel : channels) {
+    frame_count += channel->deferrable_frame_count;
+    peer_count += channel->deferrable_frame_count > 0 ? 1 : 0;
+  }
+  return frame_count >= kMinDiffuseFrameCount && peer_count >= kMinDiffusePeerCount;
 }
 
 bool has_partial_frame(const Channel& channel) {
@@ -161,10 +174,7 @@ void Endpoint::handle_tick() {
   const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
   next_tick_ = Instant::max();
   ++tick_count_;
-  is_traffic_diffuse_ =
-      options_.prefers_datagrams &&
-      std::ranges::count_if(active_channels_, &Channel::has_deferred_since_tick) >=
-          kMinDiffusePeerCount;
+  is_traffic_diffuse_ = options_.prefers_datagrams && is_traffic_diffuse(active_channels_);
   for (Channel* channel : std::exchange(active_channels_, {})) {
     channel->is_active = false;
     if (was_stalled && !std::exchange(channel->has_extended_deadline, true)) {
@@ -181,7 +191,7 @@ void Endpoint::handle_tick() {
 bool Endpoint::check_channel(Channel& channel) {
   channel.has_failed_since_tick = false;
   const bool may_use_datagrams =
-      std::exchange(channel.has_deferred_since_tick, false) && is_traffic_diffuse_;
+      std::exchange(channel.deferrable_frame_count, 0) > 0 && is_traffic_diffuse_;
   if (!channel.has_dependents()) channel.is_monitored = false;
   const Duration unconfirmed_duration = get_unconfirmed_duration(channel.peer);
   if (has_exited(channel.peer)) {
@@ -195,30 +205,23 @@ bool Endpoint::check_channel(Channel& channel) {
                  (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout) ||
              (channel.is_reported_down && !is_enabled(Safeguard::kLocalFailureDecision))) {
     ++counters_.timeout_count;
-    silent_peers_.emplace(channel.peer, now_);
+    if (silent_peers_.emplace(channel.peer, now_).second) {
+      const auto convert_to_ms = [&](Duration age) {
+        return std::min(age, unconfirmed_duration) / 1ms;
+      };
+      log_info("peer_timed_out",
+               {{"peer", channel.peer},
+                {"unconfirmed_ms", unconfirmed_duration / 1ms},
+                {"connection_silence_ms", convert_to_ms(now_ - channel.connection_input_time)},
+                {"datagram_silence_ms", convert_to_ms(get_age(channel.datagram_timestamp_ms))}});
+    }
     end_epoch(channel, channel.epoch + 1);
     return true;
-  }
-  const bool is_idle_tick = get_tick_clock() % kIdleTickInterval < kTickInterval;
-  if (unconfirmed_duration >=
-      (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
-    channel.get_lane(Lane::kNormal).request_reply();
   }
   channel.is_heartbeat_overdue = unconfirmed_duration > kMaxHealthySilence;
   channel.has_extended_deadline &= silence_duration > kMaxHealthySilence;
   channel.is_link_congested &= channel.is_heartbeat_overdue;
-  const bool may_be_queued = unconfirmed_duration >= kHeartbeatInterval &&
-                             (!channel.is_idle() || has_partial_frame(channel));
-  if ((channel.is_heartbeat_overdue || may_be_queued) && !silent_peers_.contains(channel.peer)) {
-    channel.is_link_congested |=
-        channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
-        get_age(channel.datagram_probe_timestamp_ms) <= kIdleTickInterval;
-    if (is_enabled(Safeguard::kHeartbeatPriority)) send_heartbeat(channel, PacketPath::kPriority);
-    if (is_enabled(Safeguard::kDatagramHeartbeat)) send_heartbeat(channel, PacketPath::kDatagram);
-  } else if (may_use_datagrams &&
-             get_age(channel.datagram_probe_timestamp_ms) >= kDatagramProbeInterval) {
-    send_heartbeat(channel, PacketPath::kDatagram);
-  }
+  send_due_heartbeats(channel, unconfirmed_duration, may_use_datagrams);
 
   bool needs_tick = channel.is_monitored;
   for (LaneState& lane : channel.lanes) {
@@ -238,6 +241,29 @@ bool Endpoint::check_channel(Channel& channel) {
     needs_tick |= !lane.is_idle();
   }
   return needs_tick;
+}
+
+void Endpoint::send_due_heartbeats(Channel& channel, Duration unconfirmed_duration,
+                                   bool may_use_datagrams) {
+  const bool is_idle_tick = get_tick_clock() % kIdleTickInterval < kTickInterval;
+  if (unconfirmed_duration >=
+      (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
+    channel.get_lane(Lane::kNormal).request_reply();
+    schedule_tick(kTickInterval);  // Behind a long queue, a later repetition would be too late.
+  }
+  const bool has_data = !channel.is_idle() || has_partial_frame(channel);
+  if (unconfirmed_duration >=
+          (has_data ? kHeartbeatInterval : kHeartbeatInterval + kTickInterval) &&
+      !silent_peers_.contains(channel.peer)) {
+    channel.is_link_congested |=
+        channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
+        get_age(channel.datagram_probe_timestamp_ms) <= kIdleTickInterval;
+    if (is_enabled(Safeguard::kHeartbeatPriority)) send_heartbeat(channel, PacketPath::kPriority);
+    if (is_enabled(Safeguard::kDatagramHeartbeat)) send_heartbeat(channel, PacketPath::kDatagram);
+  } else if (may_use_datagrams &&
+             get_age(channel.datagram_probe_timestamp_ms) >= kDatagramProbeInterval) {
+    send_heartbeat(channel, PacketPath::kDatagram);
+  }
 }
 
 void Endpoint::send_heartbeat(Channel& channel, PacketPath path) {

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kServerCount = 20;
-constexpr Duration kRoundInterval = 40ms;
+constexpr Duration kRoundInterval = 25ms;
 
 /// Sends numbered frames, and checks the order and the delay of those that it receives.
 struct NumberService final : Service {
