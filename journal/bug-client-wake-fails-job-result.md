@@ -7,6 +7,7 @@
   just woken.
 - **Fix:** For 30 s after a wake, a client repeats such a query while it fails with node-down.
 - **Cost:** In those 30 s, a real loss of the quorum or of the holders is reported late, also beyond the timeout of `job-result`.
-- **Not fixed:** A new `call` or submission raises node-down until the network has returned.
-  `client_wake_fails_job_submit` is an expected failure. No fix was attempted.
+- **Not fixed:** A new `call` raises node-down until the network has returned.
+- **Later:** A change of a job, and a drop, start only once a server has answered since the wake. Repeating them was rejected, because the first
+  attempt's outcome is unknown. The test is `client_wake_fails_job_submit`.
 - **Tests:** `tests/cases/tasks/client_wake_fails_job_result.py`

@@ -1,6 +1,7 @@
 #include "builtins/tasks/catalog_retry.h"
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/membership/reconnection.h"
 #include "node/node.h"
 
 namespace alate {
@@ -38,6 +39,12 @@ bool try_await_catalog_client(const Failure* failure, const std::function<void()
   if (!is_node_down || !is_catalog_client_asleep()) return false;
   call_when_client_wakes(retry);
   return true;
+}
+
+void call_when_connected(const std::function<void()>& start) {
+  Endpoint& endpoint = get_node().get_endpoint();
+  if (!is_disconnected_since_wake(endpoint, get_node().get_membership())) return start();
+  endpoint.start_timer(kPollInterval, [start] { call_when_connected(start); });
 }
 
 }  // namespace alate

@@ -4,7 +4,8 @@
 
 #include "cluster/failure.h"
 
-// With `--nodes N` the client holds the catalog, and its work on the servers outlasts its sleep.
+// Operations on the catalog that wait for a client's sleep to end. With `--nodes N` the client
+// holds the catalog, and its work on the servers outlasts its sleep.
 
 namespace alate {
 
@@ -14,5 +15,9 @@ bool is_catalog_in_client();
 /// If that client's absence may have caused `failure`, which may be null, returns true and calls
 /// `retry` once the client has returned or is abandoned. Needs the NodeLock.
 bool try_await_catalog_client(const Failure* failure, const std::function<void()>& retry);
+
+/// Calls `start` at once, unless this client has woken and its network has not returned. A change
+/// that began then would end with an unknown outcome. Needs the NodeLock.
+void call_when_connected(const std::function<void()>& start);
 
 }  // namespace alate

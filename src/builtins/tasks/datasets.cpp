@@ -218,7 +218,9 @@ Value drop_dataset(CallContext& call, Value name) {
   if (!acquire_effect_permission()) return call.suspend();
   const std::optional<Answer> answer = await_request([&](RequestToken token) {
     const NodeLock lock;
-    start_drop(written_name, get_current_owner().get_id().user, token);
+    call_when_connected([=, user = get_current_owner().get_id().user] {
+      if (token.is_pending()) start_drop(written_name, user, token);
+    });
   });
   if (!answer) return call.suspend();
   return return_completion(call, std::any_cast<Completion>(answer->data));

@@ -28,14 +28,22 @@ void check_independent_of_clients(Heap& heap, const Payload& thunk) {
   }
 }
 
-/// Runs an operation that changes a job. `start` gets the JobClient and a CompletionCallback.
-/// Returns false while the builtin must suspend.
+/// Runs an operation that changes a job. `start` gets the JobClient and a CompletionCallback,
+/// possibly after this call. Returns false while the builtin must suspend.
 template <typename Start>
 bool await_change(const Start& start) {
-  const auto failure = await_result<std::optional<Failure>>(
-      [&](auto on_done) { start(get_job_protocol().get_client(), on_done); });
-  if (failure && *failure) throw make_failure_error(**failure, ErrorKind::kGeneral);
-  return failure.has_value();
+  const std::optional<Answer> answer = await_request([&](RequestToken token) {
+    const NodeLock lock;
+    call_when_connected([start, token] {
+      if (!token.is_pending()) return;
+      start(get_job_protocol().get_client(),
+            [token](const std::optional<Failure>& failure) { token.complete({.data = failure}); });
+    });
+  });
+  if (!answer) return false;
+  if (const auto failure = std::any_cast<std::optional<Failure>>(answer->data))
+    throw make_failure_error(*failure, ErrorKind::kGeneral);
+  return true;
 }
 
 /// Runs a query whose result is a Result or a Failure. Returns nothing while the builtin must
@@ -67,7 +75,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
     }
   }
   const bool is_done = await_change(
-      [&](JobClient& client, auto on_done) { client.submit_job(job, payload, on_done); });
+      [=](JobClient& client, auto on_done) { client.submit_job(job, payload, on_done); });
   return is_done ? name : call.suspend();
 }
 
@@ -142,7 +150,7 @@ Value get_job_log(CallContext& call, Value name) {
 Value cancel_job(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   const bool is_done =
-      acquire_effect_permission() && await_change([&](JobClient& client, auto on_done) {
+      acquire_effect_permission() && await_change([=](JobClient& client, auto on_done) {
         client.cancel_job(written_name, on_done);
       });
   return is_done ? kUnspecified : call.suspend();
@@ -150,9 +158,10 @@ Value cancel_job(CallContext& call, Value name) {
 
 Value drop_job(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
+  const std::string user = get_current_owner().get_id().user;
   const bool is_done =
-      acquire_effect_permission() && await_change([&](JobClient& client, auto on_done) {
-        client.drop_job(written_name, get_current_owner().get_id().user, on_done);
+      acquire_effect_permission() && await_change([=](JobClient& client, auto on_done) {
+        client.drop_job(written_name, user, on_done);
       });
   return is_done ? kUnspecified : call.suspend();
 }

@@ -53,4 +53,12 @@ bool may_reconnect_to_any_server(const Endpoint& endpoint, const Membership& mem
          });
 }
 
+bool is_disconnected_since_wake(const Endpoint& endpoint, const Membership& membership) {
+  if (!may_reconnect_to_any_server(endpoint, membership)) return false;
+  const Instant wake_time = find_wake_time(endpoint);
+  return std::ranges::none_of(membership.get_servers(), [&](const Member* server) {
+    return endpoint.has_answered_since(server->id, wake_time);
+  });
+}
+
 }  // namespace alate

@@ -16,4 +16,7 @@ bool may_reconnect(const Endpoint& endpoint, const Membership& membership, NodeI
 
 bool may_reconnect_to_any_server(const Endpoint& endpoint, const Membership& membership);
 
+/// Whether may_reconnect_to_any_server(), and no server has answered since the wake.
+bool is_disconnected_since_wake(const Endpoint& endpoint, const Membership& membership);
+
 }  // namespace alate
