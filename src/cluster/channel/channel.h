@@ -19,6 +19,9 @@
 
 namespace alate {
 
+/// A receiver acknowledges at once after this many bytes, so that the window stays open.
+inline constexpr size_t kAcknowledgementThreshold = 64 << 10;
+
 /// Precedes a slice of one lane's stream. Every packet is also a heartbeat, an echo and an
 /// acknowledgement for its lane, so a channel with traffic both ways sends nothing else.
 struct PacketHeader {

@@ -9,8 +9,6 @@
 namespace alate {
 namespace {
 
-/// A receiver acknowledges at once after this many bytes, so that the window stays open.
-constexpr size_t kAcknowledgementThreshold = 64 << 10;
 /// With all headers, such a datagram fits in the 1,280 bytes that every IPv6 link carries.
 constexpr size_t kMaxDatagramBodySize = 1100;
 /// Datagrams carry frames for this long after the peer has answered one.

@@ -59,6 +59,16 @@ bool has_partial_frame(const Channel& channel) {
                              [](const LaneState& lane) { return !lane.partial_frame.empty(); });
 }
 
+/// An older echo is overdue, and the heartbeat is repeated on the other paths.
+Duration get_max_echo_age(const Channel& channel) {
+  const auto awaits_prompt_acknowledgement = [](const LaneState& lane) {
+    return lane.output.get_unreceived_size() >= kAcknowledgementThreshold;
+  };
+  if (std::ranges::any_of(channel.lanes, awaits_prompt_acknowledgement)) return kTickInterval;
+  const bool has_data = !channel.is_idle() || has_partial_frame(channel);
+  return has_data ? kHeartbeatInterval : kHeartbeatInterval + kTickInterval;
+}
+
 }  // namespace
 
 uint64_t Endpoint::get_timestamp_ms() const { return (now_ - options_.start_time) / 1ms + 1; }
@@ -251,10 +261,7 @@ void Endpoint::send_due_heartbeats(Channel& channel, Duration unconfirmed_durati
     channel.get_lane(Lane::kNormal).request_reply();
     schedule_tick(kTickInterval);  // Behind a long queue, a later repetition would be too late.
   }
-  const bool has_data = !channel.is_idle() || has_partial_frame(channel);
-  if (unconfirmed_duration >=
-          (has_data ? kHeartbeatInterval : kHeartbeatInterval + kTickInterval) &&
-      !silent_peers_.contains(channel.peer)) {
+  if (unconfirmed_duration >= get_max_echo_age(channel) && !silent_peers_.contains(channel.peer)) {
     channel.is_link_congested |=
         channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
         get_age(channel.datagram_probe_timestamp_ms) <= kIdleTickInterval;
