@@ -72,6 +72,11 @@
                   ((and (finite? y) (finite? width)) y)
                   (else (error (%format "interpolate: a float overflows at ~a" (list x))))))))))
 
+;;; Returns the interpolated value at each element of the f64vector `points`.
+(define (%interpolate xs ys points cubic?)
+  (let ((curve (%pack-curve xs ys cubic?)))
+    (f64vector-map (lambda (point) (%evaluate-curve curve point cubic?)) points)))
+
 ;;; Returns `sequence`, without reading its elements.
 (define (%check-sequence-type caller sequence)
   (if (or (f64vector? sequence) (pair? sequence)) sequence (%sequence->vector caller sequence)))
@@ -91,10 +96,8 @@
   (let ((results (let* ((xs (%check-sequence-type 'interpolate xs))
                         (ys (%check-sequence-type 'interpolate ys))
                         (points (%check-points 'interpolate (if (number? x) (inexact x) x)))
-                        (cubic? (eq? method 'cubic))
-                        (curve (%pack-curve xs ys cubic?)))
+                        (cubic? (eq? method 'cubic)))
                    (if (number? points)
-                       (%evaluate-curve curve points cubic?)
-                       (f64vector-map (lambda (point) (%evaluate-curve curve point cubic?))
-                                      points)))))
+                       (%evaluate-curve (%pack-curve xs ys cubic?) points cubic?)
+                       (%interpolate xs ys points cubic?)))))
     (if (number? x) results (%convert-row-like x results))))
