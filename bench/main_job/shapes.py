@@ -28,7 +28,6 @@ FX_RATE_READS = {
     "dataset": "(get-stored-fx-rate) 1.0",
     "parameter": "1.0 (fx-rate-parameter)",
     "setting": "1.0 fx-rate-setting",
-    "setting-once": "fx-rate-setting 1.0",
 }
 # By name, the definition of each (name fx-rate seed) that returns a revaluer.
 REVALUER_DEFINITIONS = {
@@ -67,9 +66,8 @@ class Shape:
         return self.shard_count
 
     def get_revaluer_name(self, is_simulated: bool) -> str:
-        reads_once = self.input == "setting" and self.fan_out == "spawn"
         return (f"make-{'simulated' if is_simulated else 'historical'}-{self.instruments}"
-                f"-{'setting-once' if reads_once else self.input}-revaluer")
+                f"-{self.input}-revaluer")
 
     def format_call(self, revaluer: str, arguments: str, fx_rate: float) -> str:
         """Returns a call of compute-var that ends in `arguments`."""
