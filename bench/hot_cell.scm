@@ -67,5 +67,5 @@
 (measure-operation "box-add!" 0 loop-length (lambda (cell) (box-add! cell 1)) sum-positions)
 (measure-operation "box-add!, floats" 0.0 loop-length (lambda (cell) (box-add! cell 1.0)) sum-positions)
 (measure-operation "box-update!" 0 (ceiling (/ loop-length 50))
-                   (lambda (cell) (box-update! cell (lambda (content) (+ content 1))))
+                   (lambda (cell) (box-update! cell (lambda (content) (+ (abs content) 1))))
                    sum-positions)

@@ -10,7 +10,7 @@ enum class OperationKind : uint8_t {
   kRead,
   kWrite,             ///< (content)
   kSwap,              ///< (content); returns the old content.
-  kAdd,               ///< (number); returns the new content.
+  kAdd,               ///< (number, whether a non-number gives #f); returns the new content.
   kCombine,           ///< (Combination::encode(), the other operand or MultipleValues of them)
   kCompareAndSwap,    ///< (expected, content)
   kWriteIfUnchanged,  ///< (content, expected version); returns whether it wrote.

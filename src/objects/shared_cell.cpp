@@ -25,6 +25,7 @@ std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
     case OperationKind::kSwap:
       return {operation.first, content};
     case OperationKind::kAdd: {
+      if (operation.second == kTrue && !is_number(content)) return {content, kFalse};
       const Value sum = add_numbers(heap, content, operation.first);
       return {sum, sum};
     }

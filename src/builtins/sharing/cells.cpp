@@ -2,6 +2,7 @@
 #include "builtins/race_checks/data_snapshot.h"
 #include "builtins/race_checks/effect_analysis.h"
 #include "builtins/sharing/cached_reads.h"
+#include "builtins/sharing/counter_updates.h"
 #include "builtins/sharing/view_transfer.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
@@ -236,10 +237,25 @@ bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).resolve_moves().is_proxy();
 }
 
+/// Applies `procedure` to the shared `box` as `box-add!` does, if that has the same result. Returns
+/// #f otherwise.
+Value try_add_increment(CallContext& call, BoundObject& box, Value procedure) {
+  // Names the box whose last addition found no number. The general path then raises the error.
+  static const Value key = intern_permanent_symbol("%non-numeric-box");
+  const std::optional<Value> increment = find_increment(procedure);
+  const Value box_hash = Value::from_fixnum(hash_cell(box) & Value::kMaxFixnum);
+  if (!increment || !can_suspend() || call.get_process_local(key) == box_hash) return kFalse;
+  const Value sum = apply_to_shared_cell(call, box, {kAdd, *increment, kTrue});
+  if (sum.is_false()) call.set_process_local(key, box_hash);
+  return sum;
+}
+
 /// Returns `update`, having done nothing, if `box` has moved to this node, or if a drain may
 /// reunite it with the running process.
 Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
                        ProcedureRef update) {
+  if (const Value sum = try_add_increment(call, get_shared_cell(box), procedure); !sum.is_false())
+    return sum;
   if (should_wait_for_drain(call, get_shared_cell(box).resolve_moves(),
                             [&] { return may_mutate_data(call.get_heap(), procedure); }))
     return update;

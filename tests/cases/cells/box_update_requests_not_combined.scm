@@ -9,7 +9,7 @@
 (define add-one!
   (if (get-environment-variable "CASE_CONTROL")
       (lambda () (box-add! total 1))
-      (lambda () (box-update! total (lambda (old-total) (+ old-total 1))))))
+      (lambda () (box-update! total (lambda (old-total) (+ (abs old-total) 1))))))
 
 (define caller (self))
 (define start-time (+ (current-second) 2))

@@ -9,7 +9,7 @@ client.run_setup(f"""
   (define total (await (async 'a0 (lambda () (box 0)))))
   (define (increment-slowly old-total)
     (let ((deadline (+ (current-second) 4)))
-      (do () ((> (current-second) deadline) (+ old-total 1)))))
+      (do () ((> (current-second) deadline) (+ (abs old-total) 1)))))
   (define (add-first-price!)
     (let ((prices (make-f64vector {10 if IS_CONTROL else 20000000} 1.0)))
       (box-update! total (lambda (old-total) (+ old-total (f64vector-ref prices 0))))))
@@ -19,4 +19,4 @@ client.run_setup(f"""
   (spawn (lambda () (capture-error (add-first-price!))))
   (sleep 2)""")
 check_equal("the outcome of the small update", "applied", client.evaluate_source(
-    "(capture-error (begin (box-update! total (lambda (old-total) (+ old-total 1))) 'applied))"))
+    "(capture-error (begin (box-update! total (lambda (old-total) (+ (abs old-total) 1))) 'applied))"))

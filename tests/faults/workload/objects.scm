@@ -12,7 +12,8 @@
       (counter-read ,(lambda (value) (read-repeatedly cell)))
       (counter-add ,(lambda (value) (box-add! cell 1)))
       (counter-add ,(lambda (value) (box-add! cell 1)))
-      (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ count 1))))))))
+      (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ count 1)))))
+      (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ (abs count) 1))))))))
 
 ;; Each addition has a base-4 digit of its own, so one whose outcome is unknown cannot mask another
 ;; that is applied twice. A method returns the indexes of the digits above 1.

@@ -79,6 +79,7 @@
                   (lambda () (box-add! counter 1))
                   (lambda () (set-box! counter 1))
                   (lambda () (box-update! counter (lambda (count) (+ count 1))))
+                  (lambda () (box-update! counter (lambda (count) (+ (* count 2) 1))))
                   (lambda () (write 'stale port))
                   (lambda () (weak-table-set! table counter 'stale))
                   (lambda () (spawn (lambda () (box-add! counter 1))))
