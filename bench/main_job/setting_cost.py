@@ -50,7 +50,7 @@ def main() -> int:
             for job_class in (WHAT_IF, DESK):
                 job = benchmark.workload.draw_job(job_class, 0)
                 times = measure_job(benchmark, client, job)
-                for label in ("", f"fan-out={job.shape.fan_out}"):
+                for label in ("", f"fan-out={job.shape.fan_out}", f"book={job.shape.book}"):
                     rows[f"{job_class.name} {label}"].append(times)
     print(f"{'Medians':30} jobs  constant ms  setting ms  ratio  CPU ratio")
     for label, samples in sorted(rows.items()):

@@ -53,14 +53,22 @@ bool is_rollback_forced() {
 /// `target` is a result of BoundObject::resolve_moves, here and below.
 CellCache& get_cache(BoundObject& target) { return static_cast<Proxy&>(target).get_cell_cache(); }
 
-int64_t get_read_cost(const BoundObject& target) {
-  return target.is_proxy() || mode == Mode::kRollback ? SpeculationBudget::kRemoteReadCost
-                                                      : SpeculationBudget::kLocalReadCost;
+int64_t get_read_cost(BoundObject& target) {
+  if (target.is_proxy())
+    return SpeculationBudget::compute_remote_read_cost(get_cache(target).get_round_trip());
+  return mode == Mode::kRollback ? SpeculationBudget::kMinRemoteReadCost
+                                 : SpeculationBudget::kLocalReadCost;
 }
 
 int64_t count_shared_reads(const CallContext& call) {
   const Value time = call.get_dynamic(DynamicRegister::kReadClock);
   return time.is_fixnum() ? time.get_fixnum() / 2 : 0;
+}
+
+/// Returns the size of the running process's heap, or 0 if it may be too large for a checkpoint.
+int64_t measure_small_heap() {
+  const auto byte_count = static_cast<int64_t>(Worker::get_current().get_heap().get_size());
+  return byte_count <= kMaxCheckpointBytes ? byte_count : 0;
 }
 
 /// The checkpoint must leave room for the rest of the process's memory share.
@@ -76,6 +84,8 @@ struct Speculation::Confirmation {
   std::atomic<size_t> pending_count = 0;
   std::atomic<bool> has_failed = false;
 };
+
+Speculation::Speculation(Process& process) : process_(process), budget_(measure_small_heap()) {}
 
 void Speculation::install_version_query(VersionQuery query) {
   mode = read_mode();

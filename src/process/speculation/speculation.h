@@ -55,7 +55,7 @@ class Speculation {
   /// Of all processes of this node. Thread-safe.
   static uint64_t get_rollback_count();
 
-  explicit Speculation(Process& process) : process_(process) {}
+  explicit Speculation(Process& process);
 
   // For a built-in procedure that reads the shared `cell`, in the running process.
 
