@@ -26,8 +26,8 @@ TEST(SpeculationBudgetTest, CopiesCostAtMostAMultipleOfTheReadsThatTheyReplace) 
       return int64_t{1} << generator() % (max_exponent + 1);
     };
     const int64_t heap_bytes = draw_magnitude(26);
-    const int64_t read_cost = seed % 2 == 0 ? SpeculationBudget::kLocalReadCost
-                                            : SpeculationBudget::kMinRemoteReadCost;
+    const int64_t read_cost =
+        seed % 2 == 0 ? SpeculationBudget::kLocalReadCost : SpeculationBudget::kMinRemoteReadCost;
     SpeculationBudget budget(0);
     const int64_t initial_credit = budget.get_max_checkpoint_bytes();
     int64_t copied_bytes = 0;
