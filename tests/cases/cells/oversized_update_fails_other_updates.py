@@ -19,4 +19,4 @@ client.run_setup(f"""
   (spawn (lambda () (capture-error (add-first-price!))))
   (sleep 2)""")
 check_equal("the outcome of the small update", "applied", client.evaluate_source(
-    "(capture-error (begin (box-update! total (lambda (old-total) (+ (abs old-total) 1))) 'applied))"))
+    "(capture-error (begin (box-update! total (lambda (old) (+ (abs old) 1))) 'applied))"))
