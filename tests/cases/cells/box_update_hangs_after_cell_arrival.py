@@ -11,7 +11,7 @@ client.run_setup("""
   (define total
     (call (spawn-daemon 'a0 (lambda () (recv (('call from _) (reply from (box 0)))))) 'box))
   (dataset-put! 'amount 1 '(a1))
-  (define (add-amount amount) (sleep 0.4) (box-update! total (lambda (old) (+ (abs old) amount))))""")
+  (define (add-amount amount) (sleep 0.4) (box-update! total (lambda (x) (+ (abs x) amount))))""")
 client.submit_source("(capture-error (with-dataset 'amount add-amount))")
 time.sleep(0.1)
 # The pause is shorter than the failure timeout. It only lengthens the round trip of the claim.
