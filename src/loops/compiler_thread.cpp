@@ -6,7 +6,7 @@
 
 #include <condition_variable>
 #include <csignal>
-#include <deque>
+#include <list>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -21,6 +21,15 @@ namespace alate::loops {
 namespace {
 
 constexpr size_t kMaxQueueLength = 32;
+
+/// A third of the expected duration, which is proportional to the code that has run.
+Duration compute_start_timeout(const Profile& profile) {
+  constexpr std::chrono::nanoseconds kTimePerInstruction(1'500);
+  int64_t count = 0;
+  for (const Profile::Scope& scope : profile.scopes)
+    count += std::ranges::count_if(scope.sites, [](const auto& site) { return site.count > 0; });
+  return count * kTimePerInstruction;
+}
 
 void run_compilation(const Compilation& compilation) {
   constexpr const char* kLacksMemory = "could not be compiled for lack of memory";
@@ -69,11 +78,13 @@ class CompilerThread {
   }
 
   bool try_enqueue(const Code& owner, const std::shared_ptr<const Compilation>& compilation) {
+    const Instant deadline = Clock::now() + compute_start_timeout(compilation->profile);
     std::unique_lock lock(mutex_);
     if (queue_.size() >= kMaxQueueLength) return false;
     try {
       if (!has_thread_) start_thread();
-      queue_.emplace_back(*new CompilationRoots(owner, compilation));
+      queue_.push_back({Pinned(*new CompilationRoots(owner, compilation)), compilation->key,
+                        deadline, ++last_serial_});
     } catch (const std::system_error&) {
       return false;
     } catch (const SchemeError&) {
@@ -84,14 +95,40 @@ class CompilerThread {
     return true;
   }
 
+  void run_overdue(const void* key) {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return;
+    const auto entry = std::ranges::find(queue_, key, &Entry::key);
+    if (entry != queue_.end() && !entry->has_started && Clock::now() >= entry->deadline)
+      run_entry(lock, entry);
+  }
+
   void await_submitted() {
     std::unique_lock lock(mutex_);
-    compilation_finished_.wait(lock, [this, expected_count = finished_count_ + queue_.size()] {
-      return finished_count_ >= expected_count;
+    compilation_finished_.wait(lock, [this, serial = last_serial_] {
+      return queue_.empty() || queue_.front().serial > serial;
     });
   }
 
  private:
+  struct Entry {
+    Pinned roots;
+    const void* key;
+    Instant deadline;
+    uint64_t serial;
+    bool has_started = false;
+  };
+
+  void run_entry(std::unique_lock<std::mutex>& lock, std::list<Entry>::iterator entry) {
+    entry->has_started = true;
+    const auto& roots = entry->roots.get_object<const CompilationRoots>();
+    lock.unlock();
+    run_compilation(roots.get_compilation());
+    lock.lock();
+    queue_.erase(entry);
+    compilation_finished_.notify_all();
+  }
+
   void start_thread() {
     std::thread thread([this] { run_thread(); });
     has_thread_ = true;
@@ -109,24 +146,22 @@ class CompilerThread {
     sigfillset(&all_signals);
     pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
     for (std::unique_lock lock(mutex_);;) {
-      queue_grown_.wait(lock, [this] { return !queue_.empty(); });
+      auto entry = queue_.end();
+      queue_grown_.wait(lock, [&] {
+        entry = std::ranges::find(queue_, false, &Entry::has_started);
+        return entry != queue_.end();
+      });
       const MutatorScope mutator;
-      const auto& roots = queue_.front().get_object<const CompilationRoots>();
-      lock.unlock();
-      const PayerScope payer(roots.get_payer());
-      run_compilation(roots.get_compilation());
-      lock.lock();
-      queue_.pop_front();
-      ++finished_count_;
-      compilation_finished_.notify_all();
+      const PayerScope payer(entry->roots.get_object<const NodeObject>().get_payer());
+      run_entry(lock, entry);
     }
   }
 
   std::mutex mutex_;
   std::condition_variable queue_grown_;
   std::condition_variable compilation_finished_;
-  std::deque<Pinned> queue_;  ///< The first is running.
-  size_t finished_count_ = 0;
+  std::list<Entry> queue_;  ///< Including those that are running.
+  uint64_t last_serial_ = 0;
   bool has_thread_ = false;
 };
 
@@ -144,5 +179,7 @@ void submit_compilation(const Code& owner, Compilation compilation) {
     return run_compilation(*shared);
   thread_local const ThreadExitBarrier barrier;
 }
+
+void run_overdue_compilation(const void* key) { CompilerThread::get_instance().run_overdue(key); }
 
 }  // namespace alate::loops

@@ -20,11 +20,16 @@ struct Compilation {
   /// May throw Unsupported.
   std::function<const NodeObject&(Profile)> compile;
   std::function<void(CompilationResult)> finish;
+  const void* key = nullptr;  ///< For run_overdue_compilation.
 };
 
 /// Keeps `owner`, and so its loop sites, alive until `compilation` has finished. The calling thread
 /// runs it itself in the eager modes, if the queue is full, or if the thread cannot start. It must
 /// therefore hold no lock that Compilation::finish takes.
 void submit_compilation(const Code& owner, Compilation compilation);
+
+/// Runs the compilation with `key` on the calling thread, if it has waited for a good part of its
+/// expected duration without starting. No core is then free, so waiting only wastes more time.
+void run_overdue_compilation(const void* key);
 
 }  // namespace alate::loops

@@ -136,7 +136,10 @@ void LoopSite::notify_if_armed() const {
 
 bool LoopSite::record_sample(Sample sample, bool is_waiting) {
   budget_.record_time(sample.elapsed_time, sample.saved_time);
-  if (is_compiling_) return true;
+  if (is_compiling_) {
+    run_overdue_compilation(this);
+    return true;
+  }
   // Batches are tried first.
   const bool awaits_batches = uses_batches() ? variants_[0].load(kRelaxed) == nullptr : is_waiting;
   if (!awaits_batches && nest_site_.record_time(kSampleInterval.count())) notify_if_armed();
@@ -332,7 +335,8 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
        [this](Profile copy) -> const NodeObject& {
          return CompiledLoop::create(std::move(copy), head_);
        },
-       [this, base](CompilationResult result) { finish_compilation(std::move(result), base); }});
+       [this, base](CompilationResult result) { finish_compilation(std::move(result), base); },
+       this});
   return adaptation;
 }
 
