@@ -18,6 +18,7 @@ A profile refers only to bytecode, so everything after it runs on `alate-compile
 | --- | --- | --- |
 | Threads | One, with a queue of 32; beyond that the worker compiles. A site has one compilation at a time, however many workers reach it. | The background pool grows to 8 threads per node, and 19 nodes may share 4 cores. |
 | Priority | `SCHED_BATCH`: a fair share, but its wakeup does not preempt the submitter. | The idle class would starve under the batch load, while it holds up the node collector. |
+| No free core | A worker that samples the loop runs the compilation itself, if it has not started within a third of its expected time. | Waiting: see the wrong guesses. |
 | Meanwhile | A loop without a variant is not armed. With other variants, only the thread that met the mismatch counts down past the loop head until its next sample. | Disarming the site would make every other client's tasks scalar. |
 | Does the result match its frame? | The frame is gone. A variant is *unconfirmed* until it first matches, and only then replaces its predecessor. | |
 | Exit | A submitting thread awaits the queue when it ends. | `atexit` runs after the destructors of later function-local statics. |
@@ -36,6 +37,9 @@ No rule gives both a first call within 1.1 and an early steady state when one pr
 
 ## Wrong guesses
 
+- The background is always better. At a load of 50 on 32 cores, the thread waited 2 ms for a core while the workers priced in the native tier. The first job of 16 tasks after a structural
+  redefinition took 3.1-3.4 ms with synchronous compilation, 5.1-5.3 in the background, and 3.5-3.8 once a worker may take the compilation over (12-13 without the loop compiler).
+  A machine with a free core, where the background should win, was not available for this.
 - The nest's profile of up to 150,000 instructions was truncated in vain, and spent the budget that the batches were waiting for. Batches now go first.
 - Batches that fail while their successor compiles were counted as slow, so bond_cash_flows was disarmed as "no faster" and stayed 11 times slower. The synchronous
   compiler had never run a variant that it knew to be incomplete.
