@@ -52,7 +52,7 @@ Value list_cell_hints(Heap& heap, Value value) {
         heap.make_pair(heap.make_object(ObjectType::kVector, std::span(slots, slot_count)), hints);
     ++hint_count;
   };
-  CellSearch search({.visit_cell = add_hint, .visit_stub = [](Value) {}});
+  CellSearch search({.visit_cell = add_hint});
   search.add_value(value);
   search.run_search(heap);
   return hints;

@@ -16,9 +16,10 @@ bool is_container(Value value) {
   return is_shared_cell(value) || has_type(value, ObjectType::kWeakTable);
 }
 
+constexpr size_t kMinLargeSegmentSize = 4096;
+
 /// Returns what a search visits for `value`, or #f if that reaches no cell or stub.
-Value find_searched_object(Value value) {
-  constexpr size_t kMinLargeSegmentSize = 4096;
+Value find_searched_object(Value value, size_t min_large_size = kMinLargeSegmentSize) {
   if (!value.is_pointer()) return kFalse;
   if (!is_in_shared_space(value)) {
     const bool may_have_snapshot = value.is_closure() || EnvironmentRef::matches(value);
@@ -29,7 +30,7 @@ Value find_searched_object(Value value) {
   if (is_container(value) || is_active_stub(value)) return value;
   const SegmentInstance* segment = SegmentInstance::find_containing(value);
   if (segment == nullptr || !segment->may_reach_stub_or_cell()) return kFalse;
-  const bool is_large = !segment->is_writable() && segment->get_size() >= kMinLargeSegmentSize;
+  const bool is_large = !segment->is_writable() && segment->get_size() >= min_large_size;
   return is_large ? segment->get_value() : value;
 }
 
@@ -50,7 +51,7 @@ bool is_small_without_cells(Value value) {
 }
 
 void CellSearch::add_value(Value value) {
-  value = find_searched_object(value);
+  value = find_searched_object(value, visitors_.visit_stub ? kMinLargeSegmentSize : 0);
   if (value.is_false()) return;
   if (visited_.insert(value).second) pending_.push_back(value);
 }
@@ -64,7 +65,7 @@ void CellSearch::run_search(Heap& heap) {
     } else if (is_container(object)) {
       visitors_.visit_cell(object);
     } else if (is_active_stub(object)) {
-      visitors_.visit_stub(object);
+      if (visitors_.visit_stub) visitors_.visit_stub(object);
     } else {
       if (has_type(object, ObjectType::kPromise)) add_value(resolve_promise_state(object));
       for (const Value slot : get_sent_slots(object)) add_value(slot);
@@ -75,7 +76,7 @@ void CellSearch::run_search(Heap& heap) {
 
 void CellSearch::search_segment(const SegmentInstance& segment) {
   if (visitors_.enter_segment && !visitors_.enter_segment(segment)) return;
-  if (!segment.get_reach().has_stub) {
+  if (!segment.get_reach().has_stub || !visitors_.visit_stub) {
     for (const Value exit : segment.get_cell_exits()) add_value(exit);
     return;
   }

@@ -18,6 +18,7 @@ class CellSearch {
  public:
   struct Visitors {
     std::function<void(Value cell)> visit_cell;  ///< Also for a weak table.
+    /// If it is empty, the search ignores stubs and treats every segment as large, which is faster.
     std::function<void(Value stub)> visit_stub;
     /// Returns whether to search a large segment.
     std::function<bool(const SegmentInstance& segment)> enter_segment;
