@@ -43,6 +43,7 @@ No rule gives both a first call within 1.1 and an early steady state when one pr
 - The nest's profile of up to 150,000 instructions was truncated in vain, and spent the budget that the batches were waiting for. Batches now go first.
 - Batches that fail while their successor compiles were counted as slow, so bond_cash_flows was disarmed as "no faster" and stayed 11 times slower. The synchronous
   compiler had never run a variant that it knew to be incomplete.
+- Profiling 24 further iterations after a failed check would save a compilation per path. Of 30 kernels, only mixed_book_var gained (5 compilations to 3, 1.7 ms), so it was dropped.
 - The wait of inner loops for an outer one fell from 12 samples to 4, since a compilation in vain no longer delays the process.
 
 ## Result
@@ -54,5 +55,9 @@ No rule gives both a first call within 1.1 and an early steady state when one pr
 | `bench/pricing`, geometric mean | 0.80 | 0.72 |
 | Eight other kernels | 0.51 | 0.42 |
 
-A loop with many paths reaches its steady state later, because it runs scalar during each compilation: mixed_book_var's first call went from 0.70 to 1.08.
-Where a first call is still above 1.1, the compiled loop itself is slower than the native tier.
+With the vectorizer's later changes, at a load of 98, the ten demonstrators were between 0.19 and 1.07. Nine of the 22 kernels in `bench/pricing` were then still at 1.3 to 2.0, against seven before:
+
+- Without a free core, the worker compiles, and a loop with many paths does so 4 or 5 times in its first call.
+- An outer loop waits for its budget while the inner one gains nothing (mixed_book_var, 0.7-1.0 before and 1.1-2.0 now).
+- A nest can be slower than the native tier, which now searches and reverses short lists inline (cva_exposure, stress_grid). Its speed is estimated and never timed, because
+  it does not count its iterations.

@@ -158,10 +158,10 @@ void NestSite::update_nest(Machine& machine, const Code& owner, bool is_vectoriz
                       [this, is_vectorized](Profile copy) -> const NodeObject& {
                         return CompiledNest::create(std::move(copy), head_, is_vectorized);
                       },
-                      [this](CompilationResult result) { finish_compilation(std::move(result)); }});
+                      [this](const CompilationResult& result) { finish_compilation(result); }});
 }
 
-void NestSite::finish_compilation(CompilationResult result) {
+void NestSite::finish_compilation(const CompilationResult& result) {
   std::unique_lock lock(mutex_);
   compilation_time_ += result.nanoseconds;
   if (const auto* nest = static_cast<const CompiledNest*>(result.object)) {

@@ -59,7 +59,7 @@ class NestSite {
   /// compilation. It may throw Unsupported. For `is_vectorized`, see CompiledNest::create.
   void update_nest(Machine& machine, const Code& owner, bool is_vectorized,
                    const std::function<std::optional<Profile>()>& make_profile);
-  void finish_compilation(CompilationResult result);
+  void finish_compilation(const CompilationResult& result);
   /// As ProfileBudget::run_profile, but also makes the site inactive for a moment if it must wait.
   std::optional<ProfileResult> run_profile(int64_t max_count,
                                            const std::function<ProfileResult(int64_t)>& profile);
