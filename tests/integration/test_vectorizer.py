@@ -414,6 +414,22 @@ def test_loops_see_and_update_shared_cells(alate):
     assert re.search(r"loop in kernel .*: vectorized", result.stderr)
 
 
+def test_loop_searches_a_list_in_a_shared_cell(alate):
+    result = assert_same_as_interpreter(alate, """
+        (define curve '((1 . 1.0) (2 . 2.0)))
+        (define (find-rate tenor)
+          (call/cc (lambda (return)
+                     (for-each (lambda (point) (when (= (car point) tenor) (return (cdr point))))
+                               curve))))
+        (define (kernel)
+          (mean (f64vector-tabulate (lambda (i) (* (find-rate 2) (+ (* 2 i) 1))) 50000)))
+        (do ((round 1 (+ round 1))) ((= round 4))
+          (await (async (lambda () (set! curve (list '(1 . 1.0) (cons 2 (inexact round)))))))
+          (write (list (kernel) (await (async kernel)))))""")
+    assert result.stdout == "(50000.0 50000.0)(100000.0 100000.0)(150000.0 150000.0)"
+    assert re.search(r"loop in kernel .*: vectorized", result.stderr)
+
+
 def test_iteration_after_an_exit_may_never_end(alate):
     result = assert_same_as_interpreter(alate, """
         (define (count-steps step)
