@@ -30,7 +30,7 @@ Value get_task_procedure(CallContext& call) {
       !batch.is_pinned || owner.task == owner.get_job_task();
   if (batch.is_idempotent || owner.task == owner.get_job_task())
     CellAccessLog::inherit_reads(call, kTrue);
-  return install_task_procedure(call, batch.procedure);
+  return install_task_procedure(call, attempt.get_procedure());
 }
 
 Value get_task_arguments(CallContext& call) {

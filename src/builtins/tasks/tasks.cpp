@@ -130,6 +130,14 @@ Value wait_for_task_room(CallContext& call) {
   return result ? kUnspecified : call.suspend();
 }
 
+/// See TaskGroup::code_key.
+uint64_t compute_code_key(Value procedure) {
+  if (!procedure.is_closure()) return 0;
+  const auto& instructions = ClosureRef(procedure).get_code().get_definition().instructions;
+  if (instructions.empty()) return 0;
+  return std::hash<ByteView>()(view_as_bytes(instructions.data(), instructions.size()));
+}
+
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
@@ -138,6 +146,8 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
+  // All results of `idempotent` have the same code.
+  if (!is_idempotent) group->code_key = compute_code_key(procedure);
   *group->held_bytes = kTaskOverheadBytes / 2 + group->procedure.bytes.size();
   group->on_result = [&target = *group](const Task& task) { target.charge_result(task); };
   group->on_done = [&done = *group] {

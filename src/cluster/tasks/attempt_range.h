@@ -41,11 +41,14 @@ struct AttemptBatch {
   GlobalId group;              ///< The id of its first task.
   NodeId first_hop = kNoNode;  ///< The node that got it from the caller; kNoNode at the caller.
   uint64_t lineage = 0;
+  uint64_t code_key = 0;  ///< See TaskGroup.
   bool is_pinned = false;
   bool is_permitted = false;
   bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
   bool ends_with_caller = false;
   bool is_idempotent = false;
+  /// Its tasks are consecutive calls of `async`. Each argument is a result of pack_async_call.
+  bool is_coalesced = false;
   Bytes context;
   Payload procedure;
   std::unique_ptr<BatchAccount> account;

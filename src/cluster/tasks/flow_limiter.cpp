@@ -8,21 +8,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kAccountsPerThread = 3;
 /// A flow joins a ticket of its account that is at most this old, as those of an `async` loop do.
 constexpr Duration kTicketJoinDuration = 50ms;
 constexpr Duration kUnsaturatedTicketLifetime = 100ms;
-constexpr Duration kMaxTicketLifetime = 1s;
+constexpr Duration kForcedExpiryInterval = 1s;
 constexpr Duration kRetryInterval = 10ms;
 /// One in this many admissions takes the oldest ticket.
 constexpr uint64_t kOldestTicketPeriod = 4;
 
 }  // namespace
 
-FlowLimiter::FlowLimiter(Endpoint& endpoint, size_t thread_count, Callbacks callbacks)
-    : endpoint_(endpoint),
-      max_account_count_(kAccountsPerThread * std::max<size_t>(thread_count, 1)),
-      callbacks_(std::move(callbacks)) {}
+FlowLimiter::FlowLimiter(Endpoint& endpoint, Callbacks callbacks)
+    : endpoint_(endpoint), callbacks_(std::move(callbacks)) {}
 
 void FlowLimiter::add_flow(const TaskFlowPtr& flow) {
   TicketPtr& ticket = latest_tickets_[flow->level.account];
@@ -38,9 +35,9 @@ FlowLimiter::TicketPtr FlowLimiter::create_ticket(const TaskFlow& flow) {
   auto ticket =
       std::make_shared<FlowTicket>(FlowTicket{flow.serial, flow.level.account, flow.service,
                                               flow.service->get_rank().user, endpoint_.get_now()});
-  if (waiting_tickets_.empty() && admitted_tickets_.size() >= max_account_count_) expire_tickets();
-  if (is_admissible(*ticket) ||
-      (waiting_tickets_.empty() && admitted_tickets_.contains(ticket->account))) {
+  if (waiting_tickets_.empty() && admitted_tickets_.size() >= credit_count_)
+    expire_tickets(ticket->account);
+  if (is_admissible(*ticket)) {
     admit_ticket(ticket);
   } else {
     waiting_tickets_.emplace(ticket->serial, ticket);
@@ -53,26 +50,26 @@ void FlowLimiter::remove_flow(TaskFlow& flow) {
   flow.is_held = false;
   const TicketPtr ticket = std::move(flow.ticket);
   if (--ticket->flow_count > 0) return;
-  for (TicketMap* tickets : {&latest_tickets_, &admitted_tickets_}) {
-    const auto entry = tickets->find(ticket->account);
-    if (entry != tickets->end() && entry->second == ticket) tickets->erase(entry);
-  }
+  if (const auto entry = latest_tickets_.find(ticket->account);
+      entry != latest_tickets_.end() && entry->second == ticket)
+    latest_tickets_.erase(entry);
+  admitted_tickets_.erase(ticket->serial);
   waiting_tickets_.erase(ticket->serial);
-  count_accounts();
+  count_tickets();
   schedule_admission(Duration::zero());
 }
 
 bool FlowLimiter::is_admissible(const FlowTicket& ticket) const {
-  if (admitted_tickets_.size() < max_account_count_) return true;
-  const auto entry = account_counts_.find(ticket.user);
-  if (entry != account_counts_.end()) return entry->second + 2 <= max_user_account_count_;
-  return account_counts_.size() < max_account_count_;
+  if (admitted_tickets_.size() < credit_count_) return true;
+  const auto entry = ticket_counts_.find(ticket.user);
+  if (entry != ticket_counts_.end()) return entry->second + 2 <= max_user_ticket_count_;
+  return ticket_counts_.size() < credit_count_;
 }
 
 void FlowLimiter::admit_ticket(const TicketPtr& ticket) {
   ticket->admission_time = endpoint_.get_now();
-  admitted_tickets_[ticket->account] = ticket;
-  count_accounts();
+  admitted_tickets_.emplace(ticket->serial, ticket);
+  count_tickets();
   for (const auto& weak_flow : std::exchange(ticket->held_flows, {})) {
     const TaskFlowPtr flow = weak_flow.lock();
     if (flow && std::exchange(flow->is_held, false)) callbacks_.on_release(flow);
@@ -97,26 +94,34 @@ void FlowLimiter::admit_waiting_tickets() {
   schedule_admission(kRetryInterval);
 }
 
-// Saturation is only sampled, so a call ends at most one ticket for the lack of it.
-void FlowLimiter::expire_tickets() {
-  const auto get_age = [now = endpoint_.get_now()](const TicketMap::value_type& entry) {
+// Under overload every job takes long, so age alone ends only one ticket at a time.
+void FlowLimiter::expire_tickets(std::optional<uint64_t> arriving_account) {
+  const Instant now = endpoint_.get_now();
+  const auto get_age = [now](const TicketMap::value_type& entry) {
     return now - entry.second->admission_time;
   };
+  credit_count_ = callbacks_.count_credits();
+  const bool is_saturated = callbacks_.is_saturated();
   std::erase_if(admitted_tickets_, [&](const auto& entry) {
-    return get_age(entry) >= kMaxTicketLifetime || !entry.second->service->is_interactive();
+    const FlowTicket& ticket = *entry.second;
+    return !ticket.service->is_interactive() ||
+           (!is_saturated &&
+            (get_age(entry) >= kUnsaturatedTicketLifetime || ticket.account == arriving_account));
   });
   const auto oldest = std::ranges::max_element(admitted_tickets_, {}, get_age);
-  if (oldest != admitted_tickets_.end() && get_age(*oldest) >= kUnsaturatedTicketLifetime &&
-      !callbacks_.is_saturated())
+  if (oldest != admitted_tickets_.end() &&
+      std::min(get_age(*oldest), now - forced_expiry_time_) >= kForcedExpiryInterval) {
     admitted_tickets_.erase(oldest);
-  count_accounts();
+    forced_expiry_time_ = now;
+  }
+  count_tickets();
 }
 
-void FlowLimiter::count_accounts() {
-  account_counts_.clear();
-  max_user_account_count_ = 0;
-  for (const auto& [account, ticket] : admitted_tickets_)
-    max_user_account_count_ = std::max(max_user_account_count_, ++account_counts_[ticket->user]);
+void FlowLimiter::count_tickets() {
+  ticket_counts_.clear();
+  max_user_ticket_count_ = 0;
+  for (const auto& [serial, ticket] : admitted_tickets_)
+    max_user_ticket_count_ = std::max(max_user_ticket_count_, ++ticket_counts_[ticket->user]);
 }
 
 void FlowLimiter::schedule_admission(Duration delay) {

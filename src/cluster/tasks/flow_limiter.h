@@ -20,25 +20,28 @@ struct FlowTicket {
   std::vector<std::weak_ptr<TaskFlow>> held_flows;
 };
 
-/// Limits the accounts whose tasks a server distributes at one time. Distributing a job costs every
-/// executor time before any task runs, so an overloaded cluster would otherwise do nothing else.
+/// Limits the jobs that a server distributes at one time: each admitted ticket takes a credit.
+/// Executors share their cores among all jobs that they have, so an overloaded cluster would
+/// otherwise advance every job and finish none.
 ///
 /// Invariants:
-/// 1. An admitted ticket counts for a bounded time, so tasks that wait for each other cannot
-///    deadlock. It counts only briefly if tasks start promptly, and not at all as batch work.
-/// 2. A ticket does not wait while another user has at least two more admitted accounts.
+/// 1. While a ticket waits, a credit is freed at least once a second, so tasks that wait for each
+///    other cannot deadlock. A ticket counts only briefly if tasks do not wait for workers, and not
+///    at all as batch work.
+/// 2. A ticket does not wait while another user has at least two more admitted ones.
 /// 3. Most admissions take the newest ticket, so latency recovers as soon as an overload ends. The
 ///    others take the oldest, so none starves.
 /// 4. A ticket's first flow never waits if it has one task.
 class FlowLimiter {
  public:
   struct Callbacks {
+    std::function<size_t()> count_credits;
     /// Whether more tasks would only wait in queues.
     std::function<bool()> is_saturated;
     std::function<void(const TaskFlowPtr&)> on_release;
   };
 
-  FlowLimiter(Endpoint& endpoint, size_t thread_count, Callbacks callbacks);
+  FlowLimiter(Endpoint& endpoint, Callbacks callbacks);
 
   /// Sets the flow's `ticket`, and `is_held` until Callbacks::on_release if it must wait.
   void add_flow(const TaskFlowPtr& flow);
@@ -54,18 +57,19 @@ class FlowLimiter {
   bool is_admissible(const FlowTicket& ticket) const;
   void admit_ticket(const TicketPtr& ticket);
   void admit_waiting_tickets();
-  void expire_tickets();
-  void count_accounts();
+  void expire_tickets(std::optional<uint64_t> arriving_account = std::nullopt);
+  void count_tickets();
   void schedule_admission(Duration delay);
 
   Endpoint& endpoint_;
-  const size_t max_account_count_;
   Callbacks callbacks_;
-  TicketMap latest_tickets_;    // By account.
-  TicketMap admitted_tickets_;  // By account: the last one admitted, while it counts.
-  TicketMap waiting_tickets_;   // By serial.
-  boost::container::flat_map<const void*, size_t> account_counts_;  // Admitted, by user.
-  size_t max_user_account_count_ = 0;
+  TicketMap latest_tickets_;                                       // By account.
+  TicketMap admitted_tickets_;                                     // By serial, while they count.
+  TicketMap waiting_tickets_;                                      // By serial.
+  boost::container::flat_map<const void*, size_t> ticket_counts_;  // Admitted, by user.
+  size_t max_user_ticket_count_ = 0;
+  size_t credit_count_ = 0;  // As of the last expire_tickets.
+  Instant forced_expiry_time_;
   uint64_t admission_count_ = 0;
   TimerId admission_timer_;
 };

@@ -20,10 +20,12 @@ constexpr Duration kAgeCheckInterval = 250ms;
 constexpr Duration kAgeCheckPause = 4ms;
 constexpr size_t kMaxDetachmentsPerStep = 1024;
 
-/// The caller of a hedge is already waiting for it. A straggler's would often make the caller
-/// discard a partial sum.
+/// The caller may be waiting for one `async`, and is for a hedge. A straggler's result would often
+/// make the caller discard a partial sum.
 bool may_delay_results(const RangeHeader& header) {
-  return header.batch->is_sum ? header.hedge_reason != HedgeReason::kStraggler : header.number == 1;
+  const AttemptBatch& batch = *header.batch;
+  return batch.is_sum ? header.hedge_reason != HedgeReason::kStraggler
+                      : header.number == 1 && !batch.is_coalesced;
 }
 
 }  // namespace
@@ -149,11 +151,12 @@ void RangeRunner::collect_results(const RunningRangePtr& range, bool may_add) {
   if (slots.empty()) return;
   const AttemptBatch& batch = *range->header.batch;
   const AttemptSet no_ids(batch.group.node, range->header.number);
-  RangeResults results{range, no_ids, {.ids = no_ids}};
+  RangeResults results{.range = range, .ids = no_ids, .report = {.ids = no_ids}};
   std::vector<Bytes>& values = results.report.values;
   values.reserve(slots.size());
   for (RunningRange::Slot* slot : slots) {
     results.ids.add_serial(slot->serial);
+    results.run_time += slot->run_time;
     if (auto& counts = results.dataset_counts; slot->dataset != nullptr) {
       if (counts.empty() || counts.back().first != slot->dataset)
         counts.emplace_back(slot->dataset, 0);
@@ -167,6 +170,7 @@ void RangeRunner::collect_results(const RunningRangePtr& range, bool may_add) {
       results.direct_results.push_back({slot->serial, std::move(slot->payload), std::move(charge)});
     }
   }
+  results.run_time /= std::ssize(slots);
   if (may_add && batch.is_sum && values.size() > 1 && may_delay_results(range->header) &&
       is_enabled(Safeguard::kPartialSums)) {
     if (std::optional<Bytes> sum = host_.add_sums(values)) {

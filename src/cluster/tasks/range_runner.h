@@ -18,6 +18,7 @@ struct RangeResults {
 
   RunningRangePtr range;
   AttemptSet ids;        ///< Without those that were cancelled while their results were collected.
+  Duration run_time{};   ///< The mean.
   AttemptReport report;  ///< For the relays. It may name no attempt.
   std::vector<DirectResult> direct_results;  ///< The others, which go straight to the caller.
   /// How many of the attempts used each dataset, which may be listed several times.
@@ -66,7 +67,8 @@ class RangeRunner {
   size_t get_attempt_count() const { return ranges_.get_size(); }
   TaskAdmission& get_admission() { return admission_; }
 
-  /// For StartedAttempt::report_result. Thread-safe.
+  // For StartedAttempt. Thread-safe.
+  Instant read_clock() { return host_.read_clock(); }
   void finish_attempt(const RunningRangePtr& range, RunningRange::Slot& slot, AttemptResult result,
                       bool has_had_children);
 

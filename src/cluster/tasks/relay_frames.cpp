@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/storage/failure_encoding.h"
+#include "cluster/tasks/async_call.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -62,9 +63,9 @@ Duration read_service(ByteReader& reader) {
 
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
-  writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.is_pinned,
-                                 batch.is_permitted, batch.is_sum, batch.ends_with_caller,
-                                 batch.is_idempotent));
+  writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.code_key,
+                                 batch.is_pinned, batch.is_permitted, batch.is_sum,
+                                 batch.ends_with_caller, batch.is_idempotent, batch.is_coalesced));
   writer.write_bytes(batch.context);
   transfer.write_payload(writer, destination, batch.procedure);
 }
@@ -75,11 +76,13 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
       AttemptBatch{.group = reader.read_fixed<GlobalId>(),
                    .first_hop = reader.read_fixed<NodeId>(),
                    .lineage = reader.read_fixed<uint64_t>(),
+                   .code_key = reader.read_fixed<uint64_t>(),
                    .is_pinned = reader.read_byte() != 0,
                    .is_permitted = reader.read_byte() != 0,
                    .is_sum = reader.read_byte() != 0,
                    .ends_with_caller = reader.read_byte() != 0,
                    .is_idempotent = reader.read_byte() != 0,
+                   .is_coalesced = reader.read_byte() != 0,
                    .context = Bytes(reader.read_bytes()),
                    .procedure = transfer.read_payload(reader, source)});
 }
@@ -173,6 +176,7 @@ RangeElement RangeCodec::read_element(ByteReader& reader, AttemptBatch& batch,
   element.argument.dependencies = (flags & kChangesDependencies) != 0
                                       ? transfer_->read_dependencies(reader, peer_)
                                       : previous.argument.dependencies;
+  if (batch.is_coalesced) check_async_call(element.argument.bytes);
   argument_size_ += element.argument.bytes.size();
   return element;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/mix_bits.h"
+#include "cluster/tasks/async_call.h"
 #include "cluster/tasks/range_runner.h"
 
 namespace alate {
@@ -72,6 +74,7 @@ bool RunningRange::try_finish_attempt(Slot& slot, AttemptResult& result) {
   const int64_t size = count_buffered_bytes(result.value);
   slot.payload = std::move(result.value);
   slot.charge = std::move(result.charge);
+  slot.run_time = result.run_time;
   if (!try_remove_attempt(slot, kFinished)) {
     result.value = std::move(slot.payload);
     result.charge = std::move(slot.charge);
@@ -134,15 +137,29 @@ bool StartedAttempt::attach_processes(const std::shared_ptr<AttemptProcesses>& p
   if (!range_->attach_processes(*slot_, processes)) return false;
   argument = std::move(slot_->payload);
   dataset_value = std::move(slot_->dataset_value);
+  const auto derive_lineage = [](uint64_t group_lineage, size_t index) {
+    return mix_bits(group_lineage + mix_bits(index + 1));
+  };
+  if (!get_batch().is_coalesced) {
+    lineage_ = derive_lineage(get_batch().lineage, get_task_index());
+    return true;
+  }
+  AsyncCall call = unpack_async_call(std::move(argument));
+  own_procedure_ = std::move(call.procedure);
+  argument = {std::move(call.argument)};
+  lineage_ = derive_lineage(call.lineage, 0);
   return true;
 }
 
 void StartedAttempt::report_running() {
-  if (!std::exchange(is_running_, true)) runner_->get_admission().pass_credit(range_);
+  if (running_time_) return;
+  running_time_ = runner_->read_clock();
+  runner_->get_admission().pass_credit(range_, *running_time_);
 }
 
 void StartedAttempt::report_result(AttemptResult result, bool has_had_children) {
-  runner_->get_admission().record_exit(*range_, *slot_, is_running_);
+  if (running_time_) result.run_time = runner_->read_clock() - *running_time_;
+  runner_->get_admission().record_exit(*range_, result.run_time);
   runner_->finish_attempt(range_, *slot_, std::move(result), has_had_children);
   report_running();
 }

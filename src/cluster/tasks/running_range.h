@@ -3,7 +3,6 @@
 #include <atomic>
 #include <span>
 
-#include "base/mix_bits.h"
 #include "cluster/tasks/task_host.h"
 
 namespace alate {
@@ -17,6 +16,7 @@ struct AttemptResult {
   Payload value;
   bool has_survivors = false;    ///< The attempt has other processes on this node.
   std::shared_ptr<void> charge;  ///< Kept until the caller has the value.
+  Duration run_time{};           ///< Set by StartedAttempt.
 };
 
 /// A range on its executor. Workers take its attempts by a cursor, and leave the results in its
@@ -38,6 +38,7 @@ class RunningRange {
     std::shared_ptr<AttemptProcesses> processes;
     std::shared_ptr<void> charge;
     Instant start_time;
+    Duration run_time{};  ///< From when its process began to run. Set with the result.
     std::atomic<uint8_t> flags = 0;
   };
 
@@ -116,16 +117,18 @@ class StartedAttempt {
   const AttemptBatch& get_batch() const { return *range_->header.batch; }
   AttemptId get_id() const { return range_->header.get_id(slot_->serial); }
   size_t get_task_index() const { return slot_->serial - get_batch().group.serial; }
-  /// The same for every attempt of the task.
-  uint64_t get_lineage() const {
-    return mix_bits(get_batch().lineage + mix_bits(get_task_index() + 1));
-  }
   /// Null if the task has none.
   const TaskDataset* get_dataset() const { return slot_->dataset; }
 
   /// Call before the process is created. Returns false if the attempt has been cancelled, and this
-  /// object must then be dropped. Otherwise it sets `argument` and `dataset_value`.
+  /// object must then be dropped. Otherwise it sets `argument` and `dataset_value`, and the next
+  /// two methods may be called.
   bool attach_processes(const std::shared_ptr<AttemptProcesses>& processes);
+  const Payload& get_procedure() const {
+    return get_batch().is_coalesced ? own_procedure_ : get_batch().procedure;
+  }
+  /// The same for every attempt of the task.
+  uint64_t get_lineage() const { return lineage_; }
   /// The process has begun to run, so another attempt may start. Idempotent.
   void report_running();
   /// Call once, when the process has ended. `has_had_children` is whether it has started a process
@@ -139,7 +142,9 @@ class StartedAttempt {
   RangeRunner* runner_;
   RunningRangePtr range_;
   RunningRange::Slot* slot_;
-  bool is_running_ = false;
+  Payload own_procedure_;
+  uint64_t lineage_ = 0;
+  std::optional<Instant> running_time_;
 };
 
 }  // namespace alate

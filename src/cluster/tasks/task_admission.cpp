@@ -27,13 +27,11 @@ TaskAdmission::TaskAdmission(Endpoint& endpoint, TaskHost& host, size_t thread_c
       credit_count_(2 * thread_count) {}
 
 void TaskAdmission::add_range(const RunningRangePtr& range) {
-  const BatchAccount& batch_account = *range->header.batch->account;
-  const TaskLevel key = batch_account.get_level();
+  const TaskLevel key = range->header.batch->account->get_level();
   request_start(key.account);
   const std::lock_guard guard(mutex_);
   range->level = obtain_level(key);
   Account& account = accounts_[key.account];
-  account.service = batch_account.get_service();
   account.queues[key.depth].ranges.push_back(range);
   update_queues(account);
 }
@@ -69,32 +67,23 @@ std::shared_ptr<AdmissionLevel> TaskAdmission::obtain_level(const TaskLevel& key
   return level;
 }
 
-void TaskAdmission::pass_credit(const RunningRangePtr& range) {
-  if (!range->level->is_preceded &&
-      range->header.batch->account->get_memory_pressure() <= kMaxSafePressure) {
+void TaskAdmission::pass_credit(const RunningRangePtr& range, Instant now) {
+  const double pressure = range->header.batch->account->get_memory_pressure();
+  if (!range->level->is_preceded && pressure <= kMaxSafePressure) {
     RunningRange::Slot* slot = range->take_slot();
-    if (slot != nullptr && start_attempt(range, *slot)) return;
+    if (slot != nullptr && start_attempt(range, *slot, pressure, now)) return;
   }
   use_credits(range->level->key.account, true);
 }
 
-void TaskAdmission::record_exit(const RunningRange& range, const RunningRange::Slot& slot,
-                                bool has_run) {
+void TaskAdmission::record_exit(const RunningRange& range, Duration run_time) {
   AdmissionLevel& level = *range.level;
   --level.running_count;
   if (!level.is_short_of_memory) return;
   // A brief attempt is not one of those whose memory the queue is waiting for.
-  if (has_run && host_.read_clock() - slot.start_time >= kRetryInterval)
-    level.memory_wait_time = Instant::max();
+  if (run_time >= kRetryInterval) level.memory_wait_time = Instant::max();
   // Later, because the process still has its memory.
   host_.post_callback([this, key = level.key.account] { request_start(key); });
-}
-
-bool TaskAdmission::has_interactive_backlog() {
-  const std::lock_guard guard(mutex_);
-  return std::ranges::any_of(accounts_, [](const auto& entry) {
-    return entry.second.used_credit_count > 0 && entry.second.service->is_interactive();
-  });
 }
 
 void TaskAdmission::use_credits(uint64_t account_key, bool returns_credit) {
@@ -115,21 +104,22 @@ void TaskAdmission::use_credits(uint64_t account_key, bool returns_credit) {
     const bool has_more_work =
         ++account.used_credit_count < credit_count_ && !account.queues.empty();
     guard.unlock();
-    returns_credit = !start_attempt(range, *slot);
+    returns_credit = !start_attempt(
+        range, *slot, range->header.batch->account->get_memory_pressure(), host_.read_clock());
     if (!returns_credit && !has_more_work) return;
   }
 }
 
-bool TaskAdmission::start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot) {
+bool TaskAdmission::start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot,
+                                  double pressure, Instant now) {
   AdmissionLevel& level = *range->level;
-  const double pressure = range->header.batch->account->get_memory_pressure();
   if (level.running_count++ == 0 || pressure < level.initial_pressure)
     level.initial_pressure = pressure;
   if (level.is_short_of_memory && pressure <= kMaxSafePressure) {
     level.is_short_of_memory = false;
     level.memory_wait_time = Instant::max();
   }
-  slot.start_time = host_.read_clock();
+  slot.start_time = now;
   if (callbacks_.start_attempt(range, slot)) return true;
   --level.running_count;
   return false;

@@ -57,11 +57,9 @@ class TaskAdmission {
   // These are thread-safe.
 
   /// A process of `range` has begun to run, or has ended before that. May start other attempts.
-  void pass_credit(const RunningRangePtr& range);
-  /// The first process of the attempt in `slot` has ended.
-  void record_exit(const RunningRange& range, const RunningRange::Slot& slot, bool has_run);
-  /// Whether a process of an account that is not batch work has yet to run.
-  bool has_interactive_backlog();
+  void pass_credit(const RunningRangePtr& range, Instant now);
+  /// The first process of an attempt of `range` has ended.
+  void record_exit(const RunningRange& range, Duration run_time);
 
  private:
   struct Queue {
@@ -73,7 +71,6 @@ class TaskAdmission {
     /// By depth. Each has a range or an `unplaced_time`.
     std::map<uint32_t, Queue, std::greater<>> queues;
     size_t used_credit_count = 0;
-    std::shared_ptr<AttainedService> service;  // Set if a credit is in use.
   };
   struct Selection {
     RunningRangePtr range;
@@ -81,7 +78,8 @@ class TaskAdmission {
   };
 
   void use_credits(uint64_t account_key, bool returns_credit);
-  bool start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot);
+  bool start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot, double pressure,
+                     Instant now);
   void request_start(uint64_t account_key);
 
   // These need `mutex_`.

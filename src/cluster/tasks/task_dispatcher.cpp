@@ -7,6 +7,8 @@
 #include "base/format_count.h"
 #include "cluster/membership/reconnection.h"
 #include "cluster/storage/failure_encoding.h"
+#include "cluster/tasks/async_call.h"
+#include "cluster/transfer/payload_requests.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -35,6 +37,19 @@ constexpr Duration kFailedLookupLifetime = 2s;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
+/// A larger procedure may be shared with other calls, which only the entry can exploit.
+constexpr size_t kMaxCoalescedSize = 4 << 10;
+/// A flow that waits for room counts all of its calls, so it must have few.
+constexpr uint64_t kMaxCoalescedSerialCount = 256;
+
+bool may_coalesce(const TaskGroup& group) {
+  const Task& task = group.tasks.front();
+  return group.tasks.size() == 1 && !group.ends_with_caller && !group.is_sum &&
+         group.pinned_node == kNoNode && task.get_dataset_name().empty() &&
+         task.argument.dependencies.is_empty() &&
+         compute_payload_size(group.procedure) + task.argument.bytes.size() <= kMaxCoalescedSize;
+}
+
 }  // namespace
 
 TaskDispatcher::TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host)
@@ -55,21 +70,43 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
   if (task_count == 0) return finish_group(group);
-  const bool is_pinned = group->pinned_node != kNoNode;
-  group->batch = std::make_shared<AttemptBatch>(
-      AttemptBatch{.group = {services_.endpoint.get_node_id(), group->first_serial},
-                   .lineage = group->lineage,
-                   .is_pinned = is_pinned,
-                   // A task that is never hedged needs no round trip for its claim.
-                   .is_permitted = is_pinned && !group->request_parent_claim,
-                   .is_sum = group->is_sum,
-                   .ends_with_caller = group->ends_with_caller,
-                   .is_idempotent = group->is_idempotent,
-                   .context = group->context,
-                   .procedure = std::exchange(group->procedure, {})});
-  group->batch->account = host_.open_account(*group->batch, 0);
+  if (may_coalesce(*group)) return coalesce_group(*group);
+  group->batch = create_batch(*group, false);
   supply_attempts(group->first_serial);
   relay_.place_group(group->batch->group);
+}
+
+std::shared_ptr<AttemptBatch> TaskDispatcher::create_batch(TaskGroup& group, bool is_coalesced) {
+  const bool is_pinned = group.pinned_node != kNoNode;
+  auto batch = std::make_shared<AttemptBatch>(
+      AttemptBatch{.group = {services_.endpoint.get_node_id(), group.first_serial},
+                   .lineage = group.lineage,
+                   .code_key = group.code_key,
+                   .is_pinned = is_pinned,
+                   // A task that is never hedged needs no round trip for its claim.
+                   .is_permitted = is_pinned && !group.request_parent_claim,
+                   .is_sum = group.is_sum,
+                   .ends_with_caller = group.ends_with_caller,
+                   .is_idempotent = group.is_idempotent,
+                   .is_coalesced = is_coalesced,
+                   .context = group.context,
+                   .procedure = std::exchange(group.procedure, {})});
+  batch->account = host_.open_account(*batch, 0);
+  return batch;
+}
+
+void TaskDispatcher::coalesce_group(TaskGroup& group) {
+  Payload& argument = group.tasks.front().argument;
+  argument = pack_async_call(
+      {std::exchange(group.procedure, {}), std::move(argument.bytes), group.lineage});
+  if (!open_async_batch_ || open_async_batch_->context != group.context ||
+      open_async_batch_->is_idempotent != group.is_idempotent ||
+      group.first_serial - open_async_batch_->group.serial >= kMaxCoalescedSerialCount) {
+    open_async_batch_ = create_batch(group, true);
+    services_.endpoint.request_flush(ServiceId::kTaskDispatcher);
+  }
+  group.batch = open_async_batch_;
+  supply_attempts(group.first_serial);
 }
 
 void TaskDispatcher::supply_attempts(uint64_t group_serial) {

@@ -62,6 +62,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
+  void handle_flush() override { open_async_batch_.reset(); }
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
@@ -85,6 +86,9 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void handle_report(AttemptReport report) override;
   void adopt_attempt(const AttemptId& id, NodeId executor, bool is_permitted) override;
 
+  std::shared_ptr<AttemptBatch> create_batch(TaskGroup& group, bool is_coalesced);
+  /// Adds the task of an `async` to the batch of the calls before it in this flush.
+  void coalesce_group(TaskGroup& group);
   AttemptLocation find_attempt(const AttemptId& id) const;
   AttemptId get_attempt_id(const TaskGroup& group, size_t index, const TaskAttempt& attempt) const;
   void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
@@ -145,6 +149,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   /// By the serial of their first task. One that has failed stays until its tasks are cancelled.
   std::map<uint64_t, TaskGroupPtr> groups_;
   uint64_t next_serial_ = 1;
+  std::shared_ptr<AttemptBatch> open_async_batch_;
   Instant disconnection_time_;  ///< Of the last end of an epoch with no reachable server.
   PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
   std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.

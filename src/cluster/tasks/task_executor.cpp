@@ -76,8 +76,10 @@ void TaskExecutor::start_range(AttemptRange range) {
 
 void TaskExecutor::reject_attempts(AttemptRange& range) {
   const AttemptSet no_ids(range.batch->group.node, range.number);
+  // Batch work yields to an interactive account, so it does not count as load for one.
   const bool is_busy =
-      range.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad;
+      range.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad &&
+      (!range.batch->account->get_service()->is_interactive() || host_.has_interactive_backlog());
   // A process of an attempt may have arrived ahead of it.
   const auto tracked = attempts_.lower_bound(range.get_id(range.elements.front().serial));
   const bool may_be_tracked =
@@ -191,6 +193,7 @@ void TaskExecutor::complete_attempts(RangeResults results) {
   const Duration duration = services_.endpoint.get_now() - results.range->arrival_time;
   for (const auto& [dataset, count] : results.dataset_counts)
     datasets_.record_tasks(dataset->name, count, duration);
+  relay_.record_task_times(*header.batch, results.ids.get_size(), results.run_time);
   if (!results.report.ids.is_empty()) relay_.report_attempts(std::move(results.report));
   if (!results.direct_results.empty()) {
     const bool is_interactive = header.batch->account->get_service()->is_interactive();
@@ -212,7 +215,7 @@ void TaskExecutor::complete_attempts(RangeResults results) {
 void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
   Attempt* attempt = find_attempt(id);
   if (attempt == nullptr || !attempt->batch) return;
-  auto& [kind, value, has_survivors, charge] = result;
+  auto& [kind, value, has_survivors, charge, run_time] = result;
   const NodeId self = services_.endpoint.get_node_id();
   if (kind == ResultKind::kRaised && attempt->has_migrated_loss)
     kind = ResultKind::kMigratedAndLost;
@@ -227,6 +230,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
     datasets_.record_tasks(attempt->dataset->name, 1,
                            services_.endpoint.get_now() - attempt->start_time);
   }
+  if (kind == ResultKind::kReturned) relay_.record_task_times(*batch, 1, run_time);
   const bool awaits_decision =
       !attempt->is_permitted &&
       (has_survivors || attempt->has_dependents || dispatcher_.has_dependents(id));
@@ -242,8 +246,11 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
         {id, kind, awaits_decision, std::move(value), std::move(charge),
          attempt->is_permitted || awaits_decision, !attempt->is_direct,
          batch->account->get_service()->is_interactive(), is_large_summand});
-    if (kind != ResultKind::kReturned) flush_results(id.task.node);
-    if (batch->running_count > 1) flush_results_later();
+    if (kind != ResultKind::kReturned || batch->is_coalesced) {
+      flush_results(id.task.node);
+    } else if (batch->running_count > 1) {
+      flush_results_later();
+    }
   }
   count_ended_attempts(*batch, 1);
   if (!awaits_decision) forget_attempt(id);

@@ -100,9 +100,6 @@ class TaskExecutor final : public Service,
   void set_unplaced_time(const TaskLevel& level, Instant time) override {
     runner_.get_admission().set_unplaced_time(level, time);
   }
-  bool has_interactive_backlog() override {
-    return runner_.get_admission().has_interactive_backlog();
-  }
 
   void complete_attempts(RangeResults results) override;
   void complete_attempt(const AttemptId& id, AttemptResult result) override;

@@ -41,6 +41,7 @@ struct TaskFlow {
   Instant start_time;
   ReportBuffer reports;
   bool is_pinned = false;
+  bool is_coalesced = false;
   std::shared_ptr<AttainedService> service;
   /// The service that each next hop last reported, for itself and the nodes behind it.
   boost::container::flat_map<NodeId, Duration> downstream_services;
@@ -54,8 +55,9 @@ struct TaskFlow {
   bool are_reports_due = false;
   bool awaits_upstream_merge = false;  ///< Its last partial sum was large. See SumMerger.
   std::shared_ptr<FlowTicket> ticket;
-  bool is_held = false;      ///< It waits in the FlowLimiter.
-  bool is_deferred = false;  ///< It waits in the TaskPacer.
+  bool is_held = false;            ///< It waits in the FlowLimiter.
+  bool is_deferred = false;        ///< It waits in the TaskPacer.
+  size_t deferred_call_count = 0;  ///< The maps or calls of `async` that it stands for there.
   bool needs_flush = false;
 };
 

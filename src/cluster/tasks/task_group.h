@@ -75,6 +75,9 @@ struct TaskGroup {
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
   Payload procedure;
   uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
+  /// Equal for groups that apply the same code, whose tasks probably take a similar time. Zero if
+  /// unknown.
+  uint64_t code_key = 0;
   NodeId pinned_node = kNoNode;
   bool is_idempotent = false;
   bool is_sum = false;            ///< Results are parts for TaskHost::merge_sums.

@@ -35,6 +35,10 @@ class TaskHost {
   virtual void kill_untracked_attempt(const AttemptId& id) = 0;
   /// Kills the processes of every attempt of `task`, and of its nested tasks, on every node.
   virtual void fence_task(GlobalId task) = 0;
+  /// Whether a process of an account that is not batch work waits for a worker.
+  virtual bool has_interactive_backlog() = 0;
+  /// How many cores the workers of this node can use. Other nodes of its machine share them.
+  virtual size_t get_core_count() const = 0;
   /// Calls `add_sums` without the node's lock, and `on_done` with it, after this call returns.
   virtual void merge_sums(SumParts parts, SumCallback on_done) = 0;
 

@@ -1,11 +1,6 @@
 // Per client and depth of nesting, an executor may have 128 unstarted attempts per thread, and at
 // least 256. An entry may have 2,048 unplaced ones. There are fewer if their arguments average over
 // 4 KiB. A window grows up to 32 times while its attempts start within a probe's timeout.
-//
-// While tasks queue at an entry, it distributes the maps of about three accounts per thread at a
-// time, each for at most a second, and divides those turns equally among users. It admits the
-// newest waiting map three times in four, and otherwise the oldest, so that latency recovers when a
-// burst ends. Batch work, nested and pinned tasks and a single task do not wait.
 
 #include "cluster/tasks/task_pacer.h"
 
@@ -23,7 +18,7 @@ constexpr size_t kMaxCapacity = 32 << 10;
 constexpr size_t kBytesPerAttempt = 4 << 10;
 /// What a range costs besides its attempts, in attempts.
 constexpr size_t kRangeCost = 8;
-constexpr size_t kMaxWaitingFlowCount = 1024;
+constexpr size_t kMaxWaitingCallCount = 1024;
 /// A level's windows count as full once this many of its flows have found no room.
 constexpr size_t kMaxBlockedFlowCount = 16;
 /// One in this many resumptions does not begin with the oldest flow.
@@ -103,7 +98,11 @@ void TaskPacer::adapt_window(const TaskWindow& window, size_t attempt_count, Dur
 
 void TaskPacer::defer_flow(const TaskFlowPtr& flow) {
   flow->is_deferred = true;
-  if (backlogs_[flow->level].flows.emplace(flow->serial, flow).second) report_backlog(flow->level);
+  if (Backlog& backlog = backlogs_[flow->level]; backlog.flows.emplace(flow->serial, flow).second) {
+    flow->deferred_call_count = flow->is_coalesced ? std::max<size_t>(flow->route_count, 1) : 1;
+    backlog.call_count += flow->deferred_call_count;
+    report_backlog(flow->level);
+  }
   if (is_step_full()) schedule_resumption(flow->level);
 }
 
@@ -113,10 +112,9 @@ void TaskPacer::remove_flow(const TaskFlow& flow) {
   Backlog& backlog = entry->second;
   if (backlog.flows.erase(flow.serial) == 0) return;
   report_backlog(flow.level);
-  const size_t flow_count = backlog.flows.size();
-  if (flow_count > kMaxWaitingFlowCount / 2) return;
+  if ((backlog.call_count -= flow.deferred_call_count) > kMaxWaitingCallCount / 2) return;
   const auto callers = std::exchange(backlog.blocked_callers, {});
-  if (flow_count == 0) {
+  if (backlog.flows.empty()) {
     for (const TaskWindow& window : backlog.emptied_windows) {
       const auto state = windows_.find(window);
       if (state == windows_.end()) continue;
@@ -143,7 +141,7 @@ void TaskPacer::retry_flows() {
 
 bool TaskPacer::is_congested(const TaskLevel& level) const {
   const auto entry = backlogs_.find(level);
-  return entry != backlogs_.end() && entry->second.flows.size() >= kMaxWaitingFlowCount;
+  return entry != backlogs_.end() && entry->second.call_count >= kMaxWaitingCallCount;
 }
 
 void TaskPacer::call_when_uncongested(const TaskLevel& level, std::function<void()> callback) {

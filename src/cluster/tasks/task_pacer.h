@@ -76,7 +76,7 @@ class TaskPacer {
   /// Retries some flows of every level, for which a node may have joined or stopped being suspect.
   void retry_flows();
 
-  /// Whether so many flows of `level` wait that a caller should not submit another.
+  /// Whether so many calls of `level` wait that a caller should not submit another.
   bool is_congested(const TaskLevel& level) const;
   /// Calls `callback` once, at the latest when `level` is no longer congested.
   void call_when_uncongested(const TaskLevel& level, std::function<void()> callback);
@@ -97,6 +97,7 @@ class TaskPacer {
     TaskFlowPtr select_next_flow();
 
     std::map<uint64_t, TaskFlowPtr> flows;  // By serial, so the first is the oldest.
+    size_t call_count = 0;
     uint64_t resumption_count = 0;
     uint64_t selected_serial = 0;
     uint64_t round_end_serial = 0;

@@ -1,6 +1,7 @@
 #include "cluster/tasks/task_placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <tuple>
 
@@ -25,7 +26,19 @@ constexpr size_t kFullComparisonLimit = 16;
 constexpr size_t kSampleSize = 4;
 // Nodes on one machine share its cores, so attempts on a node's neighbors count a little.
 constexpr double kMachineWeight = 1.0 / 32;
-constexpr double kTransferCost = 0.25;
+/// What another executor costs a map, with new code or a captured book; see
+/// journal/few-executors.md.
+constexpr Seconds kOpeningTime = 2ms;
+/// In the times of one task. The maximum bounds the delay if code has suddenly become slow.
+constexpr double kMinOpeningCost = 0.25;
+constexpr double kMaxOpeningCost = 32;
+/// The estimate of a task's time counts as this many samples.
+constexpr double kTaskTimeWeight = 32;
+constexpr size_t kMaxTaskTimeCount = 4096;
+/// These only break ties.
+constexpr double kMaxCoverageBonus = 1.0 / 8;
+constexpr double kMaxAffinityCost = 1e-6;
+constexpr size_t kPreferredSampleSize = 3;
 constexpr double kSaturatedTransferCost = 1e6;
 /// A degraded node gets only the attempts for which no other has room.
 constexpr double kDegradedNodeCost = 1e9;
@@ -51,7 +64,14 @@ class TaskPlacement::Plan {
         serial_(++placement.plan_count_),
         uses_entry_(placement.needs_entry(range)),
         is_holder_(range.executor == kNoNode && range.elements.front().dataset != nullptr),
-        transfer_cost_(placement.estimate_transfer_cost(is_holder_, level)) {}
+        fills_threads_(is_holder_ ||
+                       services_.servers.list_executors().size() > kFullComparisonLimit),
+        opening_cost_(is_holder_ && range.hedge_reason == HedgeReason::kNone
+                          ? placement.estimate_opening_cost(range.batch->code_key)
+                          : kMinOpeningCost),
+        placed_count_(placement.get_attempt_count(kNoNode, level.account)) {
+    if (is_holder_ && !uses_entry_ && range.elements.size() > 1) count_coverage(range);
+  }
 
   void place_element(RangeElement element) {
     // A payload that this node had no memory for cannot be forwarded. The task raises the error.
@@ -75,10 +95,19 @@ class TaskPlacement::Plan {
   /// The candidates for the attempts with one dataset, or with none.
   struct Choices {
     boost::container::small_vector<Choice, 4> open;  // Their windows may have room.
+    size_t element_count = 0;
     Blockage blockage;
     int blocked_penalty = kDownPenalty;  // The lowest of those whose windows are full.
     std::optional<size_t> rejected_piece_index;
   };
+
+  void count_coverage(const AttemptRange& range) {
+    for (const RangeElement& element : range.elements) ++get_choices(element.dataset).element_count;
+    if (choices_.size() == 1) return;
+    for (const auto& [dataset, choices] : choices_) {
+      for (const Choice& choice : choices.open) coverage_[choice.node] += choices.element_count;
+    }
+  }
 
   void place_on_entry(RangeElement element) {
     if (!entry_) {
@@ -118,9 +147,31 @@ class TaskPlacement::Plan {
            placement_.has_less_work(node, header_.avoided_node, level_.account);
   }
 
+  /// Returns this node, or the next in the account's own order of the executors, if that has a free
+  /// thread. So an account's small maps meet the same executors, which have its code.
+  std::optional<Choice> select_preferred_choice(const Choices& choices) {
+    const Member& self = services_.membership.get_self();
+    const auto try_node = [&](NodeId node) {
+      Candidate& candidate = get_candidate(node);
+      return candidate.penalty == 0 && candidate.cost < 1 && has_room(candidate)
+                 ? std::optional(Choice{node, &candidate})
+                 : std::nullopt;
+    };
+    std::optional<Choice> choice =
+        services_.servers.is_executor(self.id) ? try_node(self.id) : std::nullopt;
+    const size_t first_index = (mix_bits(level_.account + mix_bits(self.id)) >> 32) +
+                               placed_count_ / std::max(self.thread_count, 1U);
+    for (size_t offset = 0; !choice && offset < kPreferredSampleSize; ++offset)
+      choice = try_node(choices.open[(first_index + offset) % choices.open.size()].node);
+    return choice;
+  }
+
   // Of many candidates only a few are compared, in rotation.
   Choice select_choice(Choices& choices) {
     auto& open = choices.open;
+    if (!is_holder_ && open.size() > kFullComparisonLimit && header_.number == 1) {
+      if (const std::optional<Choice> choice = select_preferred_choice(choices)) return *choice;
+    }
     size_t sample_size = open.size() <= kFullComparisonLimit ? open.size() : kSampleSize;
     size_t index = ++placement_.rotation_ + (mix_bits(services_.endpoint.get_node_id()) >> 32);
     const auto get_rank = [](const Choice& choice) {
@@ -166,12 +217,43 @@ class TaskPlacement::Plan {
     Candidate& candidate = executor.candidate;
     if (candidate.plan_serial == serial_) return candidate;
     candidate = {serial_, placement_.compute_penalty(node, header_.avoided_node, is_holder_)};
-    if (is_enabled(Safeguard::kLoadBalancing)) {
-      candidate.cost = placement_.estimate_cost(node, level_.account, transfer_cost_);
-      candidate.attempt_cost = (1 + kMachineWeight) / executor.thread_count;
-    }
+    candidate.thread_count = executor.thread_count;
+    candidate.attempt_count = placement_.get_attempt_count(node, level_.account);
+    candidate.base_cost = placement_.estimate_base_cost(node, level_.account);
+    if (node != services_.endpoint.get_node_id()) add_remote_costs(node, candidate);
+    update_cost(candidate);
     open_window(candidate, {level_, node});
     return candidate;
+  }
+
+  void add_remote_costs(NodeId node, Candidate& candidate) const {
+    if (!fills_threads_) {
+      candidate.base_cost += kMinOpeningCost;
+    } else if (is_holder_ && level_.depth > 0) {
+      // The parent waits for two more hops, however many tasks make them.
+      candidate.base_cost +=
+          std::max(opening_cost_, placement_.estimate_nested_transfer_cost(level_));
+    } else {
+      candidate.opening_cost = opening_cost_;
+    }
+    if (!is_holder_) return;
+    candidate.base_cost +=
+        kMaxAffinityCost * std::ldexp(static_cast<double>(mix_bits(node + level_.account)), -64);
+    // Prefers the holder that can take the most of the range without opening another.
+    if (const auto entry = coverage_.find(node); entry != coverage_.end()) {
+      const double capacity = candidate.thread_count * std::ceil(opening_cost_);
+      const double coverage = std::min(static_cast<double>(entry->second), capacity);
+      candidate.opening_cost -= kMaxCoverageBonus * (1 - 1 / coverage);
+    }
+  }
+
+  void update_cost(Candidate& candidate) const {
+    if (!is_enabled(Safeguard::kLoadBalancing)) return;
+    const size_t count = candidate.attempt_count;
+    const size_t round_count = count / candidate.thread_count;
+    candidate.cost = candidate.base_cost + (count == 0 ? candidate.opening_cost : 0) +
+                     (fills_threads_ ? static_cast<double>(round_count)
+                                     : static_cast<double>(count) / candidate.thread_count);
   }
 
   void open_window(Candidate& candidate, const TaskWindow& window) const {
@@ -212,7 +294,9 @@ class TaskPlacement::Plan {
         kMaxCountedArgumentSize);
     piece.elements.push_back(std::move(element));
     piece.byte_count += byte_count;
-    candidate.cost += candidate.attempt_cost;
+    ++placed_count_;
+    ++candidate.attempt_count;
+    update_cost(candidate);
     candidate.room.attempt_count -= std::min<size_t>(candidate.room.attempt_count, 1);
     candidate.room.byte_count -= std::min(candidate.room.byte_count, byte_count);
     if (piece.elements.size() >= candidate.max_piece_size ||
@@ -227,7 +311,12 @@ class TaskPlacement::Plan {
   const uint64_t serial_;
   const bool uses_entry_;
   const bool is_holder_;
-  const double transfer_cost_;
+  /// If not, tasks are spread evenly, which on few executors costs little.
+  const bool fills_threads_;
+  const double opening_cost_;
+  size_t placed_count_;  // By this node, for the account.
+  boost::unordered_flat_map<NodeId, size_t>
+      coverage_;  // How many of the attempts each holder can run.
   std::optional<NodeId> entry_;
   Candidate entry_candidate_;
   std::optional<size_t> entry_blocked_piece_index_;
@@ -288,10 +377,24 @@ int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node, bool is_hol
          (peers_.is_silent(node) ? kSilentPenalty : 0);
 }
 
-// In attempts per thread. If this node has more parents than threads, then so do the other holders,
-// and exchanging their nested tasks would only add traffic.
-double TaskPlacement::estimate_transfer_cost(bool has_dataset, const TaskLevel& level) const {
-  if (!has_dataset || level.depth == 0) return kTransferCost;
+double TaskPlacement::estimate_opening_cost(uint64_t code_key) const {
+  const auto entry = task_times_.find(code_key);
+  if (entry == task_times_.end()) return kMinOpeningCost;
+  return std::max(kOpeningTime / std::max(entry->second, kOpeningTime / kMaxOpeningCost),
+                  kMinOpeningCost);
+}
+
+void TaskPlacement::record_task_times(uint64_t code_key, size_t count, Duration mean_time) {
+  if (code_key == 0) return;
+  if (task_times_.size() >= kMaxTaskTimeCount) task_times_.clear();
+  Seconds& time = task_times_.try_emplace(code_key, mean_time).first->second;
+  const auto weight = static_cast<double>(count);
+  time += (mean_time - time) * weight / (weight + kTaskTimeWeight);
+}
+
+// If this node has more parents than threads, then so do the other holders, and exchanging their
+// nested tasks would only add traffic.
+double TaskPlacement::estimate_nested_transfer_cost(const TaskLevel& level) const {
   const auto parents = local_attempt_counts_.find({level.account, level.depth - 1});
   return parents != local_attempt_counts_.end() &&
                  parents->second > services_.membership.get_self().thread_count
@@ -301,18 +404,17 @@ double TaskPlacement::estimate_transfer_cost(bool has_dataset, const TaskLevel& 
 
 // CPU is shared per user, so the length of another user's queue does not matter. Only whether the
 // node has other work at all does.
-double TaskPlacement::estimate_cost(NodeId node, uint64_t account, double transfer_cost) {
+double TaskPlacement::estimate_base_cost(NodeId node, uint64_t account) {
   const Executor& executor = get_executor(node);
   const Endpoint& endpoint = services_.endpoint;
   const bool has_recent_load = endpoint.get_now() - executor.load_time < kLoadLifetime;
   const double foreign_load = has_recent_load ? 0.5 * executor.load / kFullLoad : 0;
-  if (node == endpoint.get_node_id()) transfer_cost = 0;
   const bool is_avoided = peers_.is_degraded(node) && services_.servers.list_executors().size() >=
                                                           kMinExecutorCountForAvoidance;
-  return (get_attempt_count(node, account) +
-          kMachineWeight * get_attempt_count(executor.machine_key, account)) /
-             executor.thread_count +
-         foreign_load + transfer_cost + (is_avoided ? kDegradedNodeCost : 0);
+  const size_t neighbor_count =
+      get_attempt_count(executor.machine_key, account) - get_attempt_count(node, account);
+  return kMachineWeight * neighbor_count / executor.thread_count + foreign_load +
+         (is_avoided ? kDegradedNodeCost : 0);
 }
 
 TaskPlacement::Executor& TaskPlacement::get_executor(NodeId node) {
@@ -326,7 +428,7 @@ TaskPlacement::Executor& TaskPlacement::get_executor(NodeId node) {
 }
 
 void TaskPlacement::count_attempts(NodeId executor, uint64_t account, int change) {
-  for (const uint64_t key : {executor, get_executor(executor).machine_key}) {
+  for (const uint64_t key : {executor, get_executor(executor).machine_key, kNoNode}) {
     const auto entry = attempt_counts_.try_emplace({key, account}).first;
     if ((entry->second += change) == 0) attempt_counts_.erase(entry);
   }

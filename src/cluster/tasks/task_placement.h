@@ -13,6 +13,10 @@ namespace alate {
 
 /// Chooses where the attempts of a range go next. A server chooses their executors. A client leaves
 /// that to one server, its *entry*, so it sends a procedure once and needs no dataset locations.
+///
+/// Each executor that a map reaches must receive and compile its code, and may be the slowest. So
+/// tasks fill the threads of one executor before they go to another. Tasks on datasets also queue
+/// there, for about as long as that costs, if this node has measured that their code is fast.
 class TaskPlacement {
  public:
   enum class Outcome : uint8_t {
@@ -42,6 +46,8 @@ class TaskPlacement {
   /// For the attempts that this node executes, whoever placed them.
   void count_local_attempts(const TaskLevel& level, int change);
   void record_load(NodeId executor, uint8_t load);
+  /// `count` tasks with this TaskGroup::code_key have run here, for `mean_time` each.
+  void record_task_times(uint64_t code_key, size_t count, Duration mean_time);
 
  private:
   class Plan;
@@ -50,8 +56,11 @@ class TaskPlacement {
     uint64_t plan_serial = 0;
     /// A node is used only if no candidate has a lower penalty.
     int penalty = 0;
-    double cost = 0;
-    double attempt_cost = 0;
+    double cost = 0;  // In the times of one task.
+    double base_cost = 0;
+    double opening_cost = 0;  // Until it has an attempt of the account.
+    size_t attempt_count = 0;
+    uint32_t thread_count = 1;
     WindowShare room;
     size_t max_piece_size = 0;
     std::optional<size_t> piece_index;
@@ -68,8 +77,11 @@ class TaskPlacement {
   NodeId select_entry(NodeId avoided_node);
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
   bool has_less_work(NodeId node, NodeId other, uint64_t account) const;
-  double estimate_transfer_cost(bool has_dataset, const TaskLevel& level) const;
-  double estimate_cost(NodeId node, uint64_t account, double transfer_cost);
+  /// The time that using another executor costs, in the times of one task.
+  double estimate_opening_cost(uint64_t code_key) const;
+  double estimate_nested_transfer_cost(const TaskLevel& level) const;
+  /// What delays a task on `node`, apart from the attempts that this node has placed there.
+  double estimate_base_cost(NodeId node, uint64_t account);
   size_t get_attempt_count(uint64_t node_or_machine, uint64_t account) const;
   Executor& get_executor(NodeId node);
 
@@ -77,9 +89,10 @@ class TaskPlacement {
   PeerMonitor& peers_;
   const TaskPacer& pacer_;
   boost::unordered_map<NodeId, Executor> executors_;
-  /// By a node or Executor::machine_key, and an account. Never zero.
+  /// By a node, an Executor::machine_key or kNoNode for all, and an account. Never zero.
   boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, size_t> attempt_counts_;
   boost::unordered_flat_map<TaskLevel, size_t> local_attempt_counts_;
+  boost::unordered_flat_map<uint64_t, Seconds> task_times_;  // By code key.
   uint64_t plan_count_ = 0;
   size_t rotation_ = 0;
   NodeId entry_ = kNoNode;

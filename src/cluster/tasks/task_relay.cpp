@@ -22,6 +22,8 @@ namespace {
 
 /// The caller supplies further attempts while no more than these wait for room.
 constexpr size_t kMaxBlockedAttemptCount = 512;
+/// For the FlowLimiter. A job also waits for the network, so one per core would leave cores idle.
+constexpr size_t kCreditsPerCore = 3;
 /// An entry may be cut off from the catalog, so after this long the client looks up the dataset.
 constexpr std::chrono::milliseconds kEntryLookupTimeout{200};
 
@@ -37,12 +39,14 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
                 executor_->set_unplaced_time(level, time);
               }}),
       placement_(services, peers_, pacer_),
-      limiter_(services.endpoint, services.membership.get_self().thread_count,
-               {[this] {
-                  return executor_->has_interactive_backlog() ||
-                         peers_.are_several_machines_silent();
-                },
-                std::bind_front(&TaskRelay::place_attempts, this)}),
+      limiter_(services.endpoint, {std::bind_front(&TaskRelay::count_flow_credits, this),
+                                   [this] {
+                                     return saturation_.is_saturated(
+                                                host_.has_interactive_backlog(),
+                                                services_.endpoint.get_now()) ||
+                                            peers_.are_several_machines_silent();
+                                   },
+                                   std::bind_front(&TaskRelay::place_attempts, this)}),
       sender_(services.endpoint, services.transfer, services.membership.get_self().is_client,
               {[this](AttemptRange& range) { return find_route(range) != nullptr; },
                std::bind_front(&TaskRelay::adopt_if_pinned, this)}) {
@@ -146,7 +150,21 @@ const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& b
                       ++flow_count_, services_.endpoint.get_now(),
                       ReportBuffer(batch.is_sum && upstream != get_self() &&
                                    is_enabled(Safeguard::kPartialSums)),
-                      batch.is_pinned, batch.account->get_service()});
+                      batch.is_pinned, batch.is_coalesced, batch.account->get_service()});
+}
+
+// The executors of one machine divide its cores.
+size_t TaskRelay::count_flow_credits() const {
+  const Member& self = services_.membership.get_self();
+  size_t machine_thread_count = self.thread_count;
+  for (const Member* server : services_.servers.list_executors()) {
+    if (server->id != self.id && server->machine == self.machine)
+      machine_thread_count += server->thread_count;
+  }
+  const size_t core_count = std::min(host_.get_core_count(), machine_thread_count);
+  return std::max<size_t>(
+      kCreditsPerCore * core_count * self.thread_count / std::max<size_t>(machine_thread_count, 1),
+      1);
 }
 
 void TaskRelay::request_flush(const TaskFlowPtr& flow) {

@@ -9,6 +9,7 @@
 #include "cluster/tasks/attempt_sender.h"
 #include "cluster/tasks/flow_limiter.h"
 #include "cluster/tasks/hedge_budget.h"
+#include "cluster/tasks/saturation_meter.h"
 #include "cluster/tasks/task_placement.h"
 
 namespace alate {
@@ -50,8 +51,6 @@ class TaskRelay final : public Service {
     virtual void cancel_relayed_attempts(const AttemptSet& ids) = 0;
     /// As TaskAdmission::set_unplaced_time.
     virtual void set_unplaced_time(const TaskLevel& level, Instant time) = 0;
-    /// Whether a task that is not batch work waits for a worker.
-    virtual bool has_interactive_backlog() = 0;
   };
 
   TaskRelay(const ClusterServices& services, TaskHost& host);
@@ -81,6 +80,10 @@ class TaskRelay final : public Service {
   void send_adoptions(NodeId caller) { sender_.send_ids(caller, RelayFrame::kAdopt); }
   /// The relays forget `ids` once their caller has the frames that this flush sends to it.
   void release_attempts(const AttemptSet& ids);
+  /// `count` attempts of `batch` have run for `mean_time` each.
+  void record_task_times(const AttemptBatch& batch, size_t count, Duration mean_time) {
+    placement_.record_task_times(batch.code_key, count, mean_time);
+  }
   void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
   SumMerger& get_sum_merger() { return sum_merger_; }
@@ -123,6 +126,7 @@ class TaskRelay final : public Service {
   void accept_added_range();
   void accept_range(NodeId source, AttemptRange range);
   const TaskFlowPtr& obtain_flow(NodeId upstream, const AttemptBatch& batch);
+  size_t count_flow_credits() const;
   void request_flush(const TaskFlowPtr& flow);
   void place_attempts(const TaskFlowPtr& flow);
   /// Returns the parts of `range` that must wait for room.
@@ -179,6 +183,7 @@ class TaskRelay final : public Service {
   PeerMonitor peers_;
   TaskPacer pacer_;
   TaskPlacement placement_;
+  SaturationMeter saturation_;
   FlowLimiter limiter_;
   HedgeBudget hedge_budget_;
   SumMerger sum_merger_{services_.requests, host_};

@@ -30,6 +30,7 @@ void TaskRelay::report_start(const AttemptSet& ids) {
 
 void TaskRelay::handle_reports(NodeId source, ByteReader& reader) {
   placement_.record_load(source, reader.read_byte());
+  saturation_.add_remote_sample(reader.read_byte() != 0, services_.endpoint.get_now());
   const Duration service = read_service(reader);
   for (bool is_first = true; !reader.is_at_end(); is_first = false) {
     AttemptReport report = AttemptReport::read(reader);
@@ -75,8 +76,8 @@ void TaskRelay::accept_report(NodeId source, AttemptReport report) {
   if (report.kind == ResultKind::kSilent && !services_.servers.is_on_client())
     peers_.probe_peer(report.node);
   if (report.kind == ResultKind::kAdopted && flow->upstream == flow->group.node) return;
-  const bool is_local_result =
-      report.kind == ResultKind::kReturned && source == get_self() && report.ids.get_number() == 1;
+  const bool is_local_result = report.kind == ResultKind::kReturned && source == get_self() &&
+                               report.ids.get_number() == 1 && !flow->is_coalesced;
   const bool may_wait =
       flow->reports.is_summable(report) || is_local_result || report.kind == ResultKind::kAdopted;
   queue_report(flow, std::move(report), may_wait);
@@ -120,7 +121,8 @@ void TaskRelay::send_reports(const TaskFlowPtr& flow) {
     for (AttemptReport& report : reports) caller_->handle_report(std::move(report));
     return;
   }
-  Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load());
+  Bytes frame =
+      encode_fields(RelayFrame::kReports, host_.get_load(), host_.has_interactive_backlog());
   ByteWriter writer(frame);
   write_service(writer, flow->compute_service());
   for (const AttemptReport& report : reports) report.write(writer);

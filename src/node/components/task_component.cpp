@@ -225,9 +225,9 @@ bool TaskComponent::start_attempt(StartedAttempt started) {
   ChargedAccount& account = ChargedAccount::from_attempt(started);
   const AttemptId id = started.get_id();
   SpawnOptions options{
-      .owner = get_runtime().owners.intern_task_owner(account.owner, id.task.serial, id.number),
-      .lineage = started.get_lineage()};
+      .owner = get_runtime().owners.intern_task_owner(account.owner, id.task.serial, id.number)};
   if (!started.attach_processes(std::make_shared<OwnedProcesses>(options.owner))) return false;
+  options.lineage = started.get_lineage();
   auto attempt = std::make_shared<StartedAttempt>(std::move(started));
   if (account.get_memory_pressure() > kMaxRemoteSpawnPressure) {
     // Without a process, because attempts can arrive faster than refused processes exit.
@@ -327,6 +327,13 @@ std::optional<Bytes> TaskComponent::add_sums(const std::vector<Bytes>& parts) {
   std::optional<Bytes> sum = alate::merge_sums(terms);
   if (sum) append_read_trailer(*sum, reads);
   return sum;
+}
+
+bool TaskComponent::has_interactive_backlog() {
+  const RunQueue::Policy policy;
+  return std::ranges::any_of(get_runtime().pool.get_slots(), [&](WorkerSlot& slot) {
+    return slot.queue.get_size() > 0 && slot.queue.get_first_rank(policy).is_interactive;
+  });
 }
 
 uint8_t TaskComponent::get_load() {

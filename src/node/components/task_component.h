@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/machine_cores.h"
 #include "cluster/tasks/task_executor.h"
 #include "node/components/job_presence_reporter.h"
 #include "node/node.h"
@@ -43,6 +44,8 @@ class TaskComponent final : private TaskHost {
   std::unique_ptr<BatchAccount> open_account(const AttemptBatch& batch, size_t byte_count) override;
   void kill_untracked_attempt(const AttemptId& id) override;
   void fence_task(GlobalId task) override;
+  bool has_interactive_backlog() override;
+  size_t get_core_count() const override { return core_count_; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
   bool start_attempt(StartedAttempt attempt) override;
   std::optional<Bytes> add_sums(const std::vector<Bytes>& parts) override;
@@ -57,6 +60,7 @@ class TaskComponent final : private TaskHost {
   Scheduler& scheduler_;
   StorageComponent& storage_;
   const size_t thread_count_;
+  const size_t core_count_ = count_available_cores();
   ClusterServices services_;
   TaskRelay relay_;
   TaskDispatcher dispatcher_;

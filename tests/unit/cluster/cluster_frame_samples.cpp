@@ -424,8 +424,8 @@ void add_task_samples(FrameSamples& samples) {
   const AttemptSet ids(AttemptId{kPid, 1});
   for (const auto type : {RelayFrame::kCancel, RelayFrame::kStarted, RelayFrame::kAdopt})
     samples.add_frame(ServiceId::kTaskRelay, type, TrailingList<AttemptSet>{ids, ids});
-  const auto batch = make_tuple(kPid, kNode, kSerial, true, false, true, false, true,
-                                Bytes("context"), make_payload());
+  const auto batch = make_tuple(kPid, kNode, kSerial, kSerial, true, false, true, false, true,
+                                false, Bytes("context"), make_payload());
   const TrailingList<ScannedField<skip_attempt_range>> ranges{{concatenate_fields(
       uint8_t{15}, kNode, Varint(2), kOtherNode, uint8_t{1}, Varint(1), uint8_t{15},
       Varint(kSerial), id, Bytes("dataset"), kHash, id, make_payload())}};
@@ -435,7 +435,7 @@ void add_task_samples(FrameSamples& samples) {
       {.ids = ids, .values = {"value"}},
       {.ids = ids, .kind = ResultKind::kUnplaced, .node = kNode, .failure = make_failure()}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kReports,
-                    make_tuple(kFullLoad, uint32_t{1}, reports));
+                    make_tuple(kFullLoad, true, uint32_t{1}, reports));
 
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),

@@ -41,8 +41,7 @@ class FlowLimiterTest : public testing::Test {
       std::make_shared<AttainedService::UserTotal>(),
       std::make_shared<AttainedService::UserTotal>()};
   FlowLimiter limiter_{cluster_.servers[0]->node.endpoint,
-                       1,
-                       {[this] { return is_saturated_; },
+                       {[] { return 3; }, [this] { return is_saturated_; },
                         [this](const TaskFlowPtr& flow) { admitted_flows_.push_back(flow); }}};
 };
 
@@ -66,6 +65,23 @@ TEST_F(FlowLimiterTest, ExpiresTicketsThatDoNotFinish) {
   EXPECT_TRUE(flow->is_held);
   cluster_.network.run_for(200ms);
   EXPECT_FALSE(flow->is_held);
+}
+
+TEST_F(FlowLimiterTest, ExpiresOneTicketPerSecondUnderOverload) {
+  const TaskFlowPtr first = add_flow(4);
+  const TaskFlowPtr second = add_flow(5);
+  cluster_.network.run_for(1900ms);
+  EXPECT_NE(first->is_held, second->is_held);
+  cluster_.network.run_for(200ms);
+  EXPECT_FALSE(first->is_held || second->is_held);
+}
+
+TEST_F(FlowLimiterTest, HoldsAFurtherJobOfAnAdmittedAccountOnlyUnderOverload) {
+  cluster_.network.run_for(60ms);
+  is_saturated_ = false;
+  EXPECT_FALSE(add_flow(1)->is_held);
+  is_saturated_ = true;
+  EXPECT_TRUE(add_flow(2)->is_held);
 }
 
 TEST_F(FlowLimiterTest, DoesNotCountSleepingTasksOrBatchWork) {

@@ -97,10 +97,10 @@ std::unique_ptr<BatchAccount> TaskNode::open_account(const AttemptBatch& batch,
 }
 
 bool TaskNode::start_attempt(StartedAttempt attempt) {
-  const Payload& procedure = attempt.get_batch().procedure;
-  const auto script = ByteReader(procedure.bytes).read_fixed<TaskScript>();
-  const auto process = std::make_shared<Process>(Process{attempt.get_id(), script});
+  const auto process = std::make_shared<Process>(Process{attempt.get_id()});
   if (!attempt.attach_processes(std::make_shared<ProcessHandle>(*this, process))) return false;
+  const Payload& procedure = attempt.get_procedure();
+  const auto script = process->script = ByteReader(procedure.bytes).read_fixed<TaskScript>();
   process->argument = script.job_number != 0 ? procedure : attempt.argument;
   attempt.argument = {};
   attempt.dataset_value.reset();

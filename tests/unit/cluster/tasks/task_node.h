@@ -81,6 +81,7 @@ class TaskNode final : private TaskHost {
   /// The memory pressure that each running task adds.
   double pressure_per_task = 0;
   bool is_fully_loaded = false;
+  size_t core_count = 64;
   /// These make the attempts of one task differ.
   bool omits_effects = false;
   Duration max_extra_time{};
@@ -107,6 +108,8 @@ class TaskNode final : private TaskHost {
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
   void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
+  bool has_interactive_backlog() override { return is_fully_loaded; }
+  size_t get_core_count() const override { return core_count; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
   void run_process(const std::shared_ptr<Process>& process);
   void read_dataset(const std::shared_ptr<Process>& process);
