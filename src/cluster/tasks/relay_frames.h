@@ -15,7 +15,8 @@ enum class RelayFrame : uint8_t {
   kCancel,   ///< AttemptSets to kill, apart from their direct attempts.
   kStarted,  ///< AttemptSets that have left the sender's queue; see TaskPacer.
   kAdopt,    ///< From an executor to the caller: AttemptSets that are now direct.
-  kReports,  ///< The sender's load and backlog, the flow's service, and AttemptReports.
+  kReports,  ///< The sender's load and backlog, the flow's service and time per task, and
+             ///< AttemptReports.
 };
 
 /// What became of some attempts of one group.

@@ -43,6 +43,7 @@ struct TaskFlow {
   bool is_pinned = false;
   bool is_coalesced = false;
   std::shared_ptr<AttainedService> service;
+  uint64_t code_key = 0;
   /// The service that each next hop last reported, for itself and the nodes behind it.
   boost::container::flat_map<NodeId, Duration> downstream_services;
 

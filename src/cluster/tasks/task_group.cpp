@@ -12,6 +12,8 @@ void TaskGroup::add_task(Payload argument, const std::string& dataset_name) {
     dataset_tasks = &entry;
   }
   dataset_tasks->unsubmitted_indexes.push_back(tasks.size());
+  // Doubling would move each task once more on average.
+  if (tasks.size() == tasks.capacity()) tasks.reserve(4 * tasks.size());
   Task& task = tasks.emplace_back();
   task.argument = std::move(argument);
   task.dataset_tasks = dataset_tasks;

@@ -69,7 +69,8 @@ class TaskPlacement::Plan {
         opening_cost_(is_holder_ && range.hedge_reason == HedgeReason::kNone
                           ? placement.estimate_opening_cost(range.batch->code_key)
                           : kMinOpeningCost),
-        placed_count_(placement.get_attempt_count(kNoNode, level.account)) {
+        placed_count_(placement.get_attempt_count(kNoNode, level.account)),
+        element_count_(range.elements.size()) {
     if (is_holder_ && !uses_entry_ && range.elements.size() > 1) count_coverage(range);
   }
 
@@ -284,7 +285,12 @@ class TaskPlacement::Plan {
   }
 
   void add_to_candidate(Candidate& candidate, Outcome outcome, NodeId node, RangeElement element) {
-    if (!candidate.piece_index) candidate.piece_index = add_piece(outcome, node);
+    if (!candidate.piece_index) {
+      candidate.piece_index = add_piece(outcome, node);
+      // Most ranges have one destination.
+      if (pieces_.size() == 1)
+        pieces_.front().elements.reserve(std::min(element_count_, candidate.max_piece_size));
+    }
     Piece& piece = pieces_[*candidate.piece_index];
     const bool shares_segments =
         !piece.elements.empty() &&
@@ -315,6 +321,7 @@ class TaskPlacement::Plan {
   const bool fills_threads_;
   const double opening_cost_;
   size_t placed_count_;  // By this node, for the account.
+  const size_t element_count_;
   boost::unordered_flat_map<NodeId, size_t>
       coverage_;  // How many of the attempts each holder can run.
   std::optional<NodeId> entry_;
@@ -377,15 +384,19 @@ int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node, bool is_hol
          (peers_.is_silent(node) ? kSilentPenalty : 0);
 }
 
-double TaskPlacement::estimate_opening_cost(uint64_t code_key) const {
+Duration TaskPlacement::estimate_task_time(uint64_t code_key) const {
   const auto entry = task_times_.find(code_key);
-  if (entry == task_times_.end()) return kMinOpeningCost;
-  return std::max(kOpeningTime / std::max(entry->second, kOpeningTime / kMaxOpeningCost),
-                  kMinOpeningCost);
+  return entry != task_times_.end() ? std::chrono::ceil<Duration>(entry->second) : Duration();
+}
+
+double TaskPlacement::estimate_opening_cost(uint64_t code_key) const {
+  const Duration time = estimate_task_time(code_key);
+  if (time == Duration()) return kMinOpeningCost;
+  return std::clamp(kOpeningTime / time, kMinOpeningCost, kMaxOpeningCost);
 }
 
 void TaskPlacement::record_task_times(uint64_t code_key, size_t count, Duration mean_time) {
-  if (code_key == 0) return;
+  if (code_key == 0 || mean_time <= Duration()) return;
   if (task_times_.size() >= kMaxTaskTimeCount) task_times_.clear();
   Seconds& time = task_times_.try_emplace(code_key, mean_time).first->second;
   const auto weight = static_cast<double>(count);

@@ -16,7 +16,7 @@ namespace alate {
 ///
 /// Each executor that a map reaches must receive and compile its code, and may be the slowest. So
 /// tasks fill the threads of one executor before they go to another. Tasks on datasets also queue
-/// there, for about as long as that costs, if this node has measured that their code is fast.
+/// there, for about as long as that costs, if their code has been measured as fast.
 class TaskPlacement {
  public:
   enum class Outcome : uint8_t {
@@ -46,8 +46,10 @@ class TaskPlacement {
   /// For the attempts that this node executes, whoever placed them.
   void count_local_attempts(const TaskLevel& level, int change);
   void record_load(NodeId executor, uint8_t load);
-  /// `count` tasks with this TaskGroup::code_key have run here, for `mean_time` each.
+  /// `count` tasks with this TaskGroup::code_key have run for about `mean_time` each.
   void record_task_times(uint64_t code_key, size_t count, Duration mean_time);
+  /// Zero if unknown.
+  Duration estimate_task_time(uint64_t code_key) const;
 
  private:
   class Plan;

@@ -145,12 +145,12 @@ const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& b
   TaskFlowPtr& flow = flows_[{batch.group, upstream, batch.first_hop}];
   if (flow) return flow;
   if (upstream != get_self()) services_.endpoint.watch_peer(upstream);
-  return flow = std::make_shared<TaskFlow>(
-             TaskFlow{batch.group, upstream, batch.first_hop, batch.account->get_level(),
-                      ++flow_count_, services_.endpoint.get_now(),
-                      ReportBuffer(batch.is_sum && upstream != get_self() &&
-                                   is_enabled(Safeguard::kPartialSums)),
-                      batch.is_pinned, batch.is_coalesced, batch.account->get_service()});
+  return flow = std::make_shared<TaskFlow>(TaskFlow{
+             batch.group, upstream, batch.first_hop, batch.account->get_level(), ++flow_count_,
+             services_.endpoint.get_now(),
+             ReportBuffer(batch.is_sum && upstream != get_self() &&
+                          is_enabled(Safeguard::kPartialSums)),
+             batch.is_pinned, batch.is_coalesced, batch.account->get_service(), batch.code_key});
 }
 
 // The executors of one machine divide its cores.

@@ -160,7 +160,8 @@ class TaskRelay final : public Service {
   // Towards the caller, in task_relay_reports.cpp.
   void send_start_report(const Route& route, const AttemptSet& ids);
   void handle_reports(NodeId source, ByteReader& reader);
-  void record_downstream_service(const AttemptSet& ids, NodeId next_hop, Duration service);
+  void record_downstream_usage(const AttemptSet& ids, NodeId next_hop, Duration service,
+                               Duration task_time);
   /// Ignores the attempts whose next hop is not `source`, which is kNoNode for unsent ones.
   void accept_report(NodeId source, AttemptReport report);
   void queue_report(const TaskFlowPtr& flow, AttemptReport report, bool may_wait);

@@ -32,18 +32,21 @@ void TaskRelay::handle_reports(NodeId source, ByteReader& reader) {
   placement_.record_load(source, reader.read_byte());
   saturation_.add_remote_sample(reader.read_byte() != 0, services_.endpoint.get_now());
   const Duration service = read_service(reader);
-  for (bool is_first = true; !reader.is_at_end(); is_first = false) {
+  const Duration task_time = std::chrono::microseconds(reader.read_fixed<uint32_t>());
+  while (!reader.is_at_end()) {
     AttemptReport report = AttemptReport::read(reader);
-    if (is_first) record_downstream_service(report.ids, source, service);
+    record_downstream_usage(report.ids, source, service, task_time);
     accept_report(source, std::move(report));
   }
 }
 
-void TaskRelay::record_downstream_service(const AttemptSet& ids, NodeId next_hop,
-                                          Duration service) {
+void TaskRelay::record_downstream_usage(const AttemptSet& ids, NodeId next_hop, Duration service,
+                                        Duration task_time) {
+  if (services_.servers.is_on_client()) return;
   const RoutePtr route = routes_.find_value(ids.get_first_id());
-  if (!route || services_.servers.is_on_client()) return;
+  if (!route) return;
   TaskFlow& flow = *route->flow;
+  placement_.record_task_times(flow.code_key, ids.get_size(), task_time);
   flow.downstream_services[next_hop] = service;
   flow.service->inherit_time(flow.compute_service());
 }
@@ -125,6 +128,9 @@ void TaskRelay::send_reports(const TaskFlowPtr& flow) {
       encode_fields(RelayFrame::kReports, host_.get_load(), host_.has_interactive_backlog());
   ByteWriter writer(frame);
   write_service(writer, flow->compute_service());
+  const auto task_time =
+      std::chrono::ceil<std::chrono::microseconds>(placement_.estimate_task_time(flow->code_key));
+  writer.write_fixed<uint32_t>(std::min<int64_t>(task_time.count(), UINT32_MAX));
   for (const AttemptReport& report : reports) report.write(writer);
   services_.endpoint.send_frame(flow->upstream, ServiceId::kTaskRelay, frame);
   if (flow->service->is_interactive()) request_urgency(flow->upstream);

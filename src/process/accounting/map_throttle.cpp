@@ -18,6 +18,18 @@ constexpr std::chrono::seconds kMaxWait{10};
 /// More than one, so that the waiters soon all run once the large tasks have ended.
 constexpr size_t kWakeCount = 2;
 
+/// Usually takes no lock, because a worker runs many tasks of one map in a row. A throttle's
+/// members keep its account alive, so the address cannot have been reused.
+std::shared_ptr<MapThrottle> obtain_throttle(const Owner& owner) {
+  thread_local std::pair<const Account*, uint32_t> last_key;
+  thread_local std::weak_ptr<MapThrottle> last_throttle;
+  const std::pair<const Account*, uint32_t> key(&owner.get_account(), owner.get_id().task_depth);
+  std::shared_ptr<MapThrottle> throttle =
+      std::exchange(last_key, key) == key ? last_throttle.lock() : nullptr;
+  if (!throttle) last_throttle = throttle = owner.get_account().obtain_map_throttle(key.second);
+  return throttle;
+}
+
 }  // namespace
 
 bool MapThrottle::Member::wait_for_memory(Worker& worker) {
@@ -109,8 +121,7 @@ void MapThrottle::wake_waiters() {
 MapThrottle::Member& join_map_throttle(Worker& worker) {
   Owner& owner = *worker.get_process().owner;
   if (!owner.throttle_member) {
-    owner.throttle_member.emplace(
-        owner.get_account().obtain_map_throttle(owner.get_id().task_depth));
+    owner.throttle_member.emplace(obtain_throttle(owner));
     add_exit_handler(
         [retained = owner.shared_from_this()] { retained->throttle_member->record_exit(); });
   }

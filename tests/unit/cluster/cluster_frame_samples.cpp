@@ -435,7 +435,7 @@ void add_task_samples(FrameSamples& samples) {
       {.ids = ids, .values = {"value"}},
       {.ids = ids, .kind = ResultKind::kUnplaced, .node = kNode, .failure = make_failure()}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kReports,
-                    make_tuple(kFullLoad, true, uint32_t{1}, reports));
+                    make_tuple(kFullLoad, true, uint32_t{1}, uint32_t{2}, reports));
 
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),

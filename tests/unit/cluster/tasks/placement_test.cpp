@@ -47,7 +47,6 @@ TEST_F(FewExecutorsTest, TasksShareHoldersOnlyWhileTheirCodeIsMeasuredAsFast) {
   EXPECT_EQ(count_map_executors(1, 20us), 13);
   EXPECT_LE(count_map_executors(1, 20us), 8);
   EXPECT_EQ(count_map_executors(2, 20us), 13);
-  // The entry measures the tasks that it runs itself, and it always takes some.
   count_map_executors(1, 1s);
   EXPECT_EQ(count_map_executors(1, 1s), 13);
 }
