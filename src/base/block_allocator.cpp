@@ -70,7 +70,7 @@ void BlockAllocator::attach_thread() {
 size_t BlockAllocator::round_size(size_t size) {
   if (size > kMaxSize) return size;
   const size_t step = size <= kMaxFineSize ? kFineStep : kCoarseStep;
-  return (size + step - 9) / step * step + 8;
+  return (size + step - 1) / step * step;
 }
 
 size_t BlockAllocator::get_list_capacity(size_t size) {

@@ -61,18 +61,17 @@ class BlockAllocator {
   };
   class SharedPool;
 
-  // Class sizes are 8 more than a multiple of the step, which is what malloc rounds up to.
   static constexpr size_t kFineStep = 16;
   static constexpr size_t kCoarseStep = 256;
-  static constexpr size_t kMaxFineSize = 1024 + 8;
-  static constexpr size_t kMaxSize = 8192 + 8;
+  static constexpr size_t kMaxFineSize = 1024;
+  static constexpr size_t kMaxSize = 8192;
   static constexpr size_t kCoarseOffset = kMaxFineSize / kFineStep - kMaxFineSize / kCoarseStep;
   static constexpr size_t kClassCount = kMaxSize / kCoarseStep + kCoarseOffset + 1;
 
   static size_t get_class_index(size_t size) {
     if (size <= kMaxFineSize) [[likely]]
-      return (size + kFineStep - 9) / kFineStep;
-    return (size + kCoarseStep - 9) / kCoarseStep + kCoarseOffset;
+      return (size + kFineStep - 1) / kFineStep;
+    return (size + kCoarseStep - 1) / kCoarseStep + kCoarseOffset;
   }
   static FreeList* find_list(size_t size) {
     return current_ != nullptr && size <= kMaxSize ? &current_->lists_[get_class_index(size)]

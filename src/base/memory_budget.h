@@ -35,10 +35,6 @@ struct MemoryBudget {
                     std::min(static_cast<int64_t>(unreserved_bytes * usable_fraction), max_limit));
   }
 
-  /// While resident memory is near the budget, freed heap chunks return their pages to the OS at
-  /// once.
-  static inline std::atomic<bool> is_memory_scarce = false;
-
   int64_t max_bytes = INT64_MAX;
   std::atomic<int64_t> used_bytes = 0;
   std::atomic<int64_t> overhead_bytes =

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <array>
-#include <cstdlib>
 #include <fstream>
 #include <string>
 
@@ -38,17 +36,6 @@ char read_process_state(pid_t pid) {
   std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
   const size_t name_end = line.rfind(") ");
   return name_end == std::string::npos ? '\0' : line[name_end + 2];
-}
-
-// malloc_trim skips the end of every arena but the first. glibc shrinks that only when a free makes
-// it longer than a threshold, which rises to as much as 64 MiB.
-void trim_thread_arena() {
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-  constexpr size_t kBlockSize = size_t{120} << 10;  // A larger block may be mapped separately.
-  std::array<void* volatile, (size_t{64} << 20) / kBlockSize> blocks;
-  for (void* volatile& block : blocks) block = std::malloc(kBlockSize);
-  for (void* block : blocks) std::free(block);
-#endif
 }
 
 }  // namespace alate

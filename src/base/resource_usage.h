@@ -23,8 +23,4 @@ size_t count_runnable_threads();
 /// The state letter of a process or thread in /proc, such as R (runnable) or T (stopped), or 0.
 char read_process_state(pid_t pid);
 
-/// Returns the free end of the calling thread's malloc arena to the OS, with hundreds of system
-/// calls. Does nothing under a sanitizer, which replaces malloc.
-void trim_thread_arena();
-
 }  // namespace alate

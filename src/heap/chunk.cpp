@@ -1,9 +1,6 @@
 #include "heap/chunk.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
-
-#include "base/memory_budget.h"
 
 namespace alate {
 
@@ -29,17 +26,6 @@ void* Chunk::map_memory(size_t size) {
   return start;
 }
 
-void Chunk::free_pages(void* memory, size_t size) {
-  if (size >= kMappedSize) return static_cast<void>(munmap(memory, round_to_pages(size)));
-  // The malloc arena of the allocating thread would keep the pages resident.
-  if (MemoryBudget::is_memory_scarce.load(std::memory_order_relaxed)) {
-    const size_t page_size = getpagesize();
-    void* first_page = memory;
-    size_t remaining_size = size;
-    if (std::align(page_size, page_size, first_page, remaining_size) != nullptr)
-      madvise(first_page, remaining_size / page_size * page_size, MADV_DONTNEED);
-  }
-  BlockAllocator::free_block(memory, size);
-}
+void Chunk::free_pages(void* memory, size_t size) { munmap(memory, round_to_pages(size)); }
 
 }  // namespace alate

@@ -17,7 +17,7 @@ class alignas(16) Chunk {
   struct Deleter {
     void operator()(Chunk* chunk) const {
       const size_t size = chunk->get_size();
-      size < kMinReleasedSize ? BlockAllocator::free_block(chunk, size) : free_pages(chunk, size);
+      size < kMappedSize ? BlockAllocator::free_block(chunk, size) : free_pages(chunk, size);
     }
   };
   using Pointer = std::unique_ptr<Chunk, Deleter>;
@@ -40,8 +40,6 @@ class alignas(16) Chunk {
   Chunk* next = nullptr;
 
  private:
-  static constexpr size_t kMinReleasedSize = size_t{32} << 10;
-
   explicit Chunk(size_t word_count) : capacity_units_(word_count / 2) {}
 
   static void* map_memory(size_t size);

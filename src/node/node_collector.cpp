@@ -3,13 +3,13 @@
 
 #include "node/node_collector.h"
 
-#include <malloc.h>
 #include <pthread.h>
 
 #include <algorithm>
 
 #include "base/block_allocator.h"
 #include "base/resource_usage.h"
+#include "base/system_allocator.h"
 
 #include "base/backoff.h"
 #include "codec/segments/segment_instance.h"
@@ -48,6 +48,8 @@ constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr int kPeriodPerReportTime = 50;
 constexpr Duration kMinReportPeriod = milliseconds(250);
 constexpr size_t kStepSize = 64;
+/// A cycle that nobody requested leaves this much free memory resident, for the next job.
+constexpr size_t kMaxRetainedSize = size_t{32} << 20;
 
 bool read_stress_mode() {
   const char* value = std::getenv("ALATE_COLLECTOR");
@@ -205,8 +207,8 @@ void NodeCollector::run_thread() {
     lock.unlock();
     const Duration start_cpu_time = get_thread_cpu_time();
     run_cycle();
+    release_free_pages(callbacks.empty() ? kMaxRetainedSize : 0);
     schedule.record_cycle(get_thread_cpu_time() - start_cpu_time);
-    // The buffers of large transfers have been freed where malloc_trim does not reach.
     if (schedule.take_burst_end(/*is_periodic=*/callbacks.empty()))
       get_runtime().pool.request_arena_trim();
     for (const auto& callback : callbacks) {
@@ -304,7 +306,7 @@ void NodeCollector::run_cycle() {
   while (!cycle.sweep_pages(kStepSize)) continue;
   census.apply_results();
   BlockAllocator::release_shared_pool();
-  malloc_trim(0);  // Returns the chunks of collected heaps to the operating system.
+  flush_thread_cache();
 }
 
 }  // namespace alate

@@ -4,14 +4,12 @@
 
 namespace alate {
 
-/// Returns free memory to the operating system when the node is near its budget. The malloc arena
-/// of each thread otherwise keeps the largest heap that the thread has collected. Not thread-safe.
+/// Returns free memory to the operating system when the node is near its budget. Not thread-safe.
 class ArenaTrimmer {
  public:
   explicit ArenaTrimmer(Runtime& runtime) : runtime_(runtime) {}
 
-  /// Updates MemoryBudget::is_memory_scarce and, if that is set, trims in the background pool.
-  /// Does nothing during a trim or soon after the last check.
+  /// Trims in the background pool. Does nothing during a trim or soon after the last check.
   void trim_if_over_budget(Instant now);
 
  private:

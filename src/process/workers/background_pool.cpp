@@ -12,6 +12,7 @@
 
 #include "base/log.h"
 #include "base/resource_usage.h"
+#include "base/system_allocator.h"
 #include "process/workers/thread_priority.h"
 #include "value/call_limits.h"
 #include "value/mutator_scope.h"
@@ -89,7 +90,7 @@ void BackgroundPool::run_thread(bool is_permanent) {
   for (std::unique_lock guard(mutex_);;) {
     if (!work_added_.wait_for(guard, kIdleTimeout, has_event)) {
       guard.unlock();
-      trim_thread_arena();
+      flush_thread_cache();
       guard.lock();
       if (!has_event() && is_permanent) continue;
       if (!has_event()) return ended_thread_ids_.push_back(std::this_thread::get_id());

@@ -1,6 +1,6 @@
 #include "process/workers/idle_waiter.h"
 
-#include "base/resource_usage.h"
+#include "base/system_allocator.h"
 
 namespace alate {
 namespace {
@@ -70,7 +70,7 @@ void IdleWaiter::sleep_for_work(Instant& now) {
                               [this] { return runtime_.timers.get_next_deadline(); });
     if (status_.is_trim_requested) {
       status_.is_trim_requested = false;
-      trim_thread_arena();
+      flush_thread_cache();
     }
     now = Clock::now();
   } while (!find_work(now));

@@ -2,7 +2,7 @@
 
 #include "process/workers/worker.h"
 
-#include "base/resource_usage.h"
+#include "base/system_allocator.h"
 #include "codec/promise_copies.h"
 
 namespace alate {
@@ -58,7 +58,7 @@ void Worker::run_until_stopped() {
   status_.record_service(Instant::max());
   if (!runtime_.pool.is_stopping()) {
     get_heap().release_nursery_pages();
-    trim_thread_arena();
+    flush_thread_cache();
   }
   status_.state = WorkerStatus::State::kStopped;
 }

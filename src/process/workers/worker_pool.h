@@ -86,7 +86,7 @@ class WorkerPool {
   bool wake_worker(WorkerStatus& status);
   /// Makes a worker finish its activation, and reconsider whether it serves its queue.
   void request_safepoint(WorkerStatus& status);
-  /// Makes each primary worker call trim_thread_arena when it is next idle.
+  /// Makes each primary worker call flush_thread_cache when it is next idle.
   void request_arena_trim();
   void wake_any_worker();
   /// Makes the sleeper that serves timers wake by `deadline`.

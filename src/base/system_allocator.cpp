@@ -1,0 +1,47 @@
+#include "base/system_allocator.h"
+
+#if defined(ALATE_USES_JEMALLOC)
+
+#include <jemalloc/jemalloc.h>
+
+#include <cstdint>
+
+// See journal/allocator.md for the measurements behind these options. Blocks of 8 MB or more
+// come from a separate arena, which returns them to the OS when they are freed.
+const char* malloc_conf = "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,cache_oblivious:false";
+
+namespace alate {
+namespace {
+
+void run_command(const char* name) { mallctl(name, nullptr, nullptr, nullptr, 0); }
+
+size_t read_size(const char* name) {
+  size_t value = 0;
+  size_t size = sizeof(value);
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+size_t count_free_bytes() {
+  uint64_t epoch = 1;  // A write refreshes the statistics.
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
+  return read_size("stats.arenas.0.pdirty") * read_size("arenas.page");
+}
+
+}  // namespace
+
+void release_free_pages(size_t max_retained_bytes) {
+  run_command(max_retained_bytes == 0 || count_free_bytes() > max_retained_bytes ? "arena.0.purge"
+                                                                                 : "arena.0.decay");
+}
+
+void flush_thread_cache() { run_command("thread.tcache.flush"); }
+
+}  // namespace alate
+
+#else
+
+void alate::release_free_pages(size_t /*max_retained_bytes*/) {}
+void alate::flush_thread_cache() {}
+
+#endif

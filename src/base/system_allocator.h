@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+
+// Controls the pages that malloc holds. A release build uses jemalloc with one arena, so a page
+// that any thread frees serves every other one. It keeps a free page resident for up to two
+// minutes, because a fresh one costs more than filling it. Under a sanitizer, which replaces
+// malloc, these do nothing. All are thread-safe.
+
+namespace alate {
+
+/// Returns all free pages to the OS if they exceed `max_retained_bytes`, and otherwise those that
+/// have been free for long. An idle process must call it periodically.
+void release_free_pages(size_t max_retained_bytes = 0);
+
+/// Returns the free blocks that the calling thread has cached to the arena.
+void flush_thread_cache();
+
+}  // namespace alate
