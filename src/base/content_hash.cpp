@@ -7,11 +7,13 @@
 
 namespace alate {
 
-ContentHash compute_content_hash(ByteView content) {
+ContentHash compute_content_hash(ByteView content) { return compute_joined_hash({content}); }
+
+ContentHash compute_joined_hash(std::initializer_list<ByteView> parts) {
   ContentHash hash;
   SHA256_CTX context;
   SHA256_Init(&context);
-  SHA256_Update(&context, content.data(), content.size());
+  for (const ByteView part : parts) SHA256_Update(&context, part.data(), part.size());
   SHA256_Final(hash.data(), &context);
   return hash;
 }

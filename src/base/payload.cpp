@@ -18,6 +18,16 @@ std::vector<ContentHash> read_hashes(ByteReader& reader) {
   return hashes;
 }
 
+void write_head_prefix(ByteWriter writer, const BlobManifest& manifest) {
+  write_hashes(writer, manifest.dependency_hashes);
+  writer.write_varint(manifest.head.size());
+}
+
+void write_head_suffix(ByteWriter writer, const BlobManifest& manifest) {
+  writer.write_varint(manifest.body_size);
+  write_hashes(writer, manifest.chunk_hashes);
+}
+
 }  // namespace
 
 size_t BlobManifest::get_chunk_size(size_t chunk_index) const {
@@ -25,17 +35,17 @@ size_t BlobManifest::get_chunk_size(size_t chunk_index) const {
 }
 
 ContentHash BlobManifest::compute_hash() const {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write(writer);
-  return compute_content_hash(bytes);
+  Bytes prefix;
+  Bytes suffix;
+  write_head_prefix(ByteWriter(prefix), *this);
+  write_head_suffix(ByteWriter(suffix), *this);
+  return compute_joined_hash({prefix, head, suffix});
 }
 
 void BlobManifest::write(ByteWriter& writer) const {
-  write_hashes(writer, dependency_hashes);
-  writer.write_bytes(head);
-  writer.write_varint(body_size);
-  write_hashes(writer, chunk_hashes);
+  write_head_prefix(writer, *this);
+  writer.write_raw(head);
+  write_head_suffix(writer, *this);
 }
 
 BlobManifest BlobManifest::read(ByteReader& reader) {

@@ -6,9 +6,10 @@
 
 #include <cstdint>
 
-// See journal/allocator.md for the measurements behind these options. Blocks of 8 MB or more
+// See journal/allocator.md for the measurements behind these options. Blocks of 64 MB or more
 // come from a separate arena, which returns them to the OS when they are freed.
-const char* malloc_conf = "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,cache_oblivious:false";
+const char* malloc_conf =
+    "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,oversize_threshold:67108864";
 
 namespace alate {
 namespace {

@@ -9,6 +9,9 @@
 
 namespace alate {
 
+/// The free memory that a process keeps resident for its next job, unless memory is short.
+inline constexpr size_t kMaxRetainedFreeSize = size_t{32} << 20;
+
 /// Returns all free pages to the OS if they exceed `max_retained_bytes`, and otherwise those that
 /// have been free for long. An idle process must call it periodically.
 void release_free_pages(size_t max_retained_bytes = 0);

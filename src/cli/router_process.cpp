@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/machine_cores.h"
 #include "base/resource_usage.h"
+#include "base/system_allocator.h"
 #include "cli/catalog_stopper.h"
 #include "cli/child_process.h"
 #include "cli/cluster_secret.h"
@@ -75,6 +76,7 @@ bool are_all_nodes_stopped(const ClusterDirectory& directory,
 void stop_when_unused(RouterServer& server, const std::function<bool()>& is_in_use) {
   server.get_reactor().start_timer(kUseCheckInterval, [&server, is_in_use] {
     if (!server.has_attached_nodes() && !is_in_use()) return server.stop();
+    release_free_pages(kMaxRetainedFreeSize);
     stop_when_unused(server, is_in_use);
   });
 }

@@ -64,6 +64,7 @@ void Collector::update_identities(int64_t initial_old_epoch) {
   const auto move_survivors = [&](ObjectIdentities& identities) {
     const auto hashes = identities.take_hashes();
     use.old_identities.set_epoch(heap_.get_old_epoch());
+    use.old_identities.reserve_hashes(hashes.size());
     for (const auto& [object, hash] : hashes) {
       if (!is_reachable(object)) continue;
       const Value* words = object.get_address();

@@ -24,6 +24,12 @@ class ObjectIdentities {
     return hash;
   }
 
+  /// Saves the rehashing while up to `added_count` objects are added.
+  void reserve_hashes(size_t added_count) {
+    const size_t count = std::min(hashes_.size() + added_count, kMaxObjectCount);
+    if (count > hashes_.max_load()) hashes_.reserve(count);
+  }
+
   bool has_hash(Value object) const { return hashes_.contains(object); }
 
   void add_hash(Value object, uint64_t hash) {

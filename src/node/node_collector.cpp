@@ -48,8 +48,6 @@ constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr int kPeriodPerReportTime = 50;
 constexpr Duration kMinReportPeriod = milliseconds(250);
 constexpr size_t kStepSize = 64;
-/// A cycle that nobody requested leaves this much free memory resident, for the next job.
-constexpr size_t kMaxRetainedSize = size_t{32} << 20;
 
 bool read_stress_mode() {
   const char* value = std::getenv("ALATE_COLLECTOR");
@@ -207,7 +205,8 @@ void NodeCollector::run_thread() {
     lock.unlock();
     const Duration start_cpu_time = get_thread_cpu_time();
     run_cycle();
-    release_free_pages(callbacks.empty() ? kMaxRetainedSize : 0);
+    if (!callbacks.empty()) release_retained_shared_pages();
+    release_free_pages(callbacks.empty() ? kMaxRetainedFreeSize : 0);
     schedule.record_cycle(get_thread_cpu_time() - start_cpu_time);
     if (schedule.take_burst_end(/*is_periodic=*/callbacks.empty()))
       get_runtime().pool.request_arena_trim();
@@ -303,6 +302,7 @@ void NodeCollector::run_cycle() {
   std::exchange(weak_keys_, {}).finish_analysis(cycle);
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
   if (is_stress_mode_) verify_marks();
+  release_retained_shared_pages();  // No allocation has needed them since the previous cycle.
   while (!cycle.sweep_pages(kStepSize)) continue;
   census.apply_results();
   BlockAllocator::release_shared_pool();

@@ -2,6 +2,7 @@
 
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
+#include <unistd.h>
 #if defined(__SANITIZE_ADDRESS__)
 #include <sanitizer/lsan_interface.h>
 #endif
@@ -14,6 +15,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <vector>
 
 #include "value/allocation_count.h"
 #include "value/error.h"
@@ -28,6 +30,8 @@ constexpr size_t kPageSize = size_t{64} << 10;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 constexpr uint32_t kPageCount = kSharedSpaceSize / kPageSize;
 constexpr size_t kMaxSmallSize = kPageSize / 4;
+constexpr size_t kMaxRetainedRunLength = kHugePageSize / kPageSize;
+constexpr size_t kMaxRetainedPageCount = (size_t{16} << 20) / kPageSize;
 constexpr size_t kLargeAllocationSize = size_t{256} << 10;
 
 struct FreeBlock {
@@ -72,12 +76,27 @@ size_t round_small_size(size_t size) {
 class BlockAllocator {
  public:
   void* allocate_block(size_t size) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (size <= kMaxSmallSize) return allocate_small_block(round_small_size(size));
     const size_t run_length = (size + kPageSize - 1) / kPageSize;
-    char* block = get_page_address(allocate_run(run_length));
-    if (size >= 2 * kHugePageSize) madvise(block, size, MADV_HUGEPAGE);
+    if (run_length > kMaxRetainedRunLength || retained_runs_[run_length].empty()) {
+      char* block = get_page_address(allocate_run(run_length));
+      if (size >= 2 * kHugePageSize) madvise(block, size, MADV_HUGEPAGE);
+      count_allocation(run_length * kPageSize);
+      return block;
+    }
     count_allocation(run_length * kPageSize);
+    const uint32_t index = pop_retained_run(run_length);
+    assign_run(index, run_length);
+    char* block = get_page_address(index);
+    new (block) FreeBlock{};
+    lock.unlock();
+    // No share is charged for the pages that only an earlier block has touched.
+    const size_t system_page_size = getpagesize();
+    const size_t used_size =
+        (size + size / 8) / system_page_size * system_page_size + system_page_size;
+    if (used_size < run_length * kPageSize)
+      madvise(block + used_size, run_length * kPageSize - used_size, MADV_DONTNEED);
     return block;
   }
 
@@ -86,14 +105,21 @@ class BlockAllocator {
     Page& page = pages[index];
     std::unique_lock lock(mutex_);
     const uint32_t run_length = page.run_length;
-    if (page.block_size != 0 && !free_small_block(index, block)) return;
+    const bool has_small_blocks = page.block_size != 0;
+    if (has_small_blocks && !free_small_block(index, block)) return;
     page = {};
-    lock.unlock();
-    const size_t size = run_length * kPageSize;
-    madvise(get_page_address(index), size, MADV_DONTNEED);
-    if (size >= 2 * kHugePageSize) madvise(get_page_address(index), size, MADV_NOHUGEPAGE);
-    lock.lock();
-    free_run(index, run_length);
+    if (has_small_blocks || run_length > kMaxRetainedRunLength ||
+        retained_page_count_ + run_length > kMaxRetainedPageCount)
+      return release_run(lock, index, run_length);
+    retained_runs_[run_length].push_back(index);
+    retained_page_count_ += run_length;
+  }
+
+  void release_retained_runs() {
+    std::unique_lock lock(mutex_);
+    for (size_t length = 1; length <= kMaxRetainedRunLength; ++length) {
+      while (!retained_runs_[length].empty()) release_run(lock, pop_retained_run(length), length);
+    }
   }
 
   void shrink_block(void* block, size_t size) {
@@ -171,9 +197,30 @@ class BlockAllocator {
     } else {
       throw SchemeError(ErrorKind::kLimit, "the node's shared address space is exhausted");
     }
+    assign_run(first, length);
+    return first;
+  }
+
+  static void assign_run(uint32_t first, size_t length) {
     for (size_t index = first; index < first + length; ++index) pages[index].first_index = first;
     pages[first].run_length = length;
+  }
+
+  uint32_t pop_retained_run(size_t length) {
+    const uint32_t first = retained_runs_[length].back();
+    retained_runs_[length].pop_back();
+    retained_page_count_ -= length;
     return first;
+  }
+
+  /// Returns the pages of an unused run to the OS, without `lock`, and then frees it.
+  void release_run(std::unique_lock<std::mutex>& lock, uint32_t first, size_t length) {
+    lock.unlock();
+    const size_t size = length * kPageSize;
+    madvise(get_page_address(first), size, MADV_DONTNEED);
+    if (size >= 2 * kHugePageSize) madvise(get_page_address(first), size, MADV_NOHUGEPAGE);
+    lock.lock();
+    free_run(first, length);
   }
 
   void free_run(uint32_t first, size_t length) {
@@ -207,6 +254,9 @@ class BlockAllocator {
   std::map<uint32_t, size_t> free_runs_;
   std::set<std::pair<size_t, uint32_t>> free_runs_by_length_;
   std::array<std::set<uint32_t>, kMaxSmallSize / 16 + 1> available_pages_;
+  /// By length, the first pages of unused runs that are still resident. They are not free runs.
+  std::array<std::vector<uint32_t>, kMaxRetainedRunLength + 1> retained_runs_;
+  size_t retained_page_count_ = 0;
   std::atomic<size_t> live_bytes_ = 0;
   std::atomic<size_t> allocated_bytes_ = 0;
 };
@@ -298,6 +348,8 @@ void free_shared_block(void* block) {
   if (Quarantine* const blocks = quarantine) block = blocks->exchange_block(block);
   if (block != nullptr) get_allocator().free_block(block);
 }
+
+void release_retained_shared_pages() { get_allocator().release_retained_runs(); }
 
 void enable_shared_block_poisoning() {
   static auto* blocks = new Quarantine;

@@ -33,7 +33,10 @@ void* reserve_address_space(size_t size);
 
 /// Returns a 16-byte aligned block whose second word is zero. Throws a limit error if none fits.
 void* allocate_shared_block(size_t size);
+/// The pages of a block of medium size stay resident for a later one, up to a total of 16 MB.
 void free_shared_block(void* block);
+/// Returns those pages to the OS.
+void release_retained_shared_pages();
 /// From now on, a freed block is overwritten or made inaccessible, and is not reused until
 /// thousands of others have been freed, so that a dangling reference faults.
 void enable_shared_block_poisoning();

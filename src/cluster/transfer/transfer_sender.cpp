@@ -7,6 +7,8 @@ namespace alate {
 namespace {
 
 constexpr size_t kMinDeferredBodySize = 1 << 20;
+/// The room for the other fields of a definition, which saves a second copy of its head.
+constexpr size_t kTypicalFieldsSize = 512;
 
 }  // namespace
 
@@ -69,6 +71,7 @@ void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
                             return find_recipient(peer, hash)->pending_blob != nullptr;
                           });
   Bytes frame = TransferFrames::encode(DefineBlobFrame());
+  frame.reserve(manifest.head.size() + kTypicalFieldsSize);
   ByteWriter writer(frame);
   manifest.write(writer);
   writer.write_varint(dependencies.references.size());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codec/segments/external_pointers.h"
 #include "codec/segments/segment_instance.h"
 
 namespace alate {
@@ -33,7 +34,7 @@ std::vector<Value> list_code_literals(const FlatGraph& graph) {
     if (visited.insert(value).second) pending.push_back(value);
   };
   add_pending(graph.root);
-  scan_slots(graph.words, add_pending);
+  visit_external_pointers(graph.words, add_pending);
   while (!pending.empty()) {
     const Value object = pending.back();
     pending.pop_back();

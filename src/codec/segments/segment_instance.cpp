@@ -11,6 +11,7 @@
 #include "base/mix_bits.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/closed_segment.h"
+#include "codec/segments/external_pointers.h"
 #include "codec/segments/object_directory.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
@@ -160,7 +161,7 @@ void SegmentInstance::trace() const {
   const SegmentBlob* blob = get_attached_blob();
   if (blob != nullptr) blob->trace();
   if (is_filled_later_ || (blob != nullptr && blob->has_import_table())) return;
-  scan_slots(get_base(), get_base() + word_count_, mark_if_collecting);
+  visit_external_pointers(get_words(), mark_if_collecting);
 }
 
 size_t SegmentInstance::get_memory_size() const {
@@ -195,12 +196,14 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
       // No slot need point to the root.
       reach.has_stub |= segment.get_size() != 0 && StubRef::matches(segment.get_first_object());
       scan_slots(segment.get_words(), [&](Value slot) {
-        if (!slot.is_pointer()) return;
+        if (!slot.is_closure()) return;
+        reach.has_closure = true;
         reach.has_stub |= StubRef::matches(slot);
+      });
+      visit_external_pointers(segment.get_words(), [&](Value slot) {
         reach.has_shared_cell |= is_shared_cell(slot);
-        reach.has_closure |= slot.is_closure();
         const SegmentInstance* other = find_containing(slot);
-        if (other == nullptr || other == &segment) return;
+        if (other == nullptr) return;
         const Reach other_reach = other->primary_->reach_;
         reach.has_stub |= other_reach.has_stub;
         reach.has_shared_cell |= other_reach.has_shared_cell;

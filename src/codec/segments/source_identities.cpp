@@ -23,6 +23,12 @@ std::vector<SourceIdentity> list_source_identities(Heap& heap, const GraphCopy& 
   const auto has_identity = [](Value source) {
     return !is_number(source) && !source.is_closure() && !EnvironmentRef::matches(source);
   };
+  identities.reserve(log.size());
+  if (!log.empty()) {
+    const Value* const last = log.back().first;  // Most objects are in its generation.
+    get_identities(heap, Value::from_address(last, get_pointer_tag(*last)))
+        .reserve_hashes(log.size());
+  }
   for (const auto& [address, offset] : log) {
     const Value source = Value::from_address(address, get_pointer_tag(*address));
     if (has_identity(source))

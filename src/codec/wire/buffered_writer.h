@@ -26,6 +26,8 @@ class BufferedWriter {
   }
   void write_raw(ByteView bytes) {
     if (bytes.size() > sizeof(buffer_) / 2) {
+      // With room for a few more fields, which would otherwise double the output.
+      output_.reserve(get_size() + bytes.size() + 64);
       flush_bytes();
       output_.append(bytes);
     } else {

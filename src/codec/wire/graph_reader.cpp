@@ -31,8 +31,19 @@ inline Value GraphReader::introduce_object(size_t word_count, uint8_t tag) {
   return Value::from_address(base_, index * sizeof(Value) + tag);
 }
 
-inline Value GraphReader::read_value() {
-  const Token token = read_token();
+inline Value GraphReader::read_value() { return read_reference(read_token()); }
+
+inline Value GraphReader::read_value(ByteReader& input) {
+  const auto token = static_cast<Token>(input.read_byte());
+  if (is_immediate_token(token)) return read_immediate(input, token);
+  if (token == Token::kRepeat) return read_element(input, identities_);
+  reader_ = input;
+  const Value value = read_reference(token);
+  input = reader_;
+  return value;
+}
+
+inline Value GraphReader::read_reference(Token token) {
   if (token == Token::kNewPair) return introduce_object(2, Value::kPairTag);
   if (token == Token::kNewObject) return read_new_object();
   if (token != Token::kBackReference) return read_external_value(token);
@@ -83,7 +94,9 @@ void GraphReader::allocate_words(size_t word_count) {
       index = read_table_storage(index);
       continue;
     } else {
-      for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value();
+      ByteReader input = reader_;
+      for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value(input);
+      reader_ = input;
     }
     index += header.get_word_count();
   }
@@ -130,10 +143,12 @@ inline size_t GraphReader::read_list_cells(size_t index) {
   if (entry_count > VectorRef(entries).get_length() / HashTableRef::kWordsPerEntry)
     throw DecodeError("the entry count of a hash table exceeds its capacity");
   Value* words = &words_[index + 1];
+  ByteReader input = reader_;
   for (size_t entry = 0; entry < entry_count; ++entry, words += HashTableRef::kWordsPerEntry) {
-    words[HashTableRef::kKeyWord] = read_value();
-    words[HashTableRef::kValueWord] = read_value();
+    words[HashTableRef::kKeyWord] = read_value(input);
+    words[HashTableRef::kValueWord] = read_value(input);
   }
+  reader_ = input;
   std::fill(words, &words_[buckets_index], Value{});
   if (!HashTableRef::try_derive_index(VectorRef(entries), HashTableRef::BucketsRef(buckets),
                                       entry_count))

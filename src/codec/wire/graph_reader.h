@@ -61,6 +61,9 @@ class GraphReader {
   void allocate_words(size_t word_count);
   Token read_token() { return static_cast<Token>(reader_.read_byte()); }
   Value read_value();
+  /// As read_value, with a copy of `reader_` that the caller keeps in registers.
+  Value read_value(ByteReader& input);
+  Value read_reference(Token token);
   size_t read_list_cells(size_t index);
   size_t read_table_storage(size_t index);
   Value introduce_object(size_t word_count, uint8_t tag);

@@ -58,9 +58,9 @@ void GraphWriter::write_segment(std::span<const Value> words) {
     if (index == introduced_word_count_) introduce_next_object();
     const Value* object = &words_[index];
     if (!object->is_header()) {
-      write_value(object[0]);
-      write_value(object[1]);
-      index += 2;
+      if (index + 2 == introduced_word_count_) index = write_list_cells(index);
+      write_value(words_[index++]);
+      write_value(words_[index++]);
       continue;
     }
     if (storage_index < table_storages_.size() && table_storages_[storage_index].first == index) {
@@ -76,6 +76,30 @@ void GraphWriter::write_segment(std::span<const Value> words) {
     }
     index += header.get_word_count();
   }
+}
+
+/// Writes the last introduced pair, at `index`, and its successors, for as long as each has an
+/// immediate car and the next object as its cdr. Returns the index of the first that is left.
+inline size_t GraphWriter::write_list_cells(size_t index) {
+  constexpr size_t kBatchSize = 32;
+  const Value* const words = words_.data();
+  const uint64_t cdr_base = base_ + 2 * sizeof(Value) + Value::kPairTag;
+  const auto is_list_cell = [&] {
+    const Value car = words[index];
+    return words[index + 1].get_bits() == cdr_base + index * sizeof(Value) && !car.is_pointer() &&
+           !car.is_pid() && !car.is_ref();
+  };
+  for (const size_t last_index = words_.size() - 2; index < last_index && is_list_cell();) {
+    const size_t end_index = std::min(last_index, index + 2 * kBatchSize);
+    writer_.write_unchecked(kBatchSize * (2 + kMaxVarintSize), [&](UncheckedWriter& writer) {
+      for (; index < end_index && is_list_cell(); index += 2) {
+        write_immediate(writer, words[index]);
+        write_token(writer, Token::kNewPair);
+      }
+    });
+  }
+  introduced_word_count_ = index + 2;
+  return index;
 }
 
 /// Precedes the slots of a table in a flat graph, which introduce its storage.

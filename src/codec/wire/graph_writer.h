@@ -42,6 +42,7 @@ class GraphWriter {
 
  private:
   void write_objects();
+  size_t write_list_cells(size_t index);
   void note_hash_table(const Value* object);
   size_t write_table_storage(const Value* entries, size_t entry_count);
   void write_value(Value value);

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
+#include "codec/segments/external_pointers.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/segment_blob.h"
 #include "objects/bound_object.h"
@@ -44,11 +45,7 @@ void add_unencoded_dependencies(const NodeObject& owner, std::vector<const NodeO
     std::ranges::for_each(definition.constants, add_owner_of);
     for (const Code* child : definition.children) add_owner_of(child->get_value());
   } else {
-    const std::span<const Value> words = static_cast<const Segment&>(owner).get_words();
-    const auto* end = words.data() + words.size();
-    scan_slots(words.data(), end, [&](Value slot) {
-      if (slot.get_address() < words.data() || slot.get_address() >= end) add_owner_of(slot);
-    });
+    visit_external_pointers(static_cast<const Segment&>(owner).get_words(), add_owner_of);
   }
 }
 

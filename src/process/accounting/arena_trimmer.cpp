@@ -4,6 +4,7 @@
 
 #include "base/resource_usage.h"
 #include "base/system_allocator.h"
+#include "value/shared_space.h"
 
 namespace alate {
 namespace {
@@ -19,6 +20,7 @@ void ArenaTrimmer::trim_if_over_budget(Instant now) {
     return;
   *next_trim_time_ = Instant::max();
   runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
+    release_retained_shared_pages();
     release_free_pages();
     *next_time = now + kTrimInterval + 2 * (Clock::now() - now);
   });
