@@ -23,6 +23,12 @@ size_t read_size(const char* name) {
   return value;
 }
 
+/// Arena 0 precedes the option, and would return any 8 MB of adjacent free pages at once.
+[[gnu::constructor]] void apply_oversize_threshold() {
+  size_t threshold = read_size("opt.oversize_threshold");
+  mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof(threshold));
+}
+
 size_t count_free_bytes() {
   uint64_t epoch = 1;  // A write refreshes the statistics.
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
