@@ -9,7 +9,8 @@
 // See journal/allocator.md for the measurements behind these options. Blocks of 64 MB or more
 // come from a separate arena, which returns them to the OS when they are freed.
 const char* malloc_conf =
-    "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,oversize_threshold:67108864";
+    "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,oversize_threshold:67108864,"
+    "lg_extent_max_active_fit:40";  // By default, a small block never splits a long free range.
 
 namespace alate {
 namespace {
