@@ -75,8 +75,8 @@ class CycleSchedule {
         kMinGrowthSize, std::min<size_t>((last_usage_.live_bytes + heap_bytes) / 2,
                                          get_runtime().owners.get_budget()->max_bytes / 20));
     const size_t growth = allocated_bytes_ - last_usage_.allocated_bytes;
-    const bool is_urgent = Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize ||
-                           last_cycle_growth_ >= kCostlyGarbageSize;
+    const bool is_urgent =
+        Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize || has_grown();
     const Duration period =
         std::clamp(last_cpu_time_ * kPeriodPerCycleTime, is_urgent ? kMinPeriod : kMaxUrgentPeriod,
                    is_urgent ? kMaxUrgentPeriod : kMaxPeriod);
@@ -94,9 +94,12 @@ class CycleSchedule {
     last_usage_ = {get_shared_space_usage().live_bytes, allocated_bytes_};
   }
 
+  /// Whether the shared space has grown substantially before the latest cycle.
+  bool has_grown() const { return last_cycle_growth_ >= kCostlyGarbageSize; }
+
   /// True once for the first quiet periodic cycle after substantial growth.
   bool take_burst_end(bool is_periodic) {
-    if (!is_periodic || last_cycle_growth_ >= kCostlyGarbageSize) {
+    if (!is_periodic || has_grown()) {
       burst_growth_ += last_cycle_growth_;
       return false;
     }
@@ -206,8 +209,10 @@ void NodeCollector::run_thread() {
     const Duration start_cpu_time = get_thread_cpu_time();
     run_cycle();
     if (!callbacks.empty()) release_retained_shared_pages();
-    release_free_pages(callbacks.empty() ? kMaxRetainedFreeSize : 0);
     schedule.record_cycle(get_thread_cpu_time() - start_cpu_time);
+    // A client pauses between its jobs, and each would wait for fresh pages.
+    const bool expects_work = schedule.has_grown() || get_node().get_options().is_client;
+    release_free_pages(callbacks.empty() && expects_work ? kMaxRetainedFreeSize : 0);
     if (schedule.take_burst_end(/*is_periodic=*/callbacks.empty()))
       get_runtime().pool.request_arena_trim();
     for (const auto& callback : callbacks) {
