@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
+#include "base/system_allocator.h"
 
 namespace alate {
 
@@ -60,9 +61,11 @@ class ByteQueue {
     if (begin_ >= content.size() && capacity_ >= content.size() + size) {
       content.copy(storage_.get(), content.size());
     } else {
-      capacity_ = std::max(capacity_, 2 * content.size() + size);
-      auto storage = std::make_unique_for_overwrite<char[]>(capacity_);
+      const size_t capacity = std::max(capacity_, 2 * content.size() + size);
+      auto storage = std::make_unique_for_overwrite<char[]>(capacity);
       content.copy(storage.get(), content.size());
+      if (capacity > capacity_) discard_outgrown_buffer({storage_.get(), capacity_});
+      capacity_ = capacity;
       storage_ = std::move(storage);
     }
     begin_ = 0;

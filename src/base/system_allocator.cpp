@@ -1,15 +1,29 @@
 #include "base/system_allocator.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <memory>
+
+void alate::discard_outgrown_buffer(std::span<char> buffer) {
+  constexpr size_t kMinDiscardedSize = size_t{256} << 10;
+  const size_t page_size = getpagesize();
+  void* first_page = buffer.data();
+  size_t size = buffer.size();
+  if (size >= kMinDiscardedSize && std::align(page_size, page_size, first_page, size) != nullptr)
+    madvise(first_page, size / page_size * page_size, MADV_DONTNEED);
+}
+
 #if defined(ALATE_USES_JEMALLOC)
 
 #include <jemalloc/jemalloc.h>
 
 #include <cstdint>
 
-// See journal/allocator.md for the measurements behind these options. Blocks of 64 MB or more
+// See journal/allocator.md for the measurements behind these options. Blocks of 32 MB or more
 // come from a separate arena, which returns them to the OS when they are freed.
 const char* malloc_conf =
-    "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,oversize_threshold:67108864,"
+    "narenas:1,dirty_decay_ms:120000,muzzy_decay_ms:0,oversize_threshold:33554432,"
     "lg_extent_max_active_fit:40";  // By default, a small block never splits a long free range.
 
 namespace alate {
@@ -24,9 +38,9 @@ size_t read_size(const char* name) {
   return value;
 }
 
-/// Arena 0 precedes the option, and would return any 8 MB of adjacent free pages at once.
-[[gnu::constructor]] void apply_oversize_threshold() {
-  size_t threshold = read_size("opt.oversize_threshold");
+/// By default, an arena returns any 8 MB of adjacent free pages at once.
+[[gnu::constructor]] void keep_adjacent_free_pages() {
+  size_t threshold = SIZE_MAX;
   mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof(threshold));
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 // Controls the pages that malloc holds. A release build uses jemalloc with one arena, so a page
 // that any thread frees serves every other one. It keeps a free page resident for up to two
 // minutes, because a fresh one costs more than filling it. Under a sanitizer, which replaces
-// malloc, these do nothing. All are thread-safe.
+// malloc, they have nothing to return. All are thread-safe.
 
 namespace alate {
 
@@ -15,6 +16,10 @@ inline constexpr size_t kMaxRetainedFreeSize = size_t{32} << 20;
 /// Returns all free pages to the OS if they exceed `max_retained_bytes`, and otherwise those that
 /// have been free for long. An idle process must call it periodically.
 void release_free_pages(size_t max_retained_bytes = 0);
+
+/// Returns the pages of a large `buffer` to the OS. Call it before freeing one that a larger one
+/// has replaced: a queue that grows in steps would otherwise leave all of its sizes resident.
+void discard_outgrown_buffer(std::span<char> buffer);
 
 /// Returns the free blocks that the calling thread has cached to the arena.
 void flush_thread_cache();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/system_allocator.h"
+
 namespace alate {
 namespace {
 
@@ -58,10 +60,12 @@ void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payl
 void SendStream::reallocate_buffer(size_t capacity) {
   const ByteView retained = get_retained_bytes();
   std::unique_ptr<char[]> old_buffer;
-  if (std::exchange(capacity_, capacity) != capacity) {
+  const size_t old_capacity = std::exchange(capacity_, capacity);
+  if (old_capacity != capacity) {
     old_buffer = std::exchange(buffer_, std::make_unique_for_overwrite<char[]>(capacity));
   }
   std::copy(retained.begin(), retained.end(), buffer_.get());
+  if (capacity > old_capacity) discard_outgrown_buffer({old_buffer.get(), old_capacity});
   buffer_offset_ = released_offset_;
 }
 
