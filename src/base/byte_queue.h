@@ -42,18 +42,23 @@ class ByteQueue {
     begin_ += size;
     if (!is_empty()) return;
     begin_ = end_ = 0;
-    if (capacity_ > kMaxIdleCapacity) *this = {};
+    if (capacity_ > kMaxIdleCapacity) release_storage();
   }
   void clear() { consume(get_size()); }
 
   /// Frees large storage if the queue is empty.
   void release_unused_storage() {
-    if (is_empty() && capacity_ >= kMinReleasedCapacity) *this = {};
+    if (is_empty() && capacity_ >= kMinReleasedCapacity) release_storage();
   }
 
  private:
   static constexpr size_t kMinReleasedCapacity = size_t{256} << 10;
   static constexpr size_t kMaxIdleCapacity = size_t{2} << 20;
+
+  void release_storage() {
+    discard_buffer_pages({storage_.get(), capacity_});
+    *this = {};
+  }
 
   void make_space(size_t size) {
     const ByteView content = get_content();
@@ -64,7 +69,7 @@ class ByteQueue {
       const size_t capacity = std::max(capacity_, 2 * content.size() + size);
       auto storage = std::make_unique_for_overwrite<char[]>(capacity);
       content.copy(storage.get(), content.size());
-      if (capacity > capacity_) discard_outgrown_buffer({storage_.get(), capacity_});
+      discard_buffer_pages({storage_.get(), capacity_});
       capacity_ = capacity;
       storage_ = std::move(storage);
     }

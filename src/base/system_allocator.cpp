@@ -5,8 +5,8 @@
 
 #include <memory>
 
-void alate::discard_outgrown_buffer(std::span<char> buffer) {
-  constexpr size_t kMinDiscardedSize = size_t{256} << 10;
+void alate::discard_buffer_pages(std::span<char> buffer) {
+  constexpr size_t kMinDiscardedSize = size_t{768} << 10;
   const size_t page_size = getpagesize();
   void* first_page = buffer.data();
   size_t size = buffer.size();
@@ -57,6 +57,11 @@ void release_free_pages(size_t max_retained_bytes) {
                                                                                  : "arena.0.decay");
 }
 
+void set_memory_scarce(bool is_scarce) {
+  ssize_t milliseconds = is_scarce ? 0 : static_cast<ssize_t>(read_size("opt.dirty_decay_ms"));
+  mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &milliseconds, sizeof(milliseconds));
+}
+
 void flush_thread_cache() { run_command("thread.tcache.flush"); }
 
 }  // namespace alate
@@ -64,6 +69,7 @@ void flush_thread_cache() { run_command("thread.tcache.flush"); }
 #else
 
 void alate::release_free_pages(size_t /*max_retained_bytes*/) {}
+void alate::set_memory_scarce(bool /*is_scarce*/) {}
 void alate::flush_thread_cache() {}
 
 #endif

@@ -17,9 +17,13 @@ inline constexpr size_t kMaxRetainedFreeSize = size_t{32} << 20;
 /// have been free for long. An idle process must call it periodically.
 void release_free_pages(size_t max_retained_bytes = 0);
 
-/// Returns the pages of a large `buffer` to the OS. Call it before freeing one that a larger one
-/// has replaced: a queue that grows in steps would otherwise leave all of its sizes resident.
-void discard_outgrown_buffer(std::span<char> buffer);
+/// While `is_scarce`, each page returns to the OS as soon as it is free. Setting it returns the
+/// present ones.
+void set_memory_scarce(bool is_scarce);
+
+/// Returns the pages of a large `buffer` to the OS. Call it before freeing the storage of a queue:
+/// one that grows in steps would otherwise leave all of its sizes resident.
+void discard_buffer_pages(std::span<char> buffer);
 
 /// Returns the free blocks that the calling thread has cached to the arena.
 void flush_thread_cache();

@@ -65,7 +65,7 @@ void SendStream::reallocate_buffer(size_t capacity) {
     old_buffer = std::exchange(buffer_, std::make_unique_for_overwrite<char[]>(capacity));
   }
   std::copy(retained.begin(), retained.end(), buffer_.get());
-  if (capacity > old_capacity) discard_outgrown_buffer({old_buffer.get(), old_capacity});
+  if (old_buffer) discard_buffer_pages({old_buffer.get(), old_capacity});
   buffer_offset_ = released_offset_;
 }
 

@@ -16,12 +16,16 @@ constexpr Duration kTrimInterval = std::chrono::milliseconds(20);
 void ArenaTrimmer::trim_if_over_budget(Instant now) {
   if (now < next_trim_time_->load()) return;
   *next_trim_time_ = now + kTrimInterval;
-  if (std::cmp_less_equal(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3))
-    return;
+  // Without the free pages, the resident size is lower, so the state ends at a lower one.
+  const int64_t max_bytes = runtime_.owners.get_budget()->max_bytes;
+  const bool is_scarce =
+      std::cmp_greater(read_resident_bytes(), max_bytes / 16 * (is_scarce_ ? 11 : 12));
+  const bool has_changed = std::exchange(is_scarce_, is_scarce) != is_scarce;
+  if (!is_scarce && !has_changed) return;
   *next_trim_time_ = Instant::max();
-  runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
+  runtime_.background.submit_work(this, [=, next_time = next_trim_time_] {
+    if (has_changed) set_memory_scarce(is_scarce);
     release_retained_shared_pages();
-    release_free_pages();
     *next_time = now + kTrimInterval + 2 * (Clock::now() - now);
   });
 }

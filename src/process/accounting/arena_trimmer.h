@@ -9,11 +9,13 @@ class ArenaTrimmer {
  public:
   explicit ArenaTrimmer(Runtime& runtime) : runtime_(runtime) {}
 
-  /// Trims in the background pool. Does nothing during a trim or soon after the last check.
+  /// Calls set_memory_scarce in the background pool. Does nothing during a trim or soon after the
+  /// last check.
   void trim_if_over_budget(Instant now);
 
  private:
   Runtime& runtime_;
+  bool is_scarce_ = false;
   const std::shared_ptr<std::atomic<Instant>> next_trim_time_ =
       std::make_shared<std::atomic<Instant>>();
 };
