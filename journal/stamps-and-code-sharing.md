@@ -36,12 +36,34 @@ nodes on a loaded machine, in one run each:
 | 1 client | 10.3 | 10.0 |
 | 40 clients | 13.2 | 8.0 |
 
-## Options, none built
+## Options
 
 | Option | Expectation |
 | --- | --- |
-| Keep the stamp in the environment, and give one to every lambda of a REPL | Equal source is one Code again. A lambda that names only built-ins gains an environment, and a stamp must be shared between environments to keep snapshots small. This is the likely fix. |
+| Keep the stamp in the environment, and give one to every lambda of a REPL | Equal source is one Code again. A lambda that names only built-ins gains an environment, and a stamp must be shared between environments to keep snapshots small. **Built.** |
 | Share native code between Codes that differ only in their stamps | Native code embeds child Codes and literals, so each would need an indirection. The bytecode would still be fetched once per client. |
 | Remove the stamps | That restores the silent old definitions. |
 
-Analysts who share a pricing library pay this cost. Those whose code differs did not share it before either.
+Analysts who share a pricing library paid this cost. Those whose code differs did not share it before either.
+
+## The fix
+
+A Code keeps one bit, `is_stamped`, and its closures always have an environment. The stamp is one slot of that.
+
+- **The stamp is an interned symbol** whose key has the fields. A `u32vector` would be data to every traversal: a first send would redirect it into a cell's
+  segment, and a capture would give it an identity. Immediates in the environment would need a variable tail that `equal?`, the digests and the stored format must skip.
+  A new kind of node object needs a wire token and a stored tag. A symbol is already immutable, collected, sent inline and ignored by all of those.
+- **An environment that only holds stamps is no part of the value** (`skip_empty_environment`). `equal?` takes it for `#f`, and a dataset stores `#f`, so the bytes and digests of
+  0.3.0 are unchanged. A job's thunk keeps it, so an earlier release refuses such a thunk.
+- **A lambda is identified by its generation, no longer by its Code.** I first overlooked this: a closure from another client now has my Code, and `(define (square x) 0)` would
+  have replaced it with my new lambda. The generations of a form are consecutive in preorder, so the tracker keeps only the first.
+
+Server CPU ms per desk VaR, 25 clients, 8 nodes, 100 jobs one after another. The three builds ran at the same time on the same 8 cores, twice:
+
+| | 0.3.0 | Stamps in the Code | In the environment |
+| --- | --- | --- | --- |
+| CPU ms | 147, 163 | 194, 202 | 151, 152 |
+| Page faults | 1,190-1,210 | 2,530-2,580 | 1,180-1,250 |
+| Growth of a node, MB | 21 | 86-89 | 20-22 |
+
+Line numbers are still part of a Code, as in 0.3.0. A library that clients `load` or import is shared, and the same text typed at different lines of two REPLs is not.
