@@ -58,7 +58,8 @@ constexpr AccessGroup kAccessGroups[] = {
      "@vector->vector vector->@vector"},
     {kPacksNumbers, "%pack-curve"},
     {kReadsGraph,
-     "%format vector-concatenate %count-nans %linear-solve %copy-matrix-columns %singular-factor?"},
+     "%format vector-concatenate %count-nans %linear-solve %copy-matrix-columns %singular-factor? "
+     "%collect-list-rows"},
     {kComparesKey, "equal? %member %assoc hash %hash-table-ref"},
     {kReadsCell, "unbox %variable-ref %variable-load"},
     {kWatchesFlags, "%start-nan-watch! %is-nan-watch-clear?"},
