@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "loops/fallback/claims.h"
+#include "loops/fallback/table_updates.h"
 #include "loops/settings.h"
 #include "vm/call_context.h"
 
@@ -240,8 +241,9 @@ CompiledLoop::Batch CompiledLoop::run_stages(CallContext& call, uint64_t* words,
     batch = {Outcome::kContinues};  // The first iteration has failed for no other reason.
   }
 
-  if (loop_.has_claims) undo_claimed_stores(batch.iteration_count);
   Heap& heap = call.get_heap();
+  if (loop_.has_claims) finish_claims(batch.iteration_count);
+  if (loop_.updates_tables) finish_table_updates(heap, batch.iteration_count);
   if (batch.iteration_count > 0) {
     commit_batch(loop_.commit,
                  {words, invocation.private_memory, static_cast<size_t>(costs.lane_count)},

@@ -7,6 +7,7 @@
 
 #include "data/arithmetic.h"
 #include "loops/fallback/evaluator.h"
+#include "loops/fallback/object_search.h"
 #include "loops/fallback/pure_instructions.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
@@ -240,6 +241,16 @@ class Profiler {
     return is_undoable;
   }
 
+  /// Returns false unless each object that `root` reaches is new.
+  bool try_record_graph_write(Value root) {
+    constexpr size_t kMaxObjectCount = 1024;
+    return !search_objects(root, kMaxObjectCount, [&](Value object) {
+      if (is_number(object)) return SearchStep::kSkip;
+      record_write(object);
+      return is_new_object(object) ? SearchStep::kDescend : SearchStep::kFound;
+    });
+  }
+
   Value call_builtin(Profile::Site& site, const Builtin& builtin,
                      std::span<const Value> arguments) {
     return record_effects(site, [&] { return run_builtin(site, builtin, arguments); });
@@ -251,6 +262,8 @@ class Profiler {
     if (!has_intrinsic && access == BuiltinAccess::kUnknown)
       throw Unsupported{fmt::format("calls {}", builtin.get_name())};
     require_inlining(access != BuiltinAccess::kWatchesFlags, "sorts with its own comparison");
+    if (access == BuiltinAccess::kWritesGraph && !try_record_graph_write(arguments[0]))
+      throw Unsupported{fmt::format("calls {}", builtin.get_name())};
     const bool is_opaque_store = !has_intrinsic && is_mutator(access);
     if (is_opaque_store && !prepare_opaque_store(arguments[0]))
       return access == BuiltinAccess::kWritesTable ? kTrue : kUnspecified;

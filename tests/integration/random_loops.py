@@ -49,6 +49,7 @@ PRELUDE = """
 
 (define rows #f)
 (define flat #f)
+(define generators #f)
 (define stateful #f)
 (define (run-case name kernel seed size)
   (do ((round 0 (+ round 1))) ((= round 8))
@@ -74,7 +75,10 @@ PRELUDE = """
       (set! rows (vector-tabulate (lambda (index) (f64vector-tabulate draw-float 4)) size))
       (set! flat (if (= round 3) ys (f64vector-tabulate draw-float (+ (* 3 size) 3))))
       (set! stateful (vector-tabulate (lambda (index) (make-counter)) size))
+      (set! generators (vector-tabulate (lambda (index) (make-rng seed index)) size))
       (when (>= round 4)
+        (vector-set! generators (draw-index) (draw-from (vector generator
+          (vector-ref generators 30) out)))
         (vector-set! rows (draw-index) (draw-from (vector xs work (vector-ref rows 30))))
         (vector-set! stateful (draw-index) (vector-ref stateful (draw-index)))
         (f64vector-set! xs (draw-index) (draw-from irregular-floats))
@@ -92,6 +96,8 @@ PRELUDE = """
         (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
                      (point-n state) (unbox cell) (rng-uniform! generator) work slots
                      (hash-table->alist tally) counters rows flat
+                     (vector-map (lambda (source) (and (rng? source)
+                       (rng-uniform! source))) generators)
                      (vector-map (lambda (count) (count 0)) stateful)))
         (newline)))))
 """
@@ -263,6 +269,19 @@ STATEMENT_FORMS = [
     "(f64vector-set! (if B work ys) 1 F)", "(let ((ys work) (i (modulo i 3))) S)",
     "(f64vector-set! xs (+ i k) F)", "(f64vector-set! xs (* i k) F)",
     "(hash-table-update!/default tally (modulo I 5) (lambda (x) (+ x F)) 0.0)",
+    "(hash-table-set! tally I F)",
+    "(hash-table-set! tally (modulo i 7) (+ F (hash-table-ref/default tally (modulo I 7) 0.0)))",
+    "(begin (hash-table-set! tally i F) (f64vector-set! ys i (+ F (hash-table-ref tally"
+    " (- i 1) (lambda () 1.0)))))",
+    "(hash-table-update! tally 'log (lambda (old) (cons F old)) list)",
+    "(begin (hash-table-set! tally I 1.0) (set! total (+ total (hash-table-size tally))))",
+    "(set! total (+ total (rng-normal! (vector-ref generators i))))",
+    "(let ((source (vector-ref generators i))) (do (($ 0 (+ $ 1)) (sum 0.0 (+ sum"
+    " (rng-uniform! source)))) ((>= $ (modulo i 4)) (f64vector-set! ys i sum))))",
+    "(f64vector-set! ys i (car (matrix-multiply (list (list 1.0 F) '(2.0 3.0)) (list F 0.5))))",
+    "(f64vector-set! ys i (f64vector-ref (vector-ref (matrix-multiply (vector"
+    " (vector-ref rows i)) (make-vector 4 (f64vector F))) 0) 0))",
+    "(f64vector-set! ys i (cadadr (cholesky (list (list 9.0 0.5) (list 0.5 (+ 2.0 (sin F)))))))",
     "(s32vector-set! counters (modulo I 40) (+ (s32vector-ref counters 3) 1))",
     "(when (pair? (vector-ref out i)) (set-car! (vector-ref out i) F))",
     "(let ((row (vector-ref rows i))) (do (($ 1 (+ $ 1))) ((= $ 4)) |"

@@ -141,6 +141,7 @@ def test_outer_loop_is_vectorized(alate, body):
     ("(interpolate '(0 9 300) (list x 3 2) x 'cubic)", True),
     ("(find-root (lambda (y) (- (* y y) x 1.0)) 0.0 20.0)", True),
     ("(quantile (list x rate 3.0) 0.25)", True),
+    ("(car (matrix-multiply '((2.0 1.0) (1.0 3.0)) (list x rate)))", True),
     ("(car (sort (list x rate 3.0) (lambda (a b) (< (abs a) (abs b)))))", True),
     ("(let count ((n 30)) (if (< n 1) x (+ (count (- n 1)) (count (- n 20)))))", True),
     ("(let ((rows (vector-tabulate (lambda (j) (make-vector 2 j)) 40)))"
@@ -175,6 +176,7 @@ def test_lane_call_sees_earlier_stores_and_repeats_no_effect(alate, statement):
 
 
 ROW_DEFINITIONS = """
+    (define generators (vector-tabulate (lambda (i) (make-rng 1 i)) 100))
     (define rows (vector-tabulate (lambda (i) (make-f64vector 3 1.0)) 100))
     (define walkers (vector-tabulate (lambda (i) (let ((x 1.0)) (lambda (y) (set! x (+ x y)) x)))
                                      100))"""
@@ -182,6 +184,7 @@ INNER_STORES = [
     "(let ((row (vector-ref rows i))) (f64vector-set! row j (* rate i (f64vector-ref row 0))))",
     "(f64vector-set! ys (+ (* i 3) j) (+ rate (f64vector-ref ys (+ (* i 3) (modulo (+ j 2) 3)))))",
     "((vector-ref walkers i) (* rate i j))",
+    "(rng-normal! (vector-ref generators i))",
 ]
 
 
@@ -202,9 +205,28 @@ def test_claimed_stores_are_undone_after_aliasing_or_an_error(alate, statement):
     assert_same_as_interpreter(alate, DEFINITIONS + ROW_DEFINITIONS + f"""
         (vector-set! rows 41 (vector-ref rows 38))
         (vector-set! walkers 41 (vector-ref walkers 38))
+        (vector-set! generators 41 (vector-ref generators 38))
         (define (kernel rate count) {format_nested_loops(failing_statement)})
         (guard (error (#t (display "failed"))) (kernel 0.5 3))
-        (write (list rows ys (vector-map (lambda (walk) (walk 0.0)) walkers)))""")
+        (write (list rows ys (vector-map (lambda (walk) (walk 0.0)) walkers)
+                     (vector-map rng-uniform! generators)))""")
+
+
+@pytest.mark.parametrize("statement", [
+    "(hash-table-update!/default table (modulo i 7) (lambda (sum) (+ sum x)) 0.0)",
+    "(hash-table-set! table i (+ x (hash-table-ref/default table (- i 1) 0.0)))",
+    "(hash-table-update! table (even? i) (lambda (items) (cons x items)) list)",
+])
+def test_tail_updates_a_hash_table_and_undoes_a_failed_iteration(alate, statement):
+    # The second store fails in the last iteration, after the first one.
+    body = f"""(do ((i 0 (+ i 1))) ((= i 300))
+      (let ((x (sin (* rate i))))
+        {statement}
+        (hash-table-update! table 'count (lambda (count) (f64vector-ref xs count) (+ count 2)))))"""
+    prelude = DEFINITIONS + "(define table (alist->hash-table '((count . 0))))"
+    assert "call" in compile_kernel(alate, body.replace("300", "99"), prelude)[1]["tail"]
+    assert_same_as_interpreter(alate, f"""{prelude} (define (kernel rate) {body})
+        (guard (error (#t (write (hash-table->alist table)))) (kernel 0.5))""")
 
 
 def test_lookup_of_a_uniform_key_is_cached(alate):

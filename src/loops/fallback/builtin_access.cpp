@@ -48,7 +48,8 @@ constexpr AccessGroup kAccessGroups[] = {
     {kReadsArguments,
      "hash-table? hash-table-size hash-table-keys hash-table-values hash-table->alist "
      "hash-table-equivalence-function hash-table-hash-function %make-hash-table "
-     "%hash-table-copy-entries %make-record %record? %unqualified-record? values %values->list "
+     "hash-table-copy %hash-table-copy-entries %make-record %record? %unqualified-record? values "
+     "%values->list "
      "%values-ref promise? %make-promise %promise-state %parameter-key %parameter-converter "
      "%make-holder %holder-ref box box? %unshared-variable? %shared-cell? %require-cell "
      "%join-reads %find-original-continuation frozen? error-object? error?"},
@@ -59,7 +60,7 @@ constexpr AccessGroup kAccessGroups[] = {
     {kPacksNumbers, "%pack-curve"},
     {kReadsGraph,
      "%format vector-concatenate %count-nans %linear-solve %copy-matrix-columns %singular-factor? "
-     "%collect-list-rows"},
+     "%collect-list-rows %make-row-reducer %make-eigen-solver %symmetric-eigen"},
     {kComparesKey, "equal? %member %assoc hash %hash-table-ref"},
     {kReadsCell, "unbox %variable-ref %variable-load"},
     {kWatchesFlags, "%start-nan-watch! %is-nan-watch-clear?"},
@@ -68,6 +69,9 @@ constexpr AccessGroup kAccessGroups[] = {
      "@vector-fill! bytevector-u8-set! bytevector-copy! bytevector-fill! string-set! string-copy! "
      "string-fill! set-box! %variable-set! %clear-box-read-flag %clear-variable-read-flag "
      "%set-promise-state! rng-uniform! rng-normal! %rng-fixnum! %sort-or-split-numbers!"},
+    {kWritesGraph,
+     "%multiply-float-rows! %add-matrix-product! %add-symmetric-product! %factor-cholesky-panel! "
+     "%advance-row-reducer! %advance-eigen-solver!"},
     {kWritesTable, "%hash-table-set! %hash-table-delete!"},
 };
 

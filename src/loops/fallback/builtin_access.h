@@ -18,6 +18,8 @@ enum class BuiltinAccess : uint8_t {
   /// It uses the CPU's exception flags, so no other lane may run between two such calls.
   kWatchesFlags,
   kWritesArgument,  ///< As kReadsArguments, and it writes the words of its first argument.
+  kWritesGraph,     ///< As kReadsGraph, and it writes what its first argument reaches, even if it
+                    ///< fails.
   kWritesTable,     ///< As kComparesKey, and it changes the hash table in its first argument.
 };
 

@@ -25,17 +25,22 @@ bool LaneHeap::claim_address(const Address& address, bool is_write) {
   if ((claimed_types_ & make_type_set(address.type)) == 0) return false;
   const bool is_partitioned = std::ranges::count(partitioned_objects_, address.object) > 0;
   const bool is_own = is_partitioned || is_per_iteration(address.object);
+  // The claim may be hoisted above the type check, and must not save an object of another type.
+  const NodeId object =
+      is_write ? graph_.add_select(test_object_type(graph_, address.object, address.type),
+                                   address.object, graph_.add_constant(kFalse.get_bits()))
+               : address.object;
   NodeId claim;
   if (is_partitioned) {
     const std::optional<Row> row = find_row(address.index);
     if (!row) throw Unsupported{"has an inner loop that stores into a vector that lanes share"};
     graph_.add_check(graph_.add_node(
         kLessUnsigned, graph_.add_node(kSubtract, address.index, row->first_index), row->length));
-    const NodeId words[] = {address.object, row->length};
+    const NodeId words[] = {object, row->length};
     claim = add_call(is_write ? callbacks::kClaimRowForWriting : callbacks::kClaimRowForReading,
                      link_words(words), row->number, get_iteration_number());
   } else {
-    claim = add_call(callbacks::kClaimObject, address.object,
+    claim = add_call(callbacks::kClaimObject, object,
                      is_own ? get_iteration_number() : graph_.add_constant(kAnyIteration),
                      is_own && is_write ? Graph::kTrueNode : Graph::kFalseNode);
   }
@@ -67,6 +72,19 @@ bool LaneHeap::try_claimed_store(const Address& address, const Term& content) {
   return true;
 }
 
+NodeId LaneHeap::advance_generator(const Address& position, NodeId is_valid) {
+  if (!allows_claims || !is_per_iteration(position.object) || !model_.current_site->has_effects)
+    throw Unsupported{"draws from a different existing generator in each iteration"};
+  claimed_types_ |= make_type_set(position.type);
+  check_postponed_store(position);  // A lane call needs the block of an owned generator.
+  claim_address(position, /*is_write=*/true);
+  const NodeId count = add_ordered_load(
+      make_load(graph_, position.object, get_tag(position.type), position.index, is_valid));
+  store_word(position.object, position.type, position.index,
+             graph_.add_with_constant(kAdd, count, 1));
+  return count;
+}
+
 bool LaneHeap::has_recurrence(NodeId store) const {
   const auto [object, index, word] = graph_[store].operands;
   const LoopId loop = graph_.get_loop(store);
@@ -92,11 +110,11 @@ bool LaneHeap::has_recurrence(NodeId store) const {
 
 bool LaneHeap::are_claims_profitable() const {
   constexpr double kMinVectorizedFrequency = 15;
-  return std::ranges::any_of(ordered_nodes_, [&](NodeId id) {
-    return claimed_stores_.contains(id) &&
-           (graph_.get_predicate(graph_[id].predicate).frequency < kMinVectorizedFrequency ||
-            has_recurrence(id));
-  });
+  return claimed_stores_.empty() || std::ranges::any_of(ordered_nodes_, [&](NodeId id) {
+           return claimed_stores_.contains(id) &&
+                  (graph_.get_predicate(graph_[id].predicate).frequency < kMinVectorizedFrequency ||
+                   has_recurrence(id));
+         });
 }
 
 }  // namespace alate::loops

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "loops/fallback/write_set.h"
+#include "math/random_generator.h"
 #include "value/shared_space.h"
 
 namespace alate::loops {
@@ -35,7 +36,7 @@ class Claims {
         return false;
       entry.claimant = kAnyIteration;
     } else if (!written_words.empty() && !std::exchange(entry.is_written, true)) {
-      copies_.push_back({claimant, written_words, saved_words_.size()});
+      copies_.push_back({claimant, object, written_words, saved_words_.size()});
       saved_words_.insert(saved_words_.end(), written_words.begin(), written_words.end());
     }
     return true;
@@ -48,6 +49,14 @@ class Claims {
     }
   }
 
+  void update_generators(int64_t iteration_count) const {
+    for (const Copy& copy : copies_) {
+      if (copy.iteration >= iteration_count || !has_type(copy.object, ObjectType::kRng)) continue;
+      auto& generator = *reinterpret_cast<math::RandomGenerator*>(copy.words.data());
+      generator = math::RandomGenerator(generator.get_state());
+    }
+  }
+
  private:
   struct Entry {
     int64_t claimant;
@@ -55,6 +64,7 @@ class Claims {
   };
   struct Copy {
     int64_t iteration;
+    Value object;
     std::span<Value> words;
     size_t offset;  ///< In `saved_words_`.
   };
@@ -108,6 +118,11 @@ uint64_t claim_row(void* /*context*/, uint64_t link_address, uint64_t row, uint6
 void clear_claims() { get_claims().clear_entries(); }
 
 void undo_claimed_stores(int64_t first_iteration) { get_claims().restore_words(first_iteration); }
+
+void finish_claims(int64_t first_iteration) {
+  undo_claimed_stores(first_iteration);
+  get_claims().update_generators(first_iteration);
+}
 
 namespace callbacks {
 

@@ -20,6 +20,8 @@ void clear_claims();
 /// Restores what the iterations from `first_iteration` on have claimed for writing. The claims
 /// stay.
 void undo_claimed_stores(int64_t first_iteration);
+/// As that, and updates the block of each generator whose position has been stored.
+void finish_claims(int64_t first_iteration);
 
 namespace callbacks {
 

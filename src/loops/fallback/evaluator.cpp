@@ -67,7 +67,7 @@ bool Evaluator::are_readable(BuiltinAccess access, std::span<const Value> argume
         !is_readable(argument, get_object_type(argument)))
       return false;
   }
-  if (access == kReadsGraph) {
+  if (access == kReadsGraph || access == kWritesGraph) {
     return std::ranges::none_of(arguments, [&](Value argument) {
       return search_objects(argument, kMaxSearchCount, [&](Value object) {
         return is_readable(object, get_object_type(object)) ? SearchStep::kDescend
@@ -99,6 +99,11 @@ Value Evaluator::call_builtin(const Builtin& builtin, BuiltinAccess access,
   if (access == kUnknown || !builtin.accepts(arguments.size()) || !has_resources()) return kSignal;
   if (access == kReadsCell) return read_cell(arguments[0]);
   if ((is_mutator(access) && !try_record_write(arguments[0])) || !are_readable(access, arguments))
+    return kSignal;
+  if (access == kWritesGraph && search_objects(arguments[0], kMaxSearchCount, [&](Value object) {
+        return is_number(object) || try_record_write(object) ? SearchStep::kDescend
+                                                             : SearchStep::kFound;
+      }))
     return kSignal;
   // The iteration may never happen, so it must not fill the memory.
   const size_t limit = heap_.get_allocation_limit();

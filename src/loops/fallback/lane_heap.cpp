@@ -39,13 +39,13 @@ const LaneHeap::CallCost* LaneHeap::find_call_cost(NodeId call) const {
 void LaneHeap::begin_attempt() {
   ordered_nodes_.clear();
   may_be_owned_.clear();
-  initial_assumptions_ = {stored_types_, claimed_types_, partitioned_objects_.size()};
+  table_accesses_.clear();
+  initial_assumptions_ = get_assumptions();
 }
 
 bool LaneHeap::revise_assumptions() {
   constexpr size_t kMaxObjectCount = 8;
-  bool has_changed = initial_assumptions_ !=
-                     std::tuple(stored_types_, claimed_types_, partitioned_objects_.size());
+  bool has_changed = initial_assumptions_ != get_assumptions();
   // A new claimed type has already made it true.
   written_types_ |= claimed_types_;
   varying_types_ |= claimed_types_;
@@ -68,6 +68,7 @@ bool LaneHeap::revise_assumptions() {
   for (const Promotion& promotion : model_.promotions)
     add_write(promotion.address.type, promotion.address.object);
   for (const ScratchArray& array : model_.scratch_arrays) add_write(array.type, array.object);
+  for (const NodeId table : updated_tables_) add_write(ObjectType::kHashTable, table);
   return has_changed;
 }
 
@@ -292,6 +293,9 @@ Term LaneHeap::call_builtin(const Profile::Site& site, State& state, const Built
                             std::span<const Term> arguments) {
   const BuiltinAccess access = get_builtin_access(builtin);
   const std::string reason = "calls " + std::string(builtin.get_name());
+  if (builtin.get_name() == "%hash-table-set!") {
+    if (const std::optional<Term> result = try_table_store(site, arguments)) return *result;
+  }
   require_lane_call(site, reason);
   if (access == BuiltinAccess::kUnknown || access == BuiltinAccess::kWatchesFlags)
     throw Unsupported{reason};

@@ -57,6 +57,10 @@ class LaneHeap {
   bool try_claimed_store(const Address& address, const Term& content);
   /// Must precede each access. Returns whether the lane may have claimed `address` for writing.
   bool claim_address(const Address& address, bool is_write);
+  /// Claims the existing generator at `position`, increments that, and returns its old value.
+  NodeId advance_generator(const Address& position, NodeId is_valid);
+  /// Adds a kCall that reads the hash table in its first operand.
+  NodeId add_table_lookup(const simd::Instruction& call);
   NodeId add_ordered_load(const simd::Instruction& load) {
     return ordered_nodes_.emplace_back(graph_.add_pinned_node(load));
   }
@@ -75,11 +79,13 @@ class LaneHeap {
   /// The types of the objects that change at once, after their initialization.
   ObjectTypeSet get_stored_types() const { return stored_types_ | claimed_types_; }
   std::span<const NodeId> get_ordered_nodes() const { return ordered_nodes_; }
+  /// The nodes that belong in the tail; see table_updates.h.
+  std::span<const NodeId> get_table_accesses() const { return table_accesses_; }
   /// Whether the result of `call` depends only on its operands during a batch.
   bool is_cacheable(NodeId call) const { return cacheable_calls_.contains(call); }
   const CallCost* find_call_cost(NodeId call) const;
 
-  bool allows_claims = false;
+  bool allows_claims = false;  ///< And stores into existing hash tables.
 
  private:
   struct Row {
@@ -88,6 +94,13 @@ class LaneHeap {
     NodeId first_index;
   };
 
+  using Assumptions = std::tuple<ObjectTypeSet, ObjectTypeSet, size_t, size_t>;
+
+  Assumptions get_assumptions() const {
+    return {stored_types_, claimed_types_, partitioned_objects_.size(), updated_tables_.size()};
+  }
+  NodeId add_table_access(const simd::Instruction& call);
+  std::optional<Term> try_table_store(const Profile::Site& site, std::span<const Term> arguments);
   bool is_per_iteration(NodeId id) const;
   std::optional<Row> find_row(NodeId index) const;
   /// Whether the word that `store` writes depends on an earlier pass of its loop.
@@ -112,6 +125,7 @@ class LaneHeap {
   bool reads_write_set_ = false;
   NodeId iteration_number_ = kNoNode;
   std::vector<NodeId> ordered_nodes_;
+  std::vector<NodeId> table_accesses_;
   std::vector<NodeId> allocations_;  ///< In ascending order.
   std::vector<bool> may_be_owned_;   ///< By node, for those before its size.
   std::map<NodeId, CallCost> call_costs_;
@@ -122,8 +136,9 @@ class LaneHeap {
   ObjectTypeSet stored_types_ = 0;
   ObjectTypeSet claimed_types_ = 0;
   std::vector<NodeId> partitioned_objects_;  ///< The invariant vectors that are claimed by rows.
-  std::tuple<ObjectTypeSet, ObjectTypeSet, size_t> initial_assumptions_;  ///< Of the three above.
-  ObjectTypeSet written_types_ = 0;  ///< See WriteSet, as for the next two.
+  std::vector<NodeId> updated_tables_;       ///< Each is invariant.
+  Assumptions initial_assumptions_;          ///< Of the four above.
+  ObjectTypeSet written_types_ = 0;          ///< See WriteSet, as for the next two.
   ObjectTypeSet varying_types_ = 0;
   std::vector<NodeId> written_objects_;
 };

@@ -39,6 +39,8 @@ LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
 
 Schedule schedule_loop(Translation& translation) {
   Schedule schedule;
+  std::ranges::copy(translation.model.lanes.get_table_accesses(),
+                    std::back_inserter(schedule.sequential_nodes));
   find_inductions(translation, schedule);
   resolve_aliases(translation, schedule);
   convert_checks_to_limit(translation.graph, schedule);
@@ -86,6 +88,7 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   loop.workspace_size = exports.get_workspace_size();
   loop.has_claims = translation.model.lanes.has_claims();
   loop.prefers_inner_loops = loop.has_claims && !translation.model.lanes.are_claims_profitable();
+  loop.updates_tables = !translation.model.lanes.get_table_accesses().empty();
   loop.has_columns = exports.has_columns;
   loop.uses_lane_heap = translation.model.lanes.is_used();
   const auto has_stage = [&](Stage stage) {

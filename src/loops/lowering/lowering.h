@@ -24,6 +24,7 @@ struct LoweredLoop {
   bool has_only_body = false;  ///< It has no head, tail, commit, inner loop or private memory.
   bool uses_lane_heap = false;
   bool has_claims = false;
+  bool updates_tables = false;
   bool prefers_inner_loops = false;  ///< See LaneHeap::are_claims_profitable.
   /// Per iteration, of the instructions that run so often that their own loops could be vectorized.
   double owned_store_count = 0;

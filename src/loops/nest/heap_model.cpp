@@ -251,7 +251,8 @@ Term HeapModel::call_procedure(const Profile::Site& site, State& state,
 Term HeapModel::call_builtin(IntrinsicCall& call) {
   const BuiltinAccess access = get_builtin_access(call.builtin);
   // Only then are the reading calls ordered. Pairs change only through store_field.
-  const bool is_supported_store = has_opaque_stores && !find_intrinsic(call.builtin);
+  const bool is_supported_store =
+      has_opaque_stores && !find_intrinsic(call.builtin) && access != BuiltinAccess::kWritesGraph;
   if (call.site.count == 0 || access == BuiltinAccess::kUnknown ||
       access == BuiltinAccess::kWatchesFlags || (is_mutator(access) && !is_supported_store))
     throw Unsupported{"calls " + std::string(call.builtin.get_name())};

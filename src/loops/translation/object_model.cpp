@@ -386,13 +386,15 @@ NodeId ObjectModel::draw_word(State& state, const Term& generator) {
   }
   NodeId& position = words[kPositionField];
   const Address address{ObjectType::kRng, generator.get_node(), position_index};
+  if (!generator.is_virtual() && graph_.is_invariant(address.object))
+    lanes.claim_address(address, /*is_write=*/false);
   const auto increment = [&](NodeId count) {
     return Term::make_fixnum(graph_.add_with_constant(kAdd, count, 1));
   };
   if (generator.is_virtual()) {
     store_field(state, generator, ObjectType::kRng, position_index, increment(position));
   } else if (!graph_.is_invariant(address.object)) {
-    throw Unsupported{"draws from a different existing generator in each iteration"};
+    position = lanes.advance_generator(address, is_valid);
   } else if (const auto promotion = find_promotion(address); !promotion) {
     require_profiled_path();
     promotions.push_back({address, graph_.add_and(is_valid, test_unshared(address.object)),

@@ -5,6 +5,7 @@
 
 #include "loops/fallback/fallback_sites.h"
 #include "loops/fallback/lane_heap.h"
+#include "loops/intrinsics/callbacks.h"
 
 namespace alate::loops {
 
@@ -116,7 +117,9 @@ class ObjectModel {
   }
   /// Adds a kCall that reads the objects of its operands.
   virtual NodeId add_reading_call(const simd::Instruction& call) {
-    return lanes.add_read(call, kAllObjectTypes);
+    return call.immediate == reinterpret_cast<int64_t>(callbacks::kFindTableValue)
+               ? lanes.add_table_lookup(call)
+               : lanes.add_read(call, kAllObjectTypes);
   }
   /// Returns `translate()`, during which a failure blames the call at `site`.
   Term translate_call(const Profile::Site& site, const std::function<Term()>& translate);
