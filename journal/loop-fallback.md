@@ -36,6 +36,11 @@ It gains little, because each store is a scatter (ms for 2,000 rows of 64):
 
 Because of the last row, claims are used only if the inner loop is short or has a recurrence.
 
+A claim may be hoisted above the type check of its object. The first version then saved and restored an object of another type, over the stores of earlier iterations. It was found by reading the code.
+
+**Updates of an existing hash table.** Making `hash-table-update!` one lane call would not cover a separate lookup and store, and would interpret the update procedure. Instead, each access to the table is a node of the
+batch's tail, which is sequential anyway. Only the failing iteration needs an undo log. The pricer with one update takes 1.0 to 1.5 times as long as without, instead of 5.5.
+
 The common cases do not use the fallback: type tests, choices between an object and `#f`, `guard`, linear recursions and `interpolate` are translated.
 
 ## Results
@@ -56,5 +61,5 @@ The differential fuzzer found one wrong answer before the change landed: the pro
 ## Limits
 
 - `find-root` leaves its loop vectorized, but a lane call takes longer than the native tier: 9 times the pricer's time.
-- A loop stays scalar around a built-in that changes a matrix or an existing hash table, or around a generator per iteration that existed before the loop.
-- `append-map` over a list of unknown length, and `linear-solve` on lists, still make the pricer scalar.
+- These still make the pricer scalar: `append-map` over a list of unknown length, `linear-solve`, `least-squares`, string ports, a raise that is often caught, and a store into an existing hash table with a list as its key.
+- So does `(apply append (map ...))`. The translator fails the path of the profiled length but accepts longer ones, so nothing is blamed and every batch fails its setup.

@@ -37,5 +37,5 @@ Vectorizing over positions instead took 18 ns for options, 67 for mixed instrume
 
 Not built:
 
-- **Two-dimensional lanes,** such as 10 scenarios × 4 positions, with the sums added in order afterwards. This removes both limits, and is the only option that reaches 10 ns.
+- **Two-dimensional lanes,** such as 10 scenarios × 4 positions, with the sums added in order afterwards. This would remove both limits for options, at an estimated 10 ns, but not for mixed instruments, whose lanes would diverge.
 - **Memoizing a whole region** by its uniform key, as `kCallCached` does for one call. The snapshots' `find` searches each scenario's list for each position.
