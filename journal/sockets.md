@@ -16,7 +16,8 @@ A model tester who tried Alate as a new quant could not subscribe to a feed. The
 | Name lookups | The 8 background threads; or a thread each | A thread each. A DNS outage would stop every remote port operation of the node. |
 
 **Wrong guess:** that descriptors are plentiful. The first version had one per port, and the test machine's hard limit is 20,000. A payer could have as many files as remained,
-which is 7,500 there, or 3,750 connections. It may now have three times as many as remain, and a connection takes one.
+which is 7,500 there, or 3,750 connections. For a socket it may now have three times as many as remain, and a connection takes one. Raising the limit for files too
+broke the test of that limit, which I had not run.
 
 An input port kept its buffer of 64 KB, which would have been 640 MB for 10,000 connections that have each read a line. It is now freed before a wait.
 

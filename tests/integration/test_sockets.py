@@ -1,6 +1,7 @@
 """TCP ports, against sockets of this test process on the loopback address."""
 
 import os
+import resource
 import socket
 import struct
 import threading
@@ -206,3 +207,15 @@ def test_task_that_has_connected_is_not_run_again(cluster, listener):
     listener.setblocking(False)
     with pytest.raises(BlockingIOError):
         listener.accept()
+
+
+def test_sockets_of_one_client_leave_descriptors_for_another(alate):
+    server = alate.start_node("server")
+    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, (256, 256))
+    task = """(await (async 'server (lambda ()
+                (let loop ((listeners '()))
+                  (guard (error ((limit-error? error) listeners))
+                    (loop (cons (tcp-listen 0) listeners)))))))"""
+    repl = server.start_repl()
+    assert repl.evaluate(f"(define listeners {task}) (length listeners)") == "144"
+    assert server.evaluate(f"(length {task})") == "36"

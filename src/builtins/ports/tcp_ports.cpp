@@ -29,7 +29,7 @@ std::string format_local_address(const FileDescriptor& socket) {
 }  // namespace
 
 SocketPtr reserve_socket(MemoryShare& share) {
-  return std::make_shared<ReservedSocket>(reserve_file_descriptor(share));
+  return std::make_shared<ReservedSocket>(reserve_file_descriptor(share, DescriptorUse::kSocket));
 }
 
 Value make_connection_ports(Heap& heap, const SocketPtr& socket, std::string_view peer_name,

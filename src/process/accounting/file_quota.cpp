@@ -18,12 +18,13 @@ int64_t get_max_file_count() {
 
 }  // namespace
 
-bool has_free_file_descriptor(MemoryShare& share) {
-  return share.open_file_count < 3 * (get_max_file_count() - total_file_count);
+bool has_free_file_descriptor(MemoryShare& share, DescriptorUse use) {
+  const int factor = use == DescriptorUse::kSocket ? 3 : 1;
+  return share.open_file_count < factor * (get_max_file_count() - total_file_count);
 }
 
-std::shared_ptr<void> reserve_file_descriptor(MemoryShare& share) {
-  if (!has_free_file_descriptor(share)) {
+std::shared_ptr<void> reserve_file_descriptor(MemoryShare& share, DescriptorUse use) {
+  if (!has_free_file_descriptor(share, use)) {
     throw SchemeError(
         ErrorKind::kLimit,
         fmt::format("this client has {} open files, which is its share of the node's ulimit -n",
