@@ -29,3 +29,8 @@ Client ns per number for 1,000 results of 500 floats, in a warm client, includin
 | Hash tables | 38-39 | 30-31 |
 
 A loop for list cells in the encoder took an executor from 6.8-7.5 to 6.3-6.7 ms per job. The client's 24-28 ns per list element did not change: decoding is 16% of it and `memmove` 29%.
+
+## An element's own process
+
+A `parallel-sum` of 20,000 trivial elements, with ranges, costs 3.2 µs per element on the executor and 1.2 µs on the client, on a host where spawn, reply and exit take 0.48 µs instead of 0.25. The profile is flat: `spawn_process` 2.8%,
+`intern_task_owner` 2.5%, `start_attempt` 2.3%, the allocator 6%, and decoding the procedure's payload 4%. Only sharing one Owner and one extension between the elements of a range would reach 1 µs.

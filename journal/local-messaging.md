@@ -86,3 +86,18 @@ Publishing an index instead, and allocating the batch before the receiver's lock
 - Profile-guided optimization, which would double the build.
 - A large message is copied three times: to scratch memory, the message and the heap. `memmove` is 60% of sending 1,000 floats.
 - An error from a builtin is a C++ exception, and catching one takes 3-5 µs against 0.4-0.7 in Chez.
+
+## After 0.3.0
+
+The features of 0.3.0 cost messaging 10-20%, and views added a lookup to every send. Profiles of ping-pong and `call` show no single cause: the process-local lookups of a send and a `recv`
+are 7%, the test for a map's throttle 1.4%, and the rest is spread over the inlined activation, whose two atomic operations are 9%. Those lookups are now skipped inline for a process that has no
+process-local value and no extension.
+
+| CPU seconds of three builds at once on one CPU, three times | 0.3.0 | Before | After |
+| --- | --- | --- | --- |
+| Ping-pong | 1.61-1.67 | 1.65-1.74 | 1.57-1.64 |
+| Ring | 1.18-1.25 | 1.12-1.17 | 1.12-1.18 |
+| `call` | 3.07-3.18 | 3.30-3.36 | 3.30-3.37 |
+
+So the loss against 0.2.0 is **not** won back, and `call` is 6% slower than in 0.3.0, in `attach_reply_reads`, `attach_views` and `accept_watch`. A node-wide flag for "no process has a view" would remove the lookup
+for the main process too. It was not built, because a view can arrive inside a migrated heap, and a missed one is a wrong answer.

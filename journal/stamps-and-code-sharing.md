@@ -66,4 +66,7 @@ Server CPU ms per desk VaR, 25 clients, 8 nodes, 100 jobs one after another. The
 | Page faults | 1,190-1,210 | 2,530-2,580 | 1,180-1,250 |
 | Growth of a node, MB | 21 | 86-89 | 20-22 |
 
+The slowest tick was not measured again: the host's load was 40 to 100. Two suspects are gone: servers compiled and kept code for each client, and `malloc_trim` walked every arena under its lock at each
+cycle of the node collector (see [allocator](allocator.md)).
+
 Line numbers are still part of a Code, as in 0.3.0. A library that clients `load` or import is shared, and the same text typed at different lines of two REPLs is not.

@@ -67,6 +67,11 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   return status == SendStatus::kSent ? kUnspecified : call.suspend();
 }
 
+/// As attach_views, with no call in a process that can have none.
+inline Value attach_any_views(CallContext& call, Value message) {
+  return has_process_locals(call) ? attach_views(call, message) : message;
+}
+
 /// The common case of a send. Returns false, having sent nothing, if the general one is needed.
 [[gnu::always_inline]] inline bool try_send_locally(CallContext& call, Value target, Value value) {
   Worker& worker = get_worker(call);
@@ -95,13 +100,13 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 }
 
 [[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
-  value = attach_views(call, value);
+  value = attach_any_views(call, value);
   return try_send_locally(call, target, value) ? kUnspecified
                                                : send_by_any_route(call, target, value);
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {
-  message = attach_views(call, message);
+  message = attach_any_views(call, message);
   if (try_send_locally(call, target, message)) return kTrue;
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
@@ -141,7 +146,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   try {
     Heap& heap = call.get_heap();
     if (kind == SignalKind::kCall) payload = make_call_message(heap, token, payload);
-    payload = attach_views(call, payload);
+    payload = attach_any_views(call, payload);
     status = send_payload(
         call, {.kind = kind, .sender = token.pid, .target = target, .ref = token.ref}, payload);
   } catch (...) {
@@ -196,7 +201,7 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .ref = get_cdr(from),
                       .may_block = true};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  const Value payload = attach_views(call, attach_reply_reads(call, value));
+  const Value payload = attach_any_views(call, attach_reply_reads(call, value));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
   CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);

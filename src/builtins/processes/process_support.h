@@ -61,4 +61,9 @@ RemoteTransport& get_transport_to(NodeNameRef node);
 /// The name of the node that is believed to run `pid`.
 std::string find_process_node_name(Value pid);
 
+/// False for most short processes, which lets a send or a `recv` skip its lookups.
+inline bool has_process_locals(const CallContext& call) {
+  return !call.get_dynamic(DynamicRegister::kProcessLocals).is_null();
+}
+
 }  // namespace alate

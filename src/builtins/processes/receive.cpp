@@ -170,9 +170,11 @@ Value unwrap_entry(CallContext& call, Value entry) {
 }
 
 /// The reads of a message count once it is accepted.
-void remove_entry(CallContext& call, Value previous, Value entry) {
-  if (const Value carriers = call.get_process_local(get_carriers_key()); !carriers.is_false())
-    import_entry_reads(call, HashTableRef(carriers), entry);
+inline void remove_entry(CallContext& call, Value previous, Value entry) {
+  if (has_process_locals(call)) {
+    if (const Value carriers = call.get_process_local(get_carriers_key()); !carriers.is_false())
+      import_entry_reads(call, HashTableRef(carriers), entry);
+  }
   get_process(call).mailbox.remove_entry(call.get_heap(), previous, entry);
 }
 

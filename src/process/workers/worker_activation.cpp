@@ -17,6 +17,11 @@ bool is_paused(const Process& process) {
   return process.flags.migration_phase >= MigrationPhase::kPaused;
 }
 
+/// As find_throttle_member, with no call for a process that has no extension.
+MapThrottle::Member* find_any_throttle_member(const Process& process) {
+  return process.find_extension() != nullptr ? find_throttle_member(process) : nullptr;
+}
+
 bool can_pause(const Process& process) {
   return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
          !process.flags.must_exit && !process.is_in_critical_section() &&
@@ -84,7 +89,7 @@ RunStatus Worker::run_machine(Process& process) {
   if (!process.flags.is_started) start_process(process);
   if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
   if (meter_.is_under_review() && suspend_for_review(process)) return;
-  if (auto* member = find_throttle_member(process); member && member->wait_for_memory(*this))
+  if (auto* member = find_any_throttle_member(process); member && member->wait_for_memory(*this))
     return detach_process(process, false);
 
   may_hand_off_ = true;
@@ -214,7 +219,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   machine_.detach(process.mailbox.has_young_root(get_heap()));
   check_quotas();
   if (is_reclaim_due_) return reclaim_detached_process(process);
-  if (auto* member = find_throttle_member(process))
+  if (auto* member = find_any_throttle_member(process))
     member->record_state(process.get_charged_bytes(), is_preempted);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
