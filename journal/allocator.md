@@ -45,3 +45,6 @@ front of it for messages and frames, since its inline path is a few instructions
 
 A client's first job of each size still faults. Its results are copied five times between the socket and the heap (TLS, the transport's queue, the channel's reassembly, the payload, the decoder): `memmove` is
 29% of a client that receives lists. `MADV_POPULATE_WRITE` through extent hooks would save about a third of each fault's cost (see [client-cost](client-cost.md)); it was not built.
+
+With ranges, this entry and the shared code together, against cbcf1865 at the same time on the same cores (one run): executors 203 to 125 ms per desk VaR, and the client 14.1 to 13.5 ms with the profiler attached.
+The kernel is then 25% of the client, and compiling the code that builds and reduces a job 18%.

@@ -2,15 +2,7 @@
 ;; Usage: alate run --nodes 8 --threads 1 bench/sending/job_transfers.scm -- SCENARIO [JOB-COUNT]
 
 (load "../measurement.scm")
-
-(define-record-type position
-  (make-position kind strike expiry volatility quantity)
-  position?
-  (kind position-kind)
-  (strike position-strike)
-  (expiry position-expiry)
-  (volatility position-volatility)
-  (quantity position-quantity))
+(load "../main_job/model.scm")
 
 (define position-count 1300)
 (define task-count 1000)
