@@ -69,6 +69,9 @@ that is the collection of a process that suspends for its confirmation, then the
 The spacing of version requests is an eighth of the time for which a cell has been in demand. A fixed 200 µs was worse: 1.39 for a desk VaR, with
 1.48 times the CPU. A minimum of 0.5 or 1 ms, or a quarter in place of an eighth, gave 1.19 to 1.36, which is within the noise.
 
+A setting that changes during a map costs rollbacks. A map of 50 pricing loops at 3 ms took 15-31 ms with no writer, 17-51 ms with a write every
+50 ms, and mostly 70-380 ms (629 at worst) with one every 10 ms. It returned to 16-21 ms as soon as the writes stopped.
+
 ## Counters
 
 `(box-update! counter (lambda (count) (+ count 1)))` sent its procedure to the home, which ran it. A procedure that only adds a number is now sent as
@@ -87,6 +90,10 @@ histories while the setting changes: with kills, pauses, partitions, drains and 
 
 ## What remains
 
-- A loop stays scalar if a call that the vectorizer does not inline reads a shared cell.
+- A loop stays scalar if a call that the vectorizer does not inline reads a shared cell. Cached reads in the lane evaluator were written and not kept: in
+  seven sample loops the call was either inlined or too slow for batches with a constant too.
+- The checkpoint is taken at the first read, so it copies what the task has allocated by then. One at the task's start would be smaller.
+- A batch that finds no cached content counts as a mismatch of its variant. That is the probable reason why, in one of about 16 runs on a loaded machine,
+  a loop with a setting was left scalar for a back-off period.
 - A process spawned on another node carries no hints, so the first one on a node fetches the content.
 - Version requests 200 µs apart keep a machine's router polling for frames while a map runs.
