@@ -54,8 +54,9 @@ def main() -> int:
                     rows[f"{job_class.name} {label}"].append(times)
     print(f"{'Medians':30} jobs  constant ms  setting ms  ratio  CPU ratio")
     for label, samples in sorted(rows.items()):
-        constant, setting, ratio, cpu_ratio = map(statistics.median, zip(*(
-            (times[0], times[1], times[1] / times[0], times[3] / times[2]) for times in samples)))
+        columns = zip(*((times[0], times[1], times[1] / times[0], times[3] / times[2])
+                        for times in samples))
+        constant, setting, ratio, cpu_ratio = (statistics.median(column) for column in columns)
         print(f"{label:30}{len(samples):5}{1000 * constant:13.1f}{1000 * setting:12.1f}"
               f"{ratio:7.2f}{cpu_ratio:11.2f}")
     benchmark.check_jobs(cpu_seconds=1)
