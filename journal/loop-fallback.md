@@ -54,7 +54,7 @@ The common cases do not use the fallback: type tests, choices between an object 
 | A list of unknown length | 4.5 | 0.79 | 0.67 |
 | `assq` in each lane | 4.3 | 0.61 | 0.51 |
 
-The median slowdown of the 35 idioms is 1.43. They guided the work, so they are not a held-out test.
+A second run gave 1.0 to 1.4 times the twin, and 1.6 for the list. The median slowdown of the 35 idioms was 1.43 and 1.62 in two runs. They guided the work, so they are not a held-out test.
 
 The differential fuzzer found one wrong answer before the change landed: the profiler did not undo `%rng-fixnum!`, whose declared effect was wrong.
 

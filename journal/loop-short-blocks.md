@@ -29,11 +29,15 @@ Nanoseconds per valuation, for positions × scenarios:
 | | 80 × 10 | 68.2 | 47.6 | 44.5 | 34.1 |
 | | 2,000 × 10 | 70.3 | 39.6 | 39.7 | 29.9 |
 
+Each is the least of three processes. Single processes took up to twice as long.
+
 ## Why the target is missed
 
 Ten scenarios fill 10 of 16 lanes, so the best shape's 7.5 ns become 12. With two vectors per instruction, the chain from `log` to `normal-cdf` is also bound by latency.
 
 Vectorizing over positions instead took 18 ns for options, 67 for mixed instruments and 90 for snapshots: each field is a gather, and each lane runs every instrument type.
+
+With 80 positions, the loop for the current value is sometimes demoted as "no faster in batches", although alone it takes 18 ns per position instead of 60. Raising `kSlowFactor` to 4 made no measurable difference.
 
 Not built:
 
