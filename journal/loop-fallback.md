@@ -37,6 +37,7 @@ It gains little, because each store is a scatter (ms for 2,000 rows of 64):
 Because of the last row, claims are used only if the inner loop is short or has a recurrence.
 
 A claim may be hoisted above the type check of its object. The first version then saved and restored an object of another type, over the stores of earlier iterations. It was found by reading the code.
+The fuzzer found a second wrong answer of claims, after about 50 programs without one: the batch's head computed a recurrence from a claimed word before the body had stored it.
 
 **Updates of an existing hash table.** Making `hash-table-update!` one lane call would not cover a separate lookup and store, and would interpret the update procedure. Instead, each access to the table is a node of the
 batch's tail, which is sequential anyway. Only the failing iteration needs an undo log. The pricer with one update takes 1.0 to 1.5 times as long as without, instead of 5.5.

@@ -212,6 +212,17 @@ def test_claimed_stores_are_undone_after_aliasing_or_an_error(alate, statement):
                      (vector-map rng-uniform! generators)))""")
 
 
+def test_recurrence_sees_a_claimed_store(alate):
+    assert_same_as_interpreter(alate, ROW_DEFINITIONS + """
+        (define (kernel count)
+          (do ((i 0 (+ i 1))
+               (sum 1.0 (let ((row (vector-ref rows i)))
+                          (do ((j 0 (+ j 1))) ((= j count)) (f64vector-set! row j (sin sum)))
+                          (+ sum (f64vector-ref row 0)))))
+              ((= i 100) sum)))
+        (write (list (kernel 3) rows))""")
+
+
 @pytest.mark.parametrize("statement", [
     "(hash-table-update!/default table (modulo i 7) (lambda (sum) (+ sum x)) 0.0)",
     "(hash-table-set! table i (+ x (hash-table-ref/default table (- i 1) 0.0)))",

@@ -39,14 +39,16 @@ std::vector<bool> find_varying_nodes(const Graph& graph) {
 
 /// Whether the recurrence of `phi` should run ahead of the body. That makes all that it needs
 /// sequential, whereas the tail does so to all that needs it.
-bool fits_head(const Graph& graph, const Schedule& schedule, NodeId phi) {
+bool fits_head(const Translation& translation, const Schedule& schedule, NodeId phi) {
+  const Graph& graph = translation.graph;
   std::vector<bool> is_needed(graph.get_node_count());
   for (std::vector<NodeId> pending = {phi}; !pending.empty();) {
     const NodeId id = pending.back();
     pending.pop_back();
     if (id == kNoNode || is_needed[id] || graph.is_invariant(id)) continue;
     if (needs_predicate(graph[id]) || graph.get_loop(id) != Graph::kEachIteration ||
-        std::ranges::count(schedule.sequential_nodes, id) > 0) {
+        std::ranges::count(schedule.sequential_nodes, id) > 0 ||
+        std::ranges::count(translation.model.lanes.get_ordered_nodes(), id) > 0) {
       return false;
     }
     is_needed[id] = true;
@@ -110,7 +112,8 @@ void assign_stages(Translation& translation, Schedule& schedule) {
   std::vector<bool> is_sequential(graph.get_node_count());
   for (const NodeId id : schedule.sequential_nodes) is_sequential[id] = true;
   for (NodeId id = 0; id < graph.get_node_count(); ++id) {
-    if (is_carried_phi(graph[id]) && !fits_head(graph, schedule, id)) is_sequential[id] = true;
+    if (is_carried_phi(graph[id]) && !fits_head(translation, schedule, id))
+      is_sequential[id] = true;
   }
   mark_users(graph, is_sequential, true);
   for (const NodeId id : translation.model.lanes.get_ordered_nodes()) {
