@@ -46,3 +46,20 @@ The pacer now prefers a level's oldest flow. Its first version could fill a step
 
 `routes_` and `attempts_` are ordered maps, which never rehash. With that, `measure_isolation.py --only task-flood` gave a p99 of 6.5-7.7 ms in three
 runs, and 10.6 on one CPU; the target is 5. During the flood, the longest runs of samples are first touches of memory, at 4-6 ms each.
+
+## Tickets that did not limit
+
+On three machines of one core with three nodes each, a burst of five times the capacity finished 0.5 of 23 jobs/s, also with ranges, and the median latency after it was 15 s (`burst_collapses_job_completions`).
+No CPU was wasted: every job advanced, and all ended with the backlog. The limiter had four leaks, which were closed together and not measured apart.
+
+| Leak | Now |
+| --- | --- |
+| An account had one entry, which its next job replaced. With few accounts per entry nothing ever waited. | Under saturation each ticket counts. |
+| Every ticket ended after 1 s, which is less than a job takes under overload. | One ticket per second ends by age. |
+| Saturation was one sample of the entry's own unstarted tasks. Under overload they have all started, and wait in the run queues. | An average of samples of the run queues, here and in the executors' reports. |
+| Three credits per thread, although executors may share cores. | Three per core, divided among a machine's executors. |
+
+In two runs, 22 jobs/s then finished in the burst, against measured capacities of 18 and 20, and the median latency after it was 0.9 s.
+
+`FlowLimiter`, `TaskPacer` and `TaskAdmission` were to become one queue. They remain three: the first two act on the placing node under its lock, and the third on an executor's workers without it.
+With 150 entries the credits exceed the number of clients, so the spread layout still needs a limit at the executors. Nothing was measured on real machines.

@@ -1,5 +1,7 @@
 # Throttling nested maps
 
+Ranges have since replaced the per-task start reports and the fixed window; see task-ranges.md.
+
 A 3,000 x 1,000 nested map on two nodes ended in a limit error, and at times in false node-downs that ended another user's linked
 processes. Every placed task became a process of about 4 KB at once, and the queue was first in, first out. So all 3,000 parents ran
 before the first child, and three million children were live. Each scan of tasks, groups or owners then held the node's lock for seconds.
