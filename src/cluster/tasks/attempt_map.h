@@ -17,6 +17,10 @@ class AttemptMap {
   using Pointer = std::shared_ptr<T>;
   /// Attempts that have the same value.
   struct Part {
+    /// Creates an empty part of `whole`.
+    Part(Pointer pointer, const AttemptSet& whole)
+        : value(std::move(pointer)), ids(whole.get_caller(), whole.get_number()) {}
+
     Pointer value;
     AttemptSet ids;
   };
@@ -42,8 +46,10 @@ class AttemptMap {
         if ((entry.mask & block.mask) == 0) continue;
         auto part = std::ranges::find(parts.end() - std::min(std::ssize(parts), kMaxSearchLength),
                                       parts.end(), entry.value, &Part::value);
-        if (part == parts.end())
-          part = parts.insert(part, Part{entry.value, {ids.get_caller(), ids.get_number()}});
+        if (part == parts.end()) {
+          parts.emplace_back(entry.value, ids);
+          part = parts.end() - 1;
+        }
         part->ids.add_block({block.index, entry.mask & block.mask});
       }
     }

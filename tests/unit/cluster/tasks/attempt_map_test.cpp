@@ -52,7 +52,7 @@ TEST(AttemptSet, MatchesASetOfSerials) {
 }
 
 TEST(AttemptSet, RejectsAnEmptySetOrBlockAndAnIndexThatOverflows) {
-  const auto encode_set = [](std::vector<std::pair<Varint, uint64_t>> blocks) {
+  const auto encode_set = [](const std::vector<std::pair<Varint, uint64_t>>& blocks) {
     return encode_frame(kCaller) + encode_frame(Varint(1)) + encode_frame(blocks);
   };
   EXPECT_EQ(decode_frame<AttemptSet>(encode_set({{1, 2}})).get_first_id().task.serial, 65);
