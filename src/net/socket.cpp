@@ -28,9 +28,9 @@ constexpr int kMaxUnsentBytes = 128 << 10;
 constexpr int kInitialReceiveWindowBytes = 1 << 20;
 /// The kernel caps it at net.core.rmem_max.
 constexpr int kDatagramBufferBytes = 2 << 20;
-/// The default of 200 ms is the delay of each lost packet that no other follows. A kernel
-/// refuses a value below two of its ticks, so the last one that it accepts applies.
-constexpr int kMinRetransmissionDelaysUs[] = {20'000, 8'000};
+/// The default of 200 ms is the delay of each lost packet that no other follows. A virtual machine
+/// can stop for 10 ms, which should cause no retransmission.
+constexpr int kMinRetransmissionDelayUs = 20'000;
 /// TCP_RTO_MIN_US, which Linux has since 6.15. It also limits the delay of acknowledgements.
 constexpr int kMinRetransmissionDelayOption = 45;
 /// On a saturated link, one of many connections would otherwise back off for 20 s.
@@ -42,8 +42,9 @@ constexpr int kKeepAliveIdleSeconds = 60;
 /// the connection's earlier, sparse traffic. See journal/job-latency.md.
 constexpr std::string_view kCongestionControl = "reno";
 
-void set_option(int socket, int level, int name, int value) {
-  ::setsockopt(socket, level, name, &value, sizeof(value));
+/// Returns whether the kernel accepts it.
+bool set_option(int socket, int level, int name, int value) {
+  return ::setsockopt(socket, level, name, &value, sizeof(value)) == 0;
 }
 
 FileDescriptor create_socket(int family, int type = SOCK_STREAM) {
@@ -190,11 +191,10 @@ void configure_tcp(int socket) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set_retransmission_timeout(socket, /*is_extended=*/false);
-  for (const int delay_us : kMinRetransmissionDelaysUs)
-    set_option(socket, IPPROTO_TCP, kMinRetransmissionDelayOption, delay_us);
   set_option(socket, IPPROTO_TCP, kMaxRetransmissionDelayOption, kMaxRetransmissionDelayMs);
-  // With few packets in flight, the first retransmissions then do not back off.
-  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  // An older kernel gets as many early retransmissions by not backing off on a sparse connection.
+  if (!set_option(socket, IPPROTO_TCP, kMinRetransmissionDelayOption, kMinRetransmissionDelayUs))
+    set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }

@@ -14,6 +14,8 @@
 // it answers, which tells it of the new epoch. A probe confirms nothing, so the peer's own timeout
 // continues.
 //
+// With over 32 unanswered peers, those repetitions and probes take turns, down to one in 750 ms.
+//
 // A node without a router that sends many deferrable frames to many peers sends them as datagrams
 // to those that answer datagrams. Each has all unacknowledged bytes of its lane, so it repairs an
 // earlier loss. Any other packet takes the connection, and repeats those bytes.

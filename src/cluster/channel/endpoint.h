@@ -287,6 +287,8 @@ class Endpoint {
   void handle_tick();
   bool check_channel(Channel& channel);
   void send_due_heartbeats(Channel& channel, Duration unconfirmed_duration, bool may_use_datagrams);
+  /// Whether this tick may repeat an unanswered heartbeat or probe to `peer`.
+  bool may_repeat_heartbeat(NodeId peer) const;
   void send_heartbeat(Channel& channel, PacketPath path);
   void probe_silent_peers();
   void compact_idle_channels();
@@ -297,6 +299,7 @@ class Endpoint {
   Instant next_tick_ = Instant::max();
   Instant resume_time_ = Instant::min();  // The first tick after the last long stall.
   uint64_t tick_count_ = 0;
+  size_t overdue_peer_count_ = 0;  // At the last tick, without the silent peers.
   uint64_t random_state_;
   std::array<Service*, static_cast<size_t>(ServiceId::kCount)> services_{};
   std::array<UrgencyLimiter, static_cast<size_t>(ServiceId::kCount) + 1> urgency_limiters_;

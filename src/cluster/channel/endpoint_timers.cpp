@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/mix_bits.h"
 #include "cluster/channel/channel.h"
 #include "cluster/channel/endpoint.h"
 
@@ -34,6 +35,10 @@ constexpr auto kCongestedConnectionGrace = 16500ms;
 constexpr size_t kMinDiffuseFrameCount = 128;
 constexpr size_t kMinDiffusePeerCount = 16;
 constexpr auto kDatagramProbeInterval = 2s;
+/// With more unanswered peers, each gets a heartbeat only in every second or third tick. The cause
+/// is then probably the load of this node's own machine or link, which more packets would prolong.
+constexpr size_t kMaxRepetitionsPerTick = 32;
+constexpr size_t kMaxRepetitionPeriod = 3;
 constexpr auto kIdleSweepInterval = 30s;
 // A shorter stall does not by itself make a peer end an epoch.
 constexpr Duration kLongStallDuration = kFailureTimeout / 2;
@@ -184,6 +189,9 @@ void Endpoint::handle_tick() {
   const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
   next_tick_ = Instant::max();
   ++tick_count_;
+  overdue_peer_count_ = std::ranges::count_if(active_channels_, [this](const Channel* channel) {
+    return channel->is_heartbeat_overdue && !silent_peers_.contains(channel->peer);
+  });
   is_traffic_diffuse_ = options_.prefers_datagrams && is_traffic_diffuse(active_channels_);
   for (Channel* channel : std::exchange(active_channels_, {})) {
     channel->is_active = false;
@@ -255,6 +263,7 @@ bool Endpoint::check_channel(Channel& channel) {
 
 void Endpoint::send_due_heartbeats(Channel& channel, Duration unconfirmed_duration,
                                    bool may_use_datagrams) {
+  if (channel.is_heartbeat_overdue && !may_repeat_heartbeat(channel.peer)) return;
   const bool is_idle_tick = get_tick_clock() % kIdleTickInterval < kTickInterval;
   if (unconfirmed_duration >=
       (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
@@ -264,13 +273,20 @@ void Endpoint::send_due_heartbeats(Channel& channel, Duration unconfirmed_durati
   if (unconfirmed_duration >= get_max_echo_age(channel) && !silent_peers_.contains(channel.peer)) {
     channel.is_link_congested |=
         channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
-        get_age(channel.datagram_probe_timestamp_ms) <= kIdleTickInterval;
+        get_age(channel.datagram_probe_timestamp_ms) <= kMaxHealthySilence;
     if (is_enabled(Safeguard::kHeartbeatPriority)) send_heartbeat(channel, PacketPath::kPriority);
     if (is_enabled(Safeguard::kDatagramHeartbeat)) send_heartbeat(channel, PacketPath::kDatagram);
   } else if (may_use_datagrams &&
              get_age(channel.datagram_probe_timestamp_ms) >= kDatagramProbeInterval) {
     send_heartbeat(channel, PacketPath::kDatagram);
   }
+}
+
+bool Endpoint::may_repeat_heartbeat(NodeId peer) const {
+  const size_t peer_count =
+      silent_peers_.contains(peer) ? silent_peers_.size() : overdue_peer_count_;
+  const size_t period = std::min(1 + peer_count / kMaxRepetitionsPerTick, kMaxRepetitionPeriod);
+  return (tick_count_ + mix_bits(peer) % period) % period == 0;
 }
 
 void Endpoint::send_heartbeat(Channel& channel, PacketPath path) {
@@ -284,7 +300,8 @@ void Endpoint::send_heartbeat(Channel& channel, PacketPath path) {
 /// Tells silent peers that their epoch ended, and detects when they answer again.
 void Endpoint::probe_silent_peers() {
   for (const auto& [peer, silence_start] : silent_peers_) {
-    if (tick_count_ % get_silent_probe_period(now_ - silence_start) == 0) probe_peer(peer);
+    const uint64_t period = get_silent_probe_period(now_ - silence_start);
+    if (period == 1 ? may_repeat_heartbeat(peer) : tick_count_ % period == 0) probe_peer(peer);
   }
   if (!silent_peers_.empty()) schedule_tick(kTickInterval);
 }

@@ -206,6 +206,25 @@ TEST_F(EndpointTest, CrashIsReportedInTimeAlthoughQueuedDataStillArrives) {
   EXPECT_GE(receiver_events_.epoch_end_count, 1);
 }
 
+TEST_F(EndpointTest, ManyUnansweredPeersDoNotMultiplyThePacketRate) {
+  constexpr int kPeerCount = 150;
+  for (int index = 0; index < kPeerCount; ++index)
+    sender_.endpoint.watch_peer(network_.add_client().get_id());
+  const auto count_packets = [this](Duration duration) {
+    const uint64_t initial_count = sender_.endpoint.get_counters().sent_packet_count;
+    network_.run_for(duration);
+    return sender_.endpoint.get_counters().sent_packet_count - initial_count;
+  };
+  network_.run_for(3s);
+  const uint64_t healthy_count = count_packets(15s);
+  network_.isolate_node(sender_.get_id());
+  EXPECT_LT(count_packets(15s), 2.5 * healthy_count);
+  EXPECT_EQ(sender_.endpoint.get_counters().timeout_count / kPeerCount, 4);
+  network_.heal_partitions();
+  network_.run_for(800ms);
+  EXPECT_FALSE(sender_.endpoint.has_recently_silent_peer());
+}
+
 TEST_F(EndpointTest, NodesOfAMachineSendHeartbeatsTogether) {
   Endpoint& other = network_.add_client().endpoint;
   for (Endpoint* endpoint : {&sender_.endpoint, &other}) {
