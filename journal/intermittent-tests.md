@@ -21,8 +21,19 @@ A clean AddressSanitizer build took 68 CPU-minutes on the loaded machine, and it
 Random programs were a large share of that, although a sanitizer does not see generated code, so those runs now use 4 seeds in place of 24.
 The linters run beside the fuzzers, and the two sanitized suites beside each other. Compilers never run beside integration tests, which have timeouts.
 
-## Open: a node-down report during a flood, under AddressSanitizer
+## A node-down report during a flood, under AddressSanitizer
 
-`test_messages_in_transit_from_many_nodes_do_not_end_the_receiver` failed in one of three CI runs of that build: a sender got "node a0 is down or unreachable" in
-place of `memory-limit`. The first guess was that the test's pause of a0 had exceeded the failure timeout. In 13 instrumented runs, 12 of them at once, the pause
-took 0.48-0.55 s and none failed, so that guess has no support. A stall of a0 while it takes the backlog was not examined. The test is unchanged.
+`test_messages_in_transit_from_many_nodes_do_not_end_the_receiver` failed in one of four CI runs of that build: a sender got "node a0 is down or unreachable" in
+place of `memory-limit`. The first guess was that the test's pause of a0 had exceeded the failure timeout. In 13 instrumented runs the pause took 0.48-0.55 s and none failed,
+so that guess was dropped, wrongly. The second was a stall of a0 while it takes the backlog.
+
+Ten copies on four shared cores reproduced it, with the times of both signals recorded:
+
+| Harness | Pause | From the resume to the last result | Failed |
+| --- | --- | --- | --- |
+| Before, three copies | 1.3 s | 0.2 s | 0 of 3 |
+| Before, ten copies | 2.9-5.4 s | 0.2-1.2 s | 9 of 10: every run with a pause over 3 s |
+| After, ten copies | 0.1-0.4 s | 0.4-1.2 s | 0 of 10 |
+
+So the report was true. `pause_node` and `resume_node` each looked the pid up with one `alate cluster status` per machine, and four of those ran between the
+signals. Under AddressSanitizer each takes 0.25 s on a quiet core, and over a second on a busy one. The harness now keeps the pid. The test itself is unchanged.
