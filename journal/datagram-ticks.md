@@ -22,11 +22,11 @@ Tasks and calls stay on the connection and wake the receiver at once. A receiver
 
 ## Results
 
-CPU time of all nodes per tick, on 8 cores of a machine with a load of 30 to 110. Each row is one run.
+CPU time of all nodes per tick, on 8 cores of a machine with a load of 30 to 110. The median latency rises from 1 to 2.5 ms. The rows with 150 nodes are single runs.
 
 | Nodes, ticks/s | Before | After |
 | --- | --- | --- |
-RESULTS
+| 30, 120,000; three alternating runs | 38.7, 36.7 and 36.3 µs; p99 8.7, 12.3 and 11.7 ms | 17.3, 17.4 and 19.5 µs; p99 5.9, 5.1 and 4.9 ms |
 | 150, 150,000 | 51.0 µs, p99 79 ms | 46.0 µs, p99 65 ms |
 | 150, 250,000 | | 29.7 µs, of which the workers take 17; p99 163 ms |
 

@@ -8,7 +8,7 @@ retransmission timer. So a client on 1 Mbit/s got node-down for a result of 1.4 
 The timeout is 3.5 s from the sending of the last answered heartbeat, and the next leaves 0.75 s later. That leaves 2.75 s for a round trip. At 1 Mbit/s one
 window of 1 MiB takes 8.4 s. TCP's timer starts at 200 ms and doubles, so four losses in a row suffice, or three of a SYN.
 
-All figures are from `bench/network/false_reports.py`, on a machine with a load of 30 to 100. Its kernel has no netem, so a TUN device drops the packets. The slow link
+All figures are from `tests/faults/false_reports.py`, on a machine with a load of 30 to 100. Its kernel has no netem, so a TUN device drops the packets. The slow link
 is the token bucket of the cases. It passes 256 KB at once, which defeats any estimate of the rate, and then queues 2.06 s and drops the rest.
 
 ## Design
@@ -45,17 +45,18 @@ a client paid four round trips for its first megabyte after every idle period.
 | With datagrams that count for 4.25 s | No timeout | 5 of 8 downloads fail; 12 timeouts in an upload | 14 of 16 downloads fail; 70 timeouts in an upload |
 | 20 s on a congested link, and the kernel's longer limit | | Timeouts in 6 of 18 downloads, and 1 of 8 uploads | Timeouts in 3 of 12 uploads, one after a backoff of 20 s |
 | A tick 250 ms after an idle heartbeat; TCP backs off to at most 2.5 s | | Timeouts in 3 of 6 downloads, and 0 of 6 uploads | 0 of 6 uploads |
-| Repeat after 250 ms, not 750, while 64 KB are unacknowledged | | 0 of 20 downloads | |
+| Repeat after 250 ms, not 750, while 64 KB are unacknowledged | | 0 of 28 downloads | **2 of 4 downloads**, with 2 and 16 failed tasks |
 
 The last three rows differ in TCP's minimum timer too (below), and the counts are small. The late failures had one cause: a datagram takes 2.06 s through the full queue, so one that leaves
 in the first 1.4 s must escape its drops. The extra tick costs an idle node one wake-up per 750 ms.
 
-**Limit.** With UDP blocked, 16 connections overflow that queue even with first windows of 16 KB, and TCP then stalls for longer than the timeout.
+**Limit.** 16 senders overflow that queue even with first windows of 16 KB. With UDP blocked, TCP then stalls for longer than the timeout. With UDP, the remaining failures were not traced; drops
+of the first datagrams would explain them. A receiver that divides one window among its senders would remove the overflow, and was not built.
 
 ## Packet loss
 
 At 3% neither the old nor the new code had a timeout among 8 nodes in 20 s; the reports need the 22,350 channels of 150 nodes. So the comparison used 20% among 16 nodes, for 30 s:
-21 timeouts before, none after, and none with UDP blocked. **So TCP's options, not the datagrams, do most of the work against random loss.** That run had `TCP_THIN_LINEAR_TIMEOUTS`.
+21 timeouts before, none after, and none with UDP blocked. **So TCP's options, not the datagrams, do most of the work against random loss.** That held with `TCP_THIN_LINEAR_TIMEOUTS`, and again with the timer of 20 ms in its place.
 A dial also starts a second attempt after 250 ms, since the kernel repeats a SYN only after a second. That was not measured by itself.
 
 | TCP's minimum timer (`TCP_RTO_MIN_US`, Linux 6.15) | p99 of a call at 3% loss, ms |

@@ -65,7 +65,8 @@ void Connector::listen(const std::string& address, std::function<RouterHello()> 
 void Connector::dial(const std::string& address, HelloCallback on_hello, ErrorCallback on_error) {
   try {
     if (const std::optional<SocketAddress> target = poll_socket_address(address)) {
-      const auto on_connected = [=, this](FileDescriptor socket) {
+      const auto on_connected = [this, on_hello = std::move(on_hello),
+                                 on_error](FileDescriptor socket) {
         start_handshake(std::move(socket), TlsRole::kClient, on_hello, on_error);
       };
       dial_tcp(reactor_, *target, on_connected, on_error);

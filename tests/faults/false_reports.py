@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-sys.path += [str(REPOSITORY_ROOT / "tools/testbed"), str(REPOSITORY_ROOT / "tests/faults")]
+sys.path.append(str(REPOSITORY_ROOT / "tools/testbed"))
 from network import NamespaceNetwork  # noqa: E402
 from testbed import create_secret_file  # noqa: E402
 
