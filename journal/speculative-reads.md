@@ -61,7 +61,10 @@ and the range is over runs:
 | Round trip | Desk VaR | What-if |
 | --- | --- | --- |
 | 0 ms | 1.23-1.34 | 1.31-1.33 |
-| 3 ms | 1.23-1.32 | 1.35-1.40 |
+| 3 ms | 1.23-1.32 | 1.35-1.43 |
+
+In one minute of `run.py` on the same cluster at 3 ms, the p50 and p99 of a desk VaR were 71 and 397 ms with a constant, and 90 and 323 ms with a
+setting. Those of a what-if were 21 and 153 ms, and 27 and 135 ms.
 
 A what-if takes about 13 ms at 3 ms, so the confirmation's round trip alone makes 1.23. The servers use 1.2 to 1.3 times the CPU. The largest part of
 that is the collection of a process that suspends for its confirmation, then the checkpoint, allocation and wake-ups.
