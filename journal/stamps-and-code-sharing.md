@@ -66,7 +66,17 @@ Server CPU ms per desk VaR, 25 clients, 8 nodes, 100 jobs one after another. The
 | Page faults | 1,190-1,210 | 2,530-2,580 | 1,180-1,250 |
 | Growth of a node, MB | 21 | 86-89 | 20-22 |
 
-The slowest tick was not measured again: the host's load was 40 to 100. Two suspects are gone: servers compiled and kept code for each client, and `malloc_trim` walked every arena under its lock at each
-cycle of the node collector (see [allocator](allocator.md)).
+## The slowest tick
+
+Its cause was not isolated, and the full fleet was not run again. Two suspects are gone: servers compiled and kept code for each client, and `malloc_trim` walked every arena under its lock at each
+cycle of the node collector (see [allocator](allocator.md)). A quarter of the fleet (38 nodes on 8 cores, 60 clients, 500,000 positions, 100,000 ticks/s, no settings, batch jobs or background loads) shows
+only a small part of the rise. The host's load was 60-68; two alternating runs, in ms:
+
+| | 0.3.0 | cbcf1865 | e0f58d20, with ranges and jemalloc |
+| --- | --- | --- | --- |
+| Slowest tick | 71, 79 | 87, 110 | 68, 79 |
+| Tick p99 | 17, 23 | 19, 24 | 14, 18 |
+| What-if p50 | 14, 19 | 27, 30 | 15, 15 |
+| Desk VaR p50 | 78, 85 | 106, 123 | 54, 67 |
 
 Line numbers are still part of a Code, as in 0.3.0. A library that clients `load` or import is shared, and the same text typed at different lines of two REPLs is not.
