@@ -114,35 +114,40 @@ enum class Safeguard : uint8_t {
   kGroupForwarding,    ///< A lookup starts a member in transit at its destination.
 
   // Storage, tasks and jobs.
-  kDistinctMachines,    ///< Replicas and holders are on different machines.
-  kStaleHintRetry,      ///< A read whose cached holders lack the dataset looks it up again.
-  kMajority,            ///< A node that reaches at most half of the servers replaces no holder.
-  kWriteOnceCommit,     ///< A put commits by compare-and-set on the name's record and tombstone.
-  kWriteQuorum,         ///< A file is committed only after a quorum of the machines has synced it.
-  kUploadRecords,       ///< A replica is not collected while its upload record exists.
-  kReplicaRepair,       ///< Lost and damaged replicas are replaced.
-  kHotHolders,          ///< A hot dataset gains holders.
-  kHolderReplacement,   ///< A lost holder is replaced.
-  kLoadBalancing,       ///< A task goes to the less loaded node.
-  kTaskBatching,        ///< The tasks of a group for one node share a frame.
-  kHedging,             ///< An unclaimed task on a suspect node gets another attempt.
-  kClaim,               ///< An attempt obtains the claim before its first outside effect.
-  kClaimCancellation,   ///< Granting the claim cancels the other attempts.
-  kClaimFinality,       ///< A claimed task is not rerun unless it is idempotent.
-  kClaimedHedgeCheck,   ///< A claimed task is not hedged.
-  kAttemptOwnership,    ///< The processes of a cancelled attempt are killed on every node.
-  kParentClaim,         ///< A nested task is permitted only after its parent.
-  kJobClaim,            ///< A job's run obtains the claim before its first outside effect.
-  kJobClaimFinality,    ///< A claimed job gets no other run.
-  kJobFence,            ///< Every change of a job's record is a compare-and-set.
-  kJobOutcomeCommit,    ///< An outcome is disclosed only after it is committed.
-  kJobCommitRetry,      ///< A run repeats a transaction whose outcome is unknown.
-  kJobSubmissionId,     ///< A submission that is sent again recognizes its own record.
-  kJobMarkerLookup,     ///< An ended job is also looked up in the commit markers.
-  kJobRunVerification,  ///< A run periodically checks that the record still names it.
-  kJobPeriodicScan,     ///< Jobs of failed nodes are found without a membership change.
-  kJobRunnerProbe,      ///< A runner is asked directly before its job is taken over.
-  kJobResultRetention,  ///< A result waits in memory while the disks are full.
+  kDistinctMachines,   ///< Replicas and holders are on different machines.
+  kStaleHintRetry,     ///< A read whose cached holders lack the dataset looks it up again.
+  kMajority,           ///< A node that reaches at most half of the servers replaces no holder.
+  kWriteOnceCommit,    ///< A put commits by compare-and-set on the name's record and tombstone.
+  kWriteQuorum,        ///< A file is committed only after a quorum of the machines has synced it.
+  kUploadRecords,      ///< A replica is not collected while its upload record exists.
+  kReplicaRepair,      ///< Lost and damaged replicas are replaced.
+  kHotHolders,         ///< A hot dataset gains holders.
+  kHolderReplacement,  ///< A lost holder is replaced.
+  kOnlyCopyRetention,  ///< A value that has no file is never evicted.
+  kRetirementFence,    ///< A put commits only while no retirement record covers its name.
+  kRetirementRecheck,  ///< The owners are checked after that record has committed.
+  kRetirementResumption,  ///< A store leader completes a retirement that its caller has left.
+  kRetirementOverride,    ///< A recovery adopts no dataset that a final retirement covers.
+  kLoadBalancing,         ///< A task goes to the less loaded node.
+  kTaskBatching,          ///< The tasks of a group for one node share a frame.
+  kHedging,               ///< An unclaimed task on a suspect node gets another attempt.
+  kClaim,                 ///< An attempt obtains the claim before its first outside effect.
+  kClaimCancellation,     ///< Granting the claim cancels the other attempts.
+  kClaimFinality,         ///< A claimed task is not rerun unless it is idempotent.
+  kClaimedHedgeCheck,     ///< A claimed task is not hedged.
+  kAttemptOwnership,      ///< The processes of a cancelled attempt are killed on every node.
+  kParentClaim,           ///< A nested task is permitted only after its parent.
+  kJobClaim,              ///< A job's run obtains the claim before its first outside effect.
+  kJobClaimFinality,      ///< A claimed job gets no other run.
+  kJobFence,              ///< Every change of a job's record is a compare-and-set.
+  kJobOutcomeCommit,      ///< An outcome is disclosed only after it is committed.
+  kJobCommitRetry,        ///< A run repeats a transaction whose outcome is unknown.
+  kJobSubmissionId,       ///< A submission that is sent again recognizes its own record.
+  kJobMarkerLookup,       ///< An ended job is also looked up in the commit markers.
+  kJobRunVerification,    ///< A run periodically checks that the record still names it.
+  kJobPeriodicScan,       ///< Jobs of failed nodes are found without a membership change.
+  kJobRunnerProbe,        ///< A runner is asked directly before its job is taken over.
+  kJobResultRetention,    ///< A result waits in memory while the disks are full.
 
   // Relays and sums.
   kTaskEntry,              ///< A client sends a map to one server.

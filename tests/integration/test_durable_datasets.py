@@ -216,3 +216,56 @@ def test_added_machines_take_holders_and_replicas_while_maps_run(alate):
                 and min(replica_counts) >= 9 and sum(replica_counts) == 60)
 
     wait_until(is_balanced, timeout=120)
+
+
+def test_retired_prefix_stays_retired_after_a_restart(alate):
+    cluster = alate.start_cluster(2, thread_count=1)
+    cluster.evaluate(PUT_DATASETS + "(dataset-put! '(books 1) 1)")
+    cluster.evaluate("(dataset-put! '(book other) 1) (dataset-drop! '(book other))", "--user=bob")
+    assert "user bob has the name (book other)" in cluster.evaluate(
+        "(guard (raised ((dataset-error? raised) (error-object-message raised)))"
+        "  (dataset-retire! '(book)))")
+    assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
+    cluster.evaluate("(dataset-retire! '(book large))")
+    wait_until(lambda: not list_replicas(cluster.directories[0]))
+    cluster.machines[0].close()
+    cluster.machines[0].start_nodes(2, int(cluster.address.split(":")[1]), "--threads=1")
+    assert cluster.evaluate("(datasets)") == "((book small) (book pricer) (books 1))"
+    assert "the prefix (book large) was retired" in cluster.evaluate(
+        "(guard (raised ((dataset-error? raised) (error-object-message raised)))"
+        "  (dataset-put! '(book large 2) 1))")
+
+
+def test_retire_covers_whole_elements_and_rejects_other_prefixes(alate):
+    assert alate.evaluate(r"""
+        (define (classify thunk)
+          (guard (raised ((limit-error? raised) 'limit)
+                         ((dataset-error? raised) 'dataset)
+                         ((error? raised) 'type))
+            (thunk)
+            'ok))
+        (define prefix '("a) b" #\( |c d| (e . f) #(1) 6 7 8))
+        (dataset-put! (append prefix '(9)) 1)
+        (dataset-put! (append (take prefix 7) '(80)) 2)
+        (list (map (lambda (prefix) (classify (lambda () (dataset-retire! prefix))))
+                   (list '() 'a "a" '(a . b) (iota 9) (circular-list 1) (list car)
+                         (list (make-string 2000 #\a)) '(unused) prefix prefix))
+              (classify (lambda () (dataset-put! prefix 1)))
+              (map last (datasets)))""") == (
+        "((type type type type type type type limit dataset ok ok) dataset (80))")
+
+
+def test_evicted_datasets_keep_the_identity_of_their_parts(alate):
+    cluster = alate.start_cluster(1, "--max-memory", "64M")
+    assert cluster.evaluate("""
+        (define (put-shard index)
+          (dataset-put! index (list (list 'part index) (make-f64vector 250000 (inexact index)))))
+        (for-each put-shard (iota 40))
+        (define parts (map (lambda (index) (car (dataset-ref index))) (iota 40)))
+        (define (has-part? index part) (with-dataset index (lambda (shard) (eq? (car shard) part))))
+        (define (add-nested-shard shard index)
+          (+ (cadar shard) (with-dataset (- 39 index) cadar)))
+        (list (every has-part? (iota 40) parts)
+              (delete-duplicates (dataset-map add-nested-shard (iota 40) (iota 40)))
+              (fold + 0 (parallel-map (lambda (index) (cadar (dataset-ref index))) (iota 40))))
+        """) == "(#t (39) 780)"

@@ -241,15 +241,27 @@ def test_slow_receiver_throttles_its_sender(server, sender_node):
         (recv)""") == "complete"
 
 
-def test_full_node_refuses_a_dataset_until_one_is_dropped(server, other_client):
-    repl = server.start_repl()
+def test_full_node_without_a_disk_refuses_a_dataset_until_one_is_dropped(alate):
+    repl = alate.start_repl("--max-memory", "64M")
     repl.evaluate("(define (put-shard! index) (dataset-put! index (make-vector 500000 index)))")
     stored_count = int(repl.evaluate("""
         (find (lambda (index) (guard (error ((limit-error? error) #t)) (put-shard! index) #f))
               (iota 40))"""))
     assert 4 <= stored_count <= 16
+    assert repl.evaluate(f"(dataset-sum vector-length (iota {stored_count}))") == str(
+        stored_count * 500000)
     repl.evaluate(f"(for-each dataset-drop! '(0 1 2)) (put-shard! {stored_count})")
     assert repl.evaluate(f"(with-dataset {stored_count} vector-length)") == "500000"
+
+
+def test_node_with_a_disk_stores_more_datasets_than_its_memory(server, other_client):
+    # The files are a quarter of the size of the values.
+    repl = server.start_repl()
+    repl.evaluate("""
+        (for-each (lambda (index) (dataset-put! index (make-vector 250000 index))) (iota 60))""")
+    assert repl.evaluate(
+        "(dataset-sum (lambda (shard) (vector-ref shard 9)) (iota 60))") == "1770", (
+        repl.get_errors())
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
@@ -302,8 +314,9 @@ def test_large_client_survives_while_others_fill_the_node(server):
                                (loop))))))
         (call holder 'count)""") == "12000000"
     for user in range(4):
-        put_forever = retain_forever(f"(dataset-put! (list {user} index) (make-vector 9000 index))")
-        assert server.evaluate(catch_limit(put_forever), "--user", user) == "limited"
+        server.evaluate(f"""
+            (do ((index 0 (+ index 1))) ((= index 100))
+              (dataset-put! (list {user} index) (make-vector 30000 index)))""", "--user", user)
     assert large.evaluate("(call holder 'count)") == "12000000", large.get_errors()
 
 
@@ -448,13 +461,14 @@ def test_a_job_result_that_exceeds_the_memory_of_another_node_is_kept(alate, ser
                 (else (loop (+ name 1)))))""") == "50000000"
 
 
-def test_job_output_is_dropped_once_the_storage_of_its_user_is_full(server):
-    assert "further output is dropped" in server.evaluate(f"""
+def test_job_output_is_dropped_once_the_storage_of_its_user_is_full(alate):
+    assert "further output is dropped" in alate.evaluate(f"""
         {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
         (job-result (job-submit 'writer (lambda ()
                                           (for-each write-string
                                                     (make-list 60 (make-string 99999))))))
-        (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""")
+        (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""",
+                                                         "--max-memory", "64M")
 
 
 def test_job_results_in_memory_are_kept_until_dropped_and_later_ones_refused(alate):
@@ -472,16 +486,16 @@ def test_job_results_in_memory_are_kept_until_dropped_and_later_ones_refused(ala
     wait_until(lambda: repl.evaluate("(kept? kept-count)") == "#t")
 
 
-def test_refused_puts_bind_no_names(server):
+def test_refused_puts_bind_no_names(alate):
     name_count = 20_000_000 // NAME_LENGTH  # Together they would exceed the limit on names.
-    assert server.evaluate(f"""
+    assert alate.evaluate(f"""
         (define (make-name index) (cons index (make-string {NAME_LENGTH} #\\a)))
         {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
         (do ((index 0 (+ index 1))) ((= index {name_count}))
-          {catch_limit("(dataset-put! (make-name index) (make-vector 10000 index) '(server))")})
+          {catch_limit("(dataset-put! (make-name index) (make-vector 10000 index))")})
         (for-each dataset-drop! (iota 5))
         (dataset-put! (make-name {name_count - 1}) 'other)
-        (dataset-ref (make-name {name_count - 1}))""") == "other"
+        (dataset-ref (make-name {name_count - 1}))""", "--max-memory", "64M") == "other"
 
 
 def test_daemon_is_charged_for_what_departed_clients_have_left_with_it(server, other_client):

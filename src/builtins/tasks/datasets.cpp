@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -247,6 +249,41 @@ std::string format_name_prefix(Value prefix) {
   return prefix == kNull ? "" : text;
 }
 
+void start_retirement(const std::string& prefix, const std::string& user, RequestToken token) {
+  get_storage_component().get_service().get_retirer().retire_prefix(
+      prefix, user, [=](const Completion& completion) {
+        const auto retry = [=] {
+          if (token.is_pending()) start_retirement(prefix, user, token);
+        };
+        if (!completion || !try_await_catalog_client(&*completion, retry))
+          token.complete({.data = completion});
+      });
+}
+
+Value retire_prefix(CallContext& call, Value prefix) {
+  size_t element_count = 0;
+  Value rest = prefix;
+  for (; rest.is_pair() && element_count < kMaxRetiredElementCount; rest = get_cdr(rest))
+    ++element_count;
+  if (element_count == 0 || rest != kNull)
+    throw_type_error(fmt::format("a list of 1 to {} elements", kMaxRetiredElementCount), prefix);
+  const std::string text = format_name_prefix(prefix);
+  const std::string written_list = text + ')';
+  if (const auto prefixes = list_name_prefixes(written_list);
+      prefixes.empty() || prefixes.back() != text) {
+    throw SchemeError(ErrorKind::kLimit,
+                      fmt::format("a retired prefix has at most {} bytes when written, but got {}",
+                                  kMaxRetiredPrefixSize, text.size()));
+  }
+  if (!acquire_effect_permission()) return call.suspend();
+  const std::optional<Answer> answer = await_request([&](RequestToken token) {
+    const NodeLock lock;
+    start_retirement(text, get_current_owner().get_id().user, token);
+  });
+  if (!answer) return call.suspend();
+  return return_completion(call, std::any_cast<Completion>(answer->data));
+}
+
 Value list_dataset_names(CallContext& call, Value prefix) {
   const std::string text = format_name_prefix(prefix);
   const auto result = await_query_result<DatasetStore::ListResult>(
@@ -272,9 +309,9 @@ Value raise_dataset_error(const std::string& message, Value name, std::optional<
 
 constexpr Builtin kDatasetBuiltins[] = {
     {"(dataset-put! name value [node-list])",
-     "Stores a read-only copy of `value` durably, and in the memory of the nodes in `node-list`, "
-     "by default two on different machines. `name` is any datum, and can never be given a value "
-     "that is not `equal?` to this one.",
+     "Stores a read-only copy of `value` durably. It is cached by the nodes in `node-list`, by "
+     "default two on different machines. `name` is any datum, and can never be given a value that "
+     "is not `equal?` to this one.",
      invoke_builtin<put_dataset>},
     {"(dataset-ref name)",
      "Returns the dataset's read-only value: in place on a holder, fetched and cached elsewhere.",
@@ -283,6 +320,11 @@ constexpr Builtin kDatasetBuiltins[] = {
      invoke_builtin<list_holders>},
     {"(dataset-drop! name)", "Frees the dataset. Only the user who put it may do so.",
      invoke_builtin<drop_dataset>},
+    {"(dataset-retire! prefix)",
+     "Drops the caller's datasets whose names begin with the list `prefix`, of 1 to 8 elements, "
+     "and frees the names, none of which can be put again. Raises unless the caller has a name "
+     "there, live or dropped, and no other user has.",
+     invoke_builtin<retire_prefix>},
     {"(%list-dataset-names prefix)", "As `datasets`, but returns the written form of each name.",
      invoke_builtin<list_dataset_names>},
     {"(%raise-dataset-error message name [other-name])", "", invoke_builtin<raise_dataset_error>},

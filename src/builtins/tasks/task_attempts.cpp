@@ -49,7 +49,8 @@ Value get_task_arguments(CallContext& call) {
     return load_slot(arguments, 1);
   };
   if (attempt.get_dataset() == nullptr) return take_arguments();
-  if (const auto value = std::exchange(attempt.dataset_value, nullptr))
+  // The attempt keeps the pointer, so that the value is not evicted while the task runs.
+  if (const Payload* value = attempt.dataset_value.get())
     return heap.make_pair(decode_frozen(*value, SegmentKind::kDataset), take_arguments());
   const auto dataset = await_result<DatasetStore::FetchResult>([&](auto on_done) {
     get_task_component().get_executor().fetch_dataset(attempt.get_id(), *attempt.get_dataset(),

@@ -36,6 +36,8 @@ class StorageHost {
   /// endpoint is next driven.
   virtual std::span<const CatalogStatus::Member> get_catalog_members() { return {}; }
   virtual bool has_idle_worker() = 0;
+  /// Frees the values that are unreferenced now. `on_done` runs like a timer callback.
+  virtual void collect_garbage(std::function<void()> on_done) = 0;
   /// The bytes that one user's records and tombstones may take in the catalog.
   virtual int64_t get_catalog_share() = 0;
   /// Gets StorageService::get_store_usage() periodically.

@@ -79,7 +79,8 @@ void StorageService::update_leadership() {
   if (context_.host.get_cluster_id() == 0) return;
   if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
     if (!leader_)
-      leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_, history_);
+      leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_, history_, locator_,
+                                              holder_);
   } else if (leader_) {
     leader_->get_index().release_entries();
     leader_.reset();

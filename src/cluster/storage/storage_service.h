@@ -7,6 +7,7 @@
 #include "cluster/storage/recovery/adoption_registry.h"
 #include "cluster/storage/replicas/server_registry.h"
 #include "cluster/storage/replicas/store_leader.h"
+#include "cluster/storage/retirement/dataset_retirer.h"
 
 namespace alate {
 
@@ -33,6 +34,7 @@ class StorageService final : public Service {
   AdoptionRegistry& get_adoption_registry() { return adoption_registry_; }
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
+  DatasetRetirer& get_retirer() { return retirer_; }
   const ClusterQuota& get_cluster_quota() const { return cluster_quota_; }
   const ServerView& get_server_view() const { return placement_.get_servers(); }
 
@@ -56,13 +58,16 @@ class StorageService final : public Service {
   ServerRegistry server_registry_{context_, files_.get_store_table()};
   DatasetLocator locator_{context_, files_};
   DatasetLoader loader_{context_, files_};
-  DatasetHolder holder_{context_, locator_, loader_};
+  LoadLimiter load_limiter_{context_};
+  DatasetHolder holder_{context_, locator_, loader_, load_limiter_};
   ClusterQuota cluster_quota_{context_};
   CatalogHistory history_{context_};
   AdoptionRegistry adoption_registry_{context_, history_, files_.get_store_table()};
   DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_, history_};
   ExtraHolders extra_holders_{context_, locator_, holder_};
-  DatasetStore datasets_{context_, files_, locator_, loader_, holder_, extra_holders_};
+  DatasetStore datasets_{context_,      files_,  locator_,      loader_,
+                         load_limiter_, holder_, extra_holders_};
+  DatasetRetirer retirer_{context_, files_, locator_, holder_};
   std::unique_ptr<StoreLeader> leader_;
   std::optional<size_t> dependent_file_count_;
   uint64_t dependent_count_version_ = 0;  // The Placement::get_version() of that count.

@@ -64,9 +64,7 @@ void TaskExecutor::start_range(AttemptRange range) {
   for (RunningRange::Slot& slot : running->get_slots()) {
     if (slot.dataset == nullptr) continue;
     const auto [entry, is_new] = values.try_emplace(slot.dataset);
-    if (const Payload* value =
-            is_new ? datasets_.find_held_value(slot.dataset->name, slot.dataset->hash) : nullptr)
-      entry->second = std::make_shared<Payload>(*value);
+    if (is_new) entry->second = datasets_.lease_held_value(slot.dataset->name, slot.dataset->hash);
     slot.dataset_value = entry->second;
   }
   runner_.add_range(running);
@@ -90,7 +88,7 @@ void TaskExecutor::reject_attempts(AttemptRange& range) {
   std::erase_if(range.elements, [&](const RangeElement& element) {
     if (element.dataset != nullptr && !range.may_fetch_dataset) {
       const auto [entry, is_new] = is_held.try_emplace(element.dataset);
-      if (is_new) entry->second = datasets_.find_held_value(element.dataset->name) != nullptr;
+      if (is_new) entry->second = datasets_.accepts_tasks(element.dataset->name);
       if (!entry->second) {
         misplaced_ids.try_emplace(element.dataset->name, no_ids)
             .first->second.add_serial(element.serial);
@@ -179,7 +177,12 @@ void TaskExecutor::fetch_dataset(const AttemptId& id, const TaskDataset& dataset
           {.id = id, .kind = ResultKind::kMisplaced, .value = {encode_completion(*failure)}});
     on_done(result);
   };
-  datasets_.fetch_dataset(dataset.name, handle_result, dataset.hash);
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr || !attempt->batch)
+    return datasets_.fetch_dataset(dataset.name, handle_result, dataset.hash);
+  const auto lease = attempt->dataset_lease = std::make_shared<ScanWindows::Lease>();
+  datasets_.lease_dataset(dataset.name, dataset.hash, attempt->batch->account->get_level(), lease,
+                          handle_result);
 }
 
 void TaskExecutor::abandon_attempt(Result result) {
@@ -454,7 +457,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     ++running_count;
     const bool needs_this_holder = id.number > kMaxAbandonedAttemptNumber &&
                                    attempt.dataset != nullptr &&
-                                   datasets_.find_held_value(attempt.dataset->name) != nullptr;
+                                   datasets_.accepts_tasks(attempt.dataset->name);
     if (has_other_server && !needs_this_holder && may_abandon_attempt(id) &&
         services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
       abandoned.insert(id);

@@ -31,7 +31,7 @@ class TaskExecutor final : public Service,
   TaskExecutor(const ClusterServices& services, TaskRelay& relay, TaskDispatcher& dispatcher,
                DatasetStore& datasets, TaskHost& host);
 
-  /// For a running attempt whose dataset this node does not hold. If another node may be able to
+  /// For a running attempt whose dataset was not in memory. If another node may be able to
   /// read the dataset, a failure cancels the attempt, and the caller places the task again.
   void fetch_dataset(const AttemptId& id, const TaskDataset& dataset,
                      const DatasetStore::FetchCallback& on_done);
@@ -77,6 +77,7 @@ class TaskExecutor final : public Service,
     bool has_requested_rerun = false;
     bool has_dependents = false;
     bool has_migrated_loss = false;
+    std::shared_ptr<ScanWindows::Lease> dataset_lease;
   };
   struct Result {
     AttemptId id;

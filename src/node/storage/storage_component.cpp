@@ -170,6 +170,10 @@ bool StorageComponent::has_idle_worker() {
   return node_.get_scheduler().get_runnable_count() < node_.get_options().thread_count;
 }
 
+void StorageComponent::collect_garbage(std::function<void()> on_done) {
+  get_runtime().request_census(std::move(on_done));
+}
+
 int64_t StorageComponent::get_catalog_share() {
   // A store leader has the records in memory, and without disks so has the catalog itself.
   const int64_t max_bytes = get_runtime().owners.get_budget()->max_bytes;

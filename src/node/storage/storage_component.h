@@ -36,6 +36,7 @@ class StorageComponent final : private StorageHost {
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }
   std::span<const CatalogStatus::Member> get_catalog_members() override;
   bool has_idle_worker() override;
+  void collect_garbage(std::function<void()> on_done) override;
   int64_t get_catalog_share() override;
   void report_store_usage(const std::optional<StoreUsage>& usage) override {
     catalog_.report_store_usage(usage);

@@ -12,13 +12,12 @@ client.run_setup(f"""
     (dataset-put! (list 'shard index) (make-f64vector 50000 (+ index 0.5)) '(a0 b0)))""")
 if not IS_CONTROL:
     client.run_setup("""
-      (define (fill-node element-count)
-        (do ((index 0 (+ index 1)))
-            ((captured-error?
-              (capture-error (dataset-put! (list 'filler element-count index)
-                                           (make-f64vector element-count (inexact index))
-                                           '(c0)))))))
-      (for-each fill-node '(500000 10000))""")
+      (define (fill-node element-count dataset-count)
+        (do ((index 0 (+ index 1))) ((= index dataset-count))
+          (dataset-put! (list 'filler element-count index)
+                        (make-f64vector element-count (inexact index))
+                        '(c0))))
+      (for-each fill-node '(500000 10000) '(16 50))""")
 cluster.kill_machines("a")
 client.run_setup("(do () ((not (memq 'a0 (nodes)))) (sleep 0.1))")
 expected = f"({' '.join('2' * DATASET_COUNT)})"

@@ -1,4 +1,4 @@
-# When a put of a value of under 2 KiB returns, two holders have it in memory, although one
+# When a put of a value of under 2 KiB returns, it has two holders, although the memory of one
 # of three nodes is full.
 # case: severity=3
 from harness import IS_CONTROL, Cluster, check_equal
@@ -6,13 +6,12 @@ from harness import IS_CONTROL, Cluster, check_equal
 cluster = Cluster("abc", max_memory="64M", has_namespaces=True)
 if not IS_CONTROL:
     cluster.connect_client().run_setup("""
-      (define (fill-node element-count)
-        (do ((index 0 (+ index 1)))
-            ((captured-error?
-              (capture-error (dataset-put! (list 'filler element-count index)
-                                           (make-f64vector element-count (inexact index))
-                                           '(c0)))))))
-      (for-each fill-node '(500000 10000 200))""")
+      (define (fill-node element-count dataset-count)
+        (do ((index 0 (+ index 1))) ((= index dataset-count))
+          (dataset-put! (list 'filler element-count index)
+                        (make-f64vector element-count (inexact index))
+                        '(c0))))
+      (for-each fill-node '(500000 10000 200) '(16 50 50))""")
 # A client avoids a node that has refused a put, so each put has its own client.
 for index in range(20):
     result = cluster.run_command("eval", "--user=alice", f"""

@@ -3,6 +3,7 @@
 #include "cluster/catalog/store_registry.h"
 #include "cluster/jobs/job_record.h"
 #include "cluster/storage/datasets/dataset_record.h"
+#include "cluster/storage/retirement/retirement_record.h"
 #include "etcd/etcd_encoding.h"
 #include "etcd/store_json.h"
 #include "unit/golden_file.h"
@@ -34,6 +35,10 @@ TEST(GoldenRecords, OfFilesAndDatasets) {
       FileRecord{{1, 2}, "ann", 2049, {}, hash, {{3, {4, 5}}, {6, {7, 8}}}, "metadata", 300},
       decode_file);
   EXPECT_TRUE(FileRecord{.size = 2048}.is_inline());
+  const auto decode_metadata = [](ByteView bytes) {
+    ByteReader reader(bytes);
+    return DatasetMetadata::read(reader);
+  };
   check_record("dataset_metadata",
                DatasetMetadata{.digest = hash,
                                .has_content = true,
@@ -41,10 +46,15 @@ TEST(GoldenRecords, OfFilesAndDatasets) {
                                .has_tombstone = true,
                                .extra_holders = {9, 10},
                                .holder_names = {"a0", "b1"}},
-               [](ByteView bytes) {
-                 ByteReader reader(bytes);
-                 return DatasetMetadata::read(reader);
-               });
+               decode_metadata);
+  check_record("sized_dataset_metadata",
+               DatasetMetadata{.digest = hash, .holder_names = {"a0"}, .value_size = 300},
+               decode_metadata);
+  const RetirementRecord retirement{"(feed 1", "ann", RetirementRecord::State::kSwept, 300};
+  EXPECT_EQ(retirement.get_key(), "file/retired/(feed 1)");
+  check_record("retirement", retirement, [&](ByteView bytes) {
+    return RetirementRecord::decode({retirement.get_key(), Bytes(bytes), 900}).value();
+  });
   const auto decode_tombstone = [](ByteView bytes) { return Tombstone::decode(bytes).value(); };
   check_record("tombstone", Tombstone{hash, 300, "ann"}, decode_tombstone);
   check_record("replaced_tombstone", Tombstone{hash, 300, "ann", true}, decode_tombstone);

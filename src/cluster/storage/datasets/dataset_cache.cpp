@@ -22,19 +22,26 @@ void DatasetCache::fetch_value(const DatasetRecordPtr& record, ValueCallback on_
   std::vector<ValueCallback>& callbacks = fetches_[file_id];
   callbacks.push_back(std::move(on_done));
   if (callbacks.size() > 1) return;
-  loader_.load_value(record, false, [this, file_id](const ValueResult& result) {
-    if (const auto* value = std::get_if<Payload>(&result);
-        value != nullptr && !value->dependencies.is_refused) {
-      const uint64_t size = kEntryOverheadBytes + compute_payload_size(*value);
-      positions_[file_id] =
-          entries_.insert(entries_.end(), {file_id, *value, size, context_.endpoint.get_now(),
-                                           unlimited_quota_.charge_value({}, 0, *value)});
-      byte_count_ += size;
-      evict_values();
-    }
-    const auto fetch = fetches_.extract(file_id);
-    for (const ValueCallback& callback : fetch.mapped()) callback(result);
+  limiter_.acquire_buffer(record->file, [=, this](const LoadLimiter::ReleaseFunction& release) {
+    loader_.load_value(record, false, [=, this](const ValueResult& result) {
+      finish_fetch(file_id, result);
+      release();
+    });
   });
+}
+
+void DatasetCache::finish_fetch(const UploadId& file_id, const ValueResult& result) {
+  if (const auto* value = std::get_if<Payload>(&result);
+      value != nullptr && !value->dependencies.is_refused) {
+    const uint64_t size = kEntryOverheadBytes + compute_payload_size(*value);
+    positions_[file_id] =
+        entries_.insert(entries_.end(), {file_id, *value, size, context_.endpoint.get_now(),
+                                         unlimited_quota_.charge_value({}, 0, *value)});
+    byte_count_ += size;
+    evict_values();
+  }
+  const auto fetch = fetches_.extract(file_id);
+  for (const ValueCallback& callback : fetch.mapped()) callback(result);
 }
 
 void DatasetCache::erase_value(const UploadId& file_id) {
@@ -50,6 +57,7 @@ void DatasetCache::evict_values() {
   while (!entries_.empty() &&
          ((byte_count_ > max_byte_count && entries_.size() > 1) ||
           context_.endpoint.get_now() - entries_.front().last_use_time > kUnusedValueLifetime)) {
+    limiter_.add_garbage(static_cast<int64_t>(entries_.front().size));
     erase_value(entries_.front().file_id);
   }
   context_.endpoint.cancel_timer(eviction_timer_);

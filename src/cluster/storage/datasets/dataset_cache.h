@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/storage/datasets/dataset_loader.h"
+#include "cluster/storage/datasets/load_limiter.h"
 
 namespace alate {
 
@@ -14,8 +15,8 @@ inline constexpr std::chrono::seconds kUnusedValueLifetime{60};
 /// Values of datasets that processes on this node have read although it does not hold them.
 class DatasetCache {
  public:
-  DatasetCache(const StorageContext& context, DatasetLoader& loader)
-      : context_(context), loader_(loader) {}
+  DatasetCache(const StorageContext& context, DatasetLoader& loader, LoadLimiter& limiter)
+      : context_(context), loader_(loader), limiter_(limiter) {}
 
   /// `on_done` runs during the call if the value is cached.
   void fetch_value(const DatasetRecordPtr& record, ValueCallback on_done);
@@ -30,10 +31,12 @@ class DatasetCache {
     StorageQuota::Charge charge;
   };
 
+  void finish_fetch(const UploadId& file_id, const ValueResult& result);
   void evict_values();
 
   StorageContext context_;
   DatasetLoader& loader_;
+  LoadLimiter& limiter_;
   /// Has no limit: it only keeps the processes that read a cached value from being charged.
   StorageQuota unlimited_quota_;
   std::list<Entry> entries_;  // The least recently used is first.

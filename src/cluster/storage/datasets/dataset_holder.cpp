@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/completion_barrier.h"
+#include "base/first_call.h"
 #include "base/format_count.h"
 #include "cluster/storage/datasets/dataset_requests.h"
 
@@ -19,18 +20,22 @@ constexpr Duration kViewLagTimeout = 10s;
 /// From the commit of a put until its coordinator has told the holders.
 constexpr Duration kStageTimeout = 1s;
 constexpr Duration kReviewRetryDelay = 500ms;
-/// No load starts while this much is being loaded. A load briefly needs twice its size.
-constexpr uint64_t kMaxLoadingBytes = 16 << 20;
+/// Holders learn of a drop from their watches too, so a silent one is not awaited.
+constexpr Duration kReleaseTimeout = 500ms;
+/// No load that nobody waits for starts while this much of them is being loaded.
+constexpr uint64_t kMaxBackgroundBytes = 16 << 20;
 constexpr uint64_t kMinLoadBytes = 512 << 10;
 constexpr size_t kMaxActiveReviewCount = 16;
 
 }  // namespace
 
 DatasetHolder::DatasetHolder(const StorageContext& context, DatasetLocator& locator,
-                             DatasetLoader& loader)
+                             DatasetLoader& loader, LoadLimiter& limiter)
     : context_(context),
       locator_(locator),
       loader_(loader),
+      limiter_(limiter),
+      memory_(context, limiter, std::bind_front(&DatasetHolder::handle_eviction, this)),
       scan_(context.endpoint, slots_, std::bind_front(&DatasetHolder::review_dataset, this)) {}
 
 void DatasetHolder::start_holding(std::function<bool(const std::string&)> is_staged) {
@@ -45,10 +50,8 @@ void DatasetHolder::start_holding(std::function<bool(const std::string&)> is_sta
 
 void DatasetHolder::register_methods() {
   RequestService& requests = context_.requests;
-  requests.register_method<LoadDatasetRequest>([this](const auto& request, auto respond) {
-    load_dataset(request.record,
-                 [respond](const std::optional<Failure>& failure) { respond(!failure); });
-  });
+  requests.register_method<LoadDatasetRequest>(
+      [this](const auto& request, auto respond) { handle_load_request(request.record, respond); });
   requests.register_method<AssignDatasetsRequest>([this](const auto& request, auto respond) {
     // The sender may not yet know of a drop that preceded this node's watch.
     const bool is_current = locator_.watches_changes_after(request.revision);
@@ -69,6 +72,7 @@ void DatasetHolder::register_methods() {
     await_staged_value(name, kStageTimeout, [=, this, file_id = request.file_id] {
       const Payload* value = find_value(name);
       if (value == nullptr || slots_.at(name).file_id != file_id) return respond();
+      memory_.record_use(name);
       context_.payload_requests.send_reply(respond.get_address(), *value, {});
     });
   });
@@ -83,10 +87,16 @@ void DatasetHolder::await_staged_value(const std::string& name, Duration timeout
       kPollInterval, [=, this] { await_staged_value(name, timeout - kPollInterval, on_done); });
 }
 
-const Payload* DatasetHolder::find_value(const std::string& name) const {
+bool DatasetHolder::loads_on_demand(const std::string& name) const {
   const auto slot = slots_.find(name);
-  return slot != slots_.end() && slot->second.state == State::kLoaded ? &slot->second.content.value
-                                                                      : nullptr;
+  return slot != slots_.end() && slot->second.is_on_demand &&
+         is_holder(*locator_.find_record(name));
+}
+
+void DatasetHolder::record_use(const std::string& name) {
+  // The uses that wait for one load count as one.
+  const auto slot = slots_.find(name);
+  if (slot != slots_.end() && slot->second.waiting_callbacks.empty()) memory_.record_use(name);
 }
 
 bool DatasetHolder::is_holder(const DatasetRecord& record) const {
@@ -106,16 +116,18 @@ DatasetHolder::Slot& DatasetHolder::obtain_slot(const DatasetRecord& record) {
     slot->second.creation_time = context_.endpoint.get_now();
     locator_.set_pinned(record.name, true);
   }
+  memory_.update_dataset(record);
   return slot->second;
 }
 
 void DatasetHolder::release_slot(const std::string& name) {
   locator_.set_pinned(name, false);
-  const std::vector<CompletionCallback> callbacks =
-      std::move(slots_.extract(name).mapped().waiting_callbacks);
-  for (const CompletionCallback& callback : callbacks) {
+  memory_.remove_dataset(name);
+  const auto removed = slots_.extract(name);
+  const Slot& slot = removed.mapped();
+  for (const CompletionCallback& callback : slot.waiting_callbacks) {
     const DatasetRecordPtr record = locator_.find_record(name);
-    record ? load_dataset(record, callback) : callback(make_dropped_failure(name));
+    record ? load_dataset(record, callback, slot.eviction) : callback(make_dropped_failure(name));
   }
 }
 
@@ -136,7 +148,7 @@ void DatasetHolder::reconcile_dataset(const std::string& name) {
   }
   Slot& slot = obtain_slot(*record);
   if (!locator_.is_confirmed(name)) schedule_scan(kReviewRetryDelay);
-  if (slot.state != State::kUnloaded) return;
+  if (slot.state != State::kUnloaded || (slot.is_on_demand && memory_.is_oversubscribed())) return;
   // A put that is in progress brings the value. And a machine that is cut off would otherwise fill
   // its memory, as the substitute for all others.
   const bool is_named =
@@ -146,26 +158,76 @@ void DatasetHolder::reconcile_dataset(const std::string& name) {
     return schedule_scan(kReviewRetryDelay);
   }
   slot.state = State::kQueued;
-  load_queue_.push_back(name);
-  start_loads();
+  background_queue_.push_back(name);
+  start_background_loads();
+}
+
+DatasetRecordPtr DatasetHolder::add_request(const DatasetRecordPtr& record,
+                                            const CompletionCallback& on_done) {
+  locator_.add_record(record, false);
+  DatasetRecordPtr latest = locator_.find_record(record->name);
+  if (!latest) {
+    on_done(make_dropped_failure(record->name));
+    return nullptr;
+  }
+  Slot& slot = obtain_slot(*latest);
+  ++slot.request_count;
+  if (slot.state != State::kLoaded) recent_names_.push_back(record->name);
+  return latest;
 }
 
 void DatasetHolder::load_dataset(const DatasetRecordPtr& record, CompletionCallback on_done,
-                                 StagedValue* staged) {
-  locator_.add_record(record, false);
-  const DatasetRecordPtr latest = locator_.find_record(record->name);
-  if (!latest) return on_done(make_dropped_failure(record->name));
-  Slot& slot = obtain_slot(*latest);
-  ++slot.request_count;
+                                 Eviction eviction) {
+  const DatasetRecordPtr latest = add_request(record, on_done);
+  if (!latest) return;
+  Slot& slot = slots_.at(record->name);
   if (slot.state == State::kLoaded) return on_done(std::nullopt);
   slot.waiting_callbacks.push_back(std::move(on_done));
-  recent_names_.push_back(record->name);
-  if (staged != nullptr && latest->file.id == record->file.id)
-    return finish_load(*latest, std::move(*staged));
-  if (slot.state == State::kLoading) return;
-  slot.state = State::kQueued;
-  load_queue_.push_front(record->name);
-  start_loads();
+  slot.eviction = std::max(slot.eviction, eviction);
+  if (slot.state != State::kLoading) start_load(latest, [] {});
+}
+
+void DatasetHolder::handle_load_request(const DatasetRecordPtr& record,
+                                        const std::function<void(bool)>& on_done) {
+  load_dataset(record, [=, this](const std::optional<Failure>& failure) {
+    const auto is_reachable = [this](const Replica& replica) {
+      return context_.placement.get_stores().contains(replica.store);
+    };
+    on_done(
+        !failure ||
+        (failure->kind == FailureKind::kMemoryLimit && record->metadata.has_content &&
+         (record->file.is_inline() || std::ranges::any_of(record->file.replicas, is_reachable))));
+  });
+}
+
+void DatasetHolder::commit_value(const DatasetRecordPtr& record, StagedValue* staged,
+                                 CompletionCallback on_done) {
+  const DatasetRecordPtr latest = add_request(record, on_done);
+  if (!latest) return;
+  Slot& slot = slots_.at(record->name);
+  if (staged == nullptr || latest->file.id != record->file.id || slot.state == State::kLoaded)
+    return load_dataset(latest, std::move(on_done));
+  memory_.record_use(record->name);
+  if (!staged->value && slot.state == State::kLoading) return on_done(std::nullopt);
+  slot.waiting_callbacks.push_back(std::move(on_done));
+  finish_load(*latest, staged->value ? ValueResult(*staged->value)
+                                     : make_memory_failure(record->name, record->file.user));
+}
+
+void DatasetHolder::request_releases(const DatasetRecord& record, Revision revision,
+                                     const std::function<void()>& on_done) {
+  const auto finish =
+      std::bind_front(accept_first_call<bool>([on_done](bool) { on_done(); }), true);
+  const TimerId timer = context_.endpoint.start_timer(kReleaseTimeout, finish);
+  const std::vector<NodeId> holders = context_.placement.compute_all_holders(record);
+  const auto arrive = make_completion_barrier(holders.size(), [=, this] {
+    context_.endpoint.cancel_timer(timer);
+    finish();
+  });
+  for (const NodeId node : holders) {
+    context_.requests.send_request(node, ReleaseDatasetRequest{revision, record.name},
+                                   [arrive](std::optional<EmptyReply>) { arrive(); });
+  }
 }
 
 void DatasetHolder::request_loads(const DatasetRecordPtr& record, const std::vector<NodeId>& nodes,
@@ -190,64 +252,112 @@ Failure DatasetHolder::make_memory_failure(const std::string& name, const std::s
           self.id};
 }
 
-std::variant<StagedValue, Failure> DatasetHolder::reserve_memory(const std::string& name,
-                                                                 const std::string& user,
-                                                                 const Payload& value) {
-  const size_t overhead_bytes = DatasetRecord{name}.estimate_memory_size() +
-                                std::min(compute_payload_size(value), kMaxInlineFileSize);
-  if (value.dependencies.is_refused || !context_.quota.has_room(user, overhead_bytes, value)) {
-    return make_memory_failure(name, user);
+std::variant<StagedValue, Failure> DatasetHolder::stage_value(const std::string& name,
+                                                              const std::string& user,
+                                                              const Payload& value) {
+  const size_t record_bytes = DatasetRecord{name}.estimate_memory_size() +
+                              std::min(compute_payload_size(value), kMaxInlineFileSize);
+  // A flood of concurrent puts does not flush the memory.
+  const Eviction eviction = memory_.is_half_reserved() ? Eviction::kForbidden : Eviction::kAllowed;
+  if (auto charge = memory_.reserve_memory(user, record_bytes, value, eviction))
+    return StagedValue{value, std::move(*charge)};
+  if (context_.host.is_durable()) {
+    if (auto charge = memory_.reserve_memory(user, record_bytes, {}, Eviction::kAllowed))
+      return StagedValue{std::nullopt, std::move(*charge)};
   }
-  return StagedValue{value, context_.quota.charge_value(user, overhead_bytes, value)};
+  return make_memory_failure(name, user);
 }
 
-void DatasetHolder::start_loads() {
-  while (!load_queue_.empty() && loading_bytes_ < kMaxLoadingBytes) {
-    const auto slot = slots_.find(load_queue_.front());
-    load_queue_.pop_front();
+void DatasetHolder::start_background_loads() {
+  if (std::exchange(is_starting_loads_, true)) return;
+  while (!background_queue_.empty() && background_bytes_ < kMaxBackgroundBytes) {
+    const auto slot = slots_.find(background_queue_.front());
+    background_queue_.pop_front();
     if (slot == slots_.end() || slot->second.state != State::kQueued) continue;
-    slot->second.state = State::kLoading;
     const DatasetRecordPtr record = locator_.find_record(slot->first);
     const uint64_t byte_count = std::max(record->file.size, kMinLoadBytes);
-    loading_bytes_ += byte_count;
-    const auto handle_value = [=, this](const ValueResult& result) {
-      loading_bytes_ -= byte_count;
-      if (const auto* value = std::get_if<Payload>(&result)) {
-        finish_load(*record, reserve_memory(record->name, record->file.user, *value));
-      } else {
-        await_staged_value(record->name, kStageTimeout,
-                           [=, this] { finish_load(*record, std::get<Failure>(result)); });
-      }
-      start_loads();
-    };
-    if (context_.quota.has_room(record->file.user, record->file.size / 2)) {
-      loader_.load_value(record, true, handle_value);
-    } else {
-      context_.endpoint.start_timer(
-          Duration::zero(),
-          std::bind_front(handle_value, make_memory_failure(record->name, record->file.user)));
-    }
+    background_bytes_ += byte_count;
+    start_load(record, [=, this] {
+      background_bytes_ -= byte_count;
+      start_background_loads();
+    });
   }
+  is_starting_loads_ = false;
 }
 
-void DatasetHolder::finish_load(const DatasetRecord& record,
-                                std::variant<StagedValue, Failure> result) {
+void DatasetHolder::start_load(const DatasetRecordPtr& record,
+                               const std::function<void()>& on_end) {
+  slots_.at(record->name).state = State::kLoading;
+  limiter_.acquire_buffer(record->file, [=, this](const LoadLimiter::ReleaseFunction& release) {
+    read_value(record, [=] {
+      release();
+      on_end();
+    });
+  });
+}
+
+void DatasetHolder::read_value(const DatasetRecordPtr& record,
+                               const std::function<void()>& on_end) {
+  Slot* const slot = find_slot(*record);
+  if (slot == nullptr || slot->state != State::kLoading) return on_end();
+  const std::string& user = record->file.user;
+  auto reservation = memory_.reserve_memory(user, record->get_value_size(), {}, slot->eviction);
+  if (!reservation) {
+    // A request that allows eviction may arrive before the timer.
+    context_.endpoint.start_timer(Duration::zero(), [=, this, eviction = slot->eviction] {
+      if (const Slot* current = find_slot(*record); current && current->eviction > eviction)
+        return read_value(record, on_end);
+      finish_load(*record, make_memory_failure(record->name, record->file.user));
+      on_end();
+    });
+    return;
+  }
+  slot->reservation = std::move(*reservation);
+  loader_.load_value(record, true, [=, this](const ValueResult& result) {
+    const auto* value = std::get_if<Payload>(&result);
+    if (value == nullptr) {
+      await_staged_value(record->name, kStageTimeout, [=, this] { finish_load(*record, result); });
+    } else if (Slot* current = find_slot(*record); current && current->state != State::kLoaded) {
+      // The record may not have had the exact size.
+      current->reservation = {};
+      const bool has_room =
+          memory_.reserve_memory(record->file.user, 0, *value, current->eviction).has_value();
+      finish_load(*record,
+                  has_room ? result : make_memory_failure(record->name, record->file.user));
+    }
+    on_end();
+  });
+}
+
+void DatasetHolder::finish_load(const DatasetRecord& record, const ValueResult& result) {
   Slot* slot = find_slot(record);
   if (slot == nullptr || slot->state == State::kLoaded) return;
+  slot->reservation = {};
+  slot->eviction = Eviction::kForbidden;
   std::optional<Failure> failure;
-  if (auto* content = std::get_if<StagedValue>(&result)) {
+  if (const auto* value = std::get_if<Payload>(&result)) {
     slot->state = State::kLoaded;
-    slot->content = std::move(*content);
+    memory_.store_value(record, *value);
   } else {
     failure = std::get<Failure>(result);
+    const bool is_full = failure->kind == FailureKind::kMemoryLimit;
     slot->state = State::kUnloaded;
+    slot->is_on_demand = is_full && record.metadata.has_content;
     slot->retry_time =
         context_.endpoint.get_now() + kLoadRetryDelay + kLoadRetryDelayPerByte * record.file.size;
-    schedule_scan(kLoadRetryDelay);
-    if (failure->kind == FailureKind::kMemoryLimit) decline_substitution(record.name);
+    if (!slot->is_on_demand || !memory_.is_oversubscribed()) schedule_scan(kLoadRetryDelay);
+    if (is_full && !record.metadata.has_content) decline_substitution(record.name);
   }
+  const LeasedValue lease = memory_.lease_value(record.name);  // A callback may start other loads.
   for (const CompletionCallback& callback : std::exchange(slot->waiting_callbacks, {}))
     callback(failure);
+}
+
+void DatasetHolder::handle_eviction(const std::string& name) {
+  Slot& slot = slots_.at(name);
+  slot.state = State::kUnloaded;
+  slot.is_on_demand = true;
+  was_oversubscribed_ = true;
 }
 
 void DatasetHolder::decline_substitution(const std::string& name) {
@@ -265,6 +375,11 @@ void DatasetHolder::decline_substitution(const std::string& name) {
 }
 
 void DatasetHolder::handle_tick() {
+  memory_.evict_values();
+  limiter_.collect_excess_garbage();
+  const bool is_oversubscribed = memory_.is_oversubscribed();
+  if (std::exchange(was_oversubscribed_, is_oversubscribed) && !is_oversubscribed)
+    schedule_scan(Duration::zero());
   for (const std::string& name : std::exchange(recent_names_, {})) review_dataset(name);
   const uint64_t version = context_.placement.get_version();
   const bool has_view_changed = std::exchange(scanned_version_, version) != version;

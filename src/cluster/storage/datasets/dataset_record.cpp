@@ -1,8 +1,16 @@
 #include "cluster/storage/datasets/dataset_record.h"
 
+#include <algorithm>
+
 #include "cluster/wire_format.h"
 
 namespace alate {
+namespace {
+
+/// Keeps sums of sizes from overflowing.
+constexpr uint64_t kMaxValueSize = uint64_t{1} << 40;
+
+}  // namespace
 
 Bytes DatasetMetadata::encode() const {
   Bytes bytes = encode_fields(digest, has_content, has_fixed_holders, has_tombstone);
@@ -10,9 +18,10 @@ Bytes DatasetMetadata::encode() const {
   write_fixed_list(writer, extra_holders);
   writer.write_varint(holder_names.size());
   for (const std::string& name : holder_names) writer.write_bytes(name);
-  if (!full_substitutes.empty() || version != NameVersion())
+  if (!full_substitutes.empty() || version != NameVersion() || value_size != 0)
     write_fixed_list(writer, full_substitutes);
-  version.write(writer);
+  version.write(writer, value_size == 0);
+  if (value_size != 0) writer.write_varint(value_size);
   return bytes;
 }
 
@@ -27,6 +36,7 @@ DatasetMetadata DatasetMetadata::read(ByteReader& reader) {
   }
   if (!reader.is_at_end()) metadata.full_substitutes = read_fixed_list<NodeId>(reader);
   metadata.version = NameVersion::read(reader);
+  if (!reader.is_at_end()) metadata.value_size = std::min(reader.read_varint(), kMaxValueSize);
   return metadata;
 }
 

@@ -23,7 +23,8 @@ struct DatasetMetadata {
   std::vector<NodeId> extra_holders;      ///< Added because of load.
   std::vector<std::string> holder_names;  ///< The holders whenever they are available.
   std::vector<NodeId> full_substitutes;   ///< They had no memory to replace a holder.
-  NameVersion version;  ///< With `has_tombstone`, the successor of Tombstone::version.
+  NameVersion version;      ///< With `has_tombstone`, the successor of Tombstone::version.
+  uint64_t value_size = 0;  ///< In memory. Zero if the file is inline, or was put by 0.3.0.
 
   Bytes encode() const;
   static DatasetMetadata read(ByteReader& reader);
@@ -50,6 +51,10 @@ struct DatasetRecord {
   CatalogTransaction make_update(const DatasetMetadata& new_metadata) const;
   /// Roughly what a node uses for this record and its entries in tables.
   size_t estimate_memory_size() const;
+  /// What a load reserves for the value.
+  int64_t get_value_size() const {
+    return static_cast<int64_t>(metadata.value_size != 0 ? metadata.value_size : file.size);
+  }
 };
 
 inline std::string get_dataset_key(const std::string& name) {

@@ -72,7 +72,7 @@ struct FetchDatasetRequest {
   TrailingView name;
 };
 
-/// The reply is whether the receiver has loaded the dataset.
+/// The reply is whether the receiver has loaded the dataset, or is full and will load it on demand.
 struct LoadDatasetRequest {
   static constexpr std::string_view kMethod = "dataset.load";
   using Reply = bool;

@@ -4,7 +4,6 @@
 #include <memory_resource>
 #include <utility>
 
-#include "base/completion_barrier.h"
 #include "cluster/storage/failure_encoding.h"
 
 namespace alate {
@@ -14,8 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxPutAttemptCount = 16;
 constexpr Duration kAvoidanceDuration = 10s;
-/// Holders learn of a drop from their watches too, so a silent one is not awaited.
-constexpr Duration kReleaseTimeout = 500ms;
 /// Each task of a map may ask for the latest version of a dataset.
 constexpr Duration kMinListingInterval = 3ms;
 
@@ -43,14 +40,14 @@ struct DatasetStore::Put {
 };
 
 DatasetStore::DatasetStore(const StorageContext& context, const FileStore& files,
-                           DatasetLocator& locator, DatasetLoader& loader, DatasetHolder& holder,
-                           ExtraHolders& extra_holders)
+                           DatasetLocator& locator, DatasetLoader& loader, LoadLimiter& limiter,
+                           DatasetHolder& holder, ExtraHolders& extra_holders)
     : context_(context),
       files_(files),
       locator_(locator),
       holder_(holder),
       extra_holders_(extra_holders),
-      cache_(context, loader) {
+      cache_(context, loader, limiter) {
   locator.set_removal_listener([this](const DatasetRecord& record) {
     cache_.erase_value(record.file.id);
     ++removal_count_;
@@ -238,11 +235,36 @@ void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, NodeId co
   put->on_done(failure);
 }
 
-const Payload* DatasetStore::find_held_value(const std::string& name,
-                                             const std::optional<ContentHash>& digest) {
+LeasedValue DatasetStore::lease_held_value(const std::string& name,
+                                           const std::optional<ContentHash>& digest) {
   const DatasetRecordPtr record = locator_.find_record(name);
-  return record && (!digest || *digest == record->metadata.digest) ? holder_.find_value(name)
-                                                                   : nullptr;
+  if (!record || (digest && *digest != record->metadata.digest) || !holder_.find_value(name))
+    return nullptr;
+  holder_.record_use(name);
+  return holder_.get_memory().lease_value(name);
+}
+
+void DatasetStore::lease_dataset(const std::string& name, const std::optional<ContentHash>& digest,
+                                 const TaskLevel& level,
+                                 const std::shared_ptr<ScanWindows::Lease>& lease,
+                                 const FetchCallback& on_done) {
+  const auto start_load = [=, this](const ScanWindows::LoadCallback& on_loaded) {
+    const auto handle_result = [=, this](const FetchResult& result) {
+      on_loaded(holder_.get_memory().lease_value(name));
+      on_done(result);
+    };
+    fetch_dataset(name, handle_result, digest);
+  };
+  const auto request_load =
+      [=, this, weak_lease = std::weak_ptr(lease)](const DatasetLocator::LookupResult& result) {
+        if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+        const int64_t size =
+            holder_.find_value(name) ? 0 : std::get<DatasetRecordPtr>(result)->get_value_size();
+        scan_windows_.request_load(level, name, size, weak_lease, start_load, [on_done] {
+          on_done(Failure{FailureKind::kCancelled, "the task was cancelled"});
+        });
+      };
+  locator_.look_up_record(name, request_load);
 }
 
 void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& on_done,
@@ -255,7 +277,8 @@ void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& o
           Failure{FailureKind::kInvalidName,
                   "dataset " + name + " has another value, because the cluster was replaced"});
     }
-    if (const Payload* value = holder_.find_value(name)) return on_done(*value);
+    holder_.record_use(name);
+    if (const LeasedValue value = holder_.get_memory().lease_value(name)) return on_done(*value);
     // A lagging watch, or a load that an earlier call started, can report a drop that a put has
     // undone before this call.
     const auto finish_load = [=, this](const FetchResult& loaded) {
@@ -264,11 +287,12 @@ void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& o
       fetch_latest_dataset(name, on_done, digest);
     };
     if (!holder_.is_holder(*record)) return cache_.fetch_value(record, finish_load);
-    holder_.load_dataset(record, [=, this](const std::optional<Failure>& failure) {
+    const auto handle_load = [=, this](const std::optional<Failure>& failure) {
       if (const Payload* value = holder_.find_value(name)) return on_done(*value);
       if (failure && failure->kind != FailureKind::kMemoryLimit) return finish_load(*failure);
       cache_.fetch_value(record, finish_load);
-    });
+    };
+    holder_.load_dataset(record, handle_load, DatasetHolder::Eviction::kAllowed);
   });
 }
 
@@ -330,7 +354,7 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
     }
     const auto complete_drop = [=, this, revision = result.revision] {
       locator_.remove_record(name, revision);
-      release_holders(*record, revision, on_done);
+      holder_.request_releases(*record, revision, [on_done] { on_done(std::nullopt); });
     };
     if (result.is_committed) return complete_drop();
     if (attempt_count == 1) return read_and_drop(name, record->file.user, on_done);
@@ -348,21 +372,6 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
     });
   };
   context_.catalog.commit_transaction(std::move(transaction), handle_result);
-}
-
-void DatasetStore::release_holders(const DatasetRecord& record, Revision revision,
-                                   const CompletionCallback& on_done) {
-  const auto finish_drop = std::bind_front(accept_first_call(on_done), std::nullopt);
-  const TimerId timer = context_.endpoint.start_timer(kReleaseTimeout, finish_drop);
-  const std::vector<NodeId> holders = context_.placement.compute_all_holders(record);
-  const auto arrive = make_completion_barrier(holders.size(), [=, this] {
-    context_.endpoint.cancel_timer(timer);
-    finish_drop();
-  });
-  for (const NodeId node : holders) {
-    context_.requests.send_request(node, ReleaseDatasetRequest{revision, record.name},
-                                   [arrive](std::optional<EmptyReply>) { arrive(); });
-  }
 }
 
 void DatasetStore::list_holders(const std::string& name,

@@ -12,6 +12,7 @@
 #include "cluster/storage/datasets/dataset_cache.h"
 #include "cluster/storage/datasets/dataset_writer.h"
 #include "cluster/storage/datasets/extra_holders.h"
+#include "cluster/storage/datasets/scan_windows.h"
 
 namespace alate {
 
@@ -34,7 +35,8 @@ class DatasetStore {
   using CallerCheck = std::function<void(const std::function<void(bool)>&)>;
 
   DatasetStore(const StorageContext& context, const FileStore& files, DatasetLocator& locator,
-               DatasetLoader& loader, DatasetHolder& holder, ExtraHolders& extra_holders);
+               DatasetLoader& loader, LoadLimiter& limiter, DatasetHolder& holder,
+               ExtraHolders& extra_holders);
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
   /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.
@@ -45,11 +47,20 @@ class DatasetStore {
   /// Fails unless the dataset has `digest`, if that is given.
   void fetch_dataset(const std::string& name, const FetchCallback& on_done,
                      const std::optional<ContentHash>& digest = std::nullopt);
-  /// The result of fetch_dataset if this node holds the value, and otherwise null.
-  const Payload* find_held_value(const std::string& name, const std::optional<ContentHash>& digest);
+  /// As fetch_dataset(), for a task of `level`. The load waits for room in the level's window, and
+  /// the value then stays in memory until `lease` ends. If that ends first, the fetch is cancelled.
+  void lease_dataset(const std::string& name, const std::optional<ContentHash>& digest,
+                     const TaskLevel& level, const std::shared_ptr<ScanWindows::Lease>& lease,
+                     const FetchCallback& on_done);
+  /// The result of fetch_dataset() if this node has the value as a holder, and otherwise null.
+  LeasedValue lease_held_value(const std::string& name, const std::optional<ContentHash>& digest);
+  /// Whether a task on `name` belongs on this node, which has the value or loads it on demand.
+  bool accepts_tasks(const std::string& name) const {
+    return holder_.find_value(name) != nullptr || holder_.loads_on_demand(name);
+  }
   void drop_dataset(const std::string& name, const std::string& user,
                     const CompletionCallback& on_done);
-  /// The nodes that have the value in memory. It waits for those that are loading it.
+  /// The holders that can serve the value. It waits for those that are loading it.
   void list_holders(const std::string& name,
                     const std::function<void(const HolderListResult&)>& on_done);
   /// The datasets whose names start with `prefix`, sorted by name. Concurrent calls share a read of
@@ -87,8 +98,6 @@ class DatasetStore {
   bool replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full);
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done,
                    size_t attempt_count = 1, uint64_t drop_id = 0);
-  void release_holders(const DatasetRecord& record, Revision revision,
-                       const CompletionCallback& on_done);
   void read_listing(const std::string& prefix, const ListCallback& on_done);
   void fetch_latest_dataset(const std::string& name, const FetchCallback& on_done,
                             const std::optional<ContentHash>& digest);
@@ -101,6 +110,7 @@ class DatasetStore {
   DatasetHolder& holder_;
   ExtraHolders& extra_holders_;
   DatasetCache cache_;
+  ScanWindows scan_windows_{context_, holder_.get_memory()};
   QuorumMonitor quorum_monitor_{context_.endpoint, context_.catalog};
   PutLimiter put_limiter_{context_.endpoint, {{0, 512}, {kMaxInlineFileSize, 192}, {1 << 20, 32}}};
   std::atomic<uint64_t> removal_count_ = 0;

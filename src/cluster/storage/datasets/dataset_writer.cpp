@@ -7,9 +7,14 @@
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/storage/failure_encoding.h"
+#include "cluster/storage/retirement/retirement_record.h"
 
 namespace alate {
 namespace {
+
+constexpr std::chrono::milliseconds kRetirementPollInterval{50};
+/// After this time a put removes the pending record of a retirement, whose caller may have failed.
+constexpr std::chrono::seconds kRetirementTimeout{3};
 
 Failure make_conflict_failure(const std::string& name) {
   const std::string stem = name.starts_with('(') ? name.substr(0, name.size() - 1) : "(" + name;
@@ -33,6 +38,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void start_put() {
     metadata_ = {request_.digest, context_.host.is_durable(), request_.has_fixed_holders};
+    if (is_enabled(Safeguard::kRetirementFence)) add_retirement_conditions(conditions_, name_);
     writer_.history_.load_count([this, self = shared_from_this()](const auto& failure) {
       if (failure)
         return finish_put(
@@ -125,6 +131,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     CatalogTransaction transaction;
     if (is_enabled(Safeguard::kWriteOnceCommit)) transaction.conditions = conditions_;
     metadata_.has_tombstone = conditions_[1].revision != kAbsentRevision;
+    metadata_.value_size = upload_->record.is_inline() ? 0 : compute_memory_size(value_);
     upload_->record.metadata = metadata_.encode();
     upload_->record.first_revision = first_revision_;
     if (owner_) upload_->record.user = *owner_;
@@ -140,13 +147,42 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     const std::optional<Bytes> record =
         transaction.writes.empty() ? std::nullopt : transaction.writes.front().value;
     writer_.files_.commit_transaction(
-        transaction, [record, this, self = shared_from_this()](const CatalogResult& result) {
+        transaction, [=, this, self = shared_from_this()](const CatalogResult& result) {
           if (result.failure)
             return finish_put(make_catalog_failure("put dataset " + name_, *result.failure));
-          if (!result.is_committed) return handle_conflict(result.entries);
+          if (!result.is_committed) {
+            if (!handle_retirement(transaction, result.entries)) handle_conflict(result.entries);
+            return;
+          }
           if (!record) return stage_value();
           finish_put(DatasetRecord::decode(name_, *record, result.revision));
         });
+  }
+
+  /// Returns false if no retirement is among the `entries` that `transaction` has conflicted with.
+  bool handle_retirement(const CatalogTransaction& transaction,
+                         const std::vector<CatalogEntry>& entries) {
+    std::optional<RetirementRecord> pending;
+    for (const CatalogEntry& entry : entries) {
+      if (!entry.exists() || !entry.key.starts_with(get_retirement_key({}))) continue;
+      pending = RetirementRecord::decode(entry);
+      if (pending && !pending->is_final()) continue;
+      finish_put(Failure{FailureKind::kInvalidName,
+                         "cannot put dataset " + name_ + ": the prefix " +
+                             entry.key.substr(get_retirement_key({}).size()) + " was retired"});
+      return true;
+    }
+    if (!pending) return false;
+    const auto retry = [=, this, self = shared_from_this()] { submit_transaction(transaction); };
+    const Instant now = context_.endpoint.get_now();
+    if (!retirement_deadline_) retirement_deadline_ = now + kRetirementTimeout;
+    if (now < *retirement_deadline_) {
+      context_.endpoint.start_timer(kRetirementPollInterval, retry);
+    } else {
+      context_.catalog.commit_transaction(pending->make_removal(),
+                                          [retry](const CatalogResult&) { retry(); });
+    }
+    return true;
   }
 
   void handle_conflict(const std::vector<CatalogEntry>& entries) {
@@ -222,6 +258,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
           DatasetMetadata metadata{request_.digest, record->metadata.has_content,
                                    request_.has_fixed_holders, record->metadata.has_tombstone};
           metadata.version = record->metadata.version;
+          metadata.value_size = record->metadata.value_size;
           for (const NodeId node : holders)
             metadata.holder_names.push_back(context_.membership.get_name(node));
           submit_transaction({conditions_, record->make_update(metadata).writes});
@@ -261,6 +298,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   std::vector<StoreId> holder_stores_;
   Revision first_revision_ = kAbsentRevision;
   std::optional<std::string> owner_;  // Of the record that this put replaces.
+  std::optional<Instant> retirement_deadline_;
   bool is_staged_ = false;
   std::optional<Failure> stage_failure_;
   SharedBytes content_;
@@ -292,7 +330,7 @@ void DatasetWriter::handle_stage(const Payload& value, const StageDatasetRequest
   const GlobalId id{respond.get_requester(), request.put_serial};
   const PutDatasetRequest& put = request.put;
   if (stages_.contains(id)) throw DecodeError("the value of a put is already staged");
-  auto result = holder_.reserve_memory(put.name, put.user, value);
+  auto result = holder_.stage_value(put.name, put.user, value);
   if (const auto* failure = std::get_if<Failure>(&result)) return respond(*failure);
   stages_[id] = {staged_names_.insert(put.name), std::move(std::get<StagedValue>(result))};
   context_.endpoint.watch_peer(id.node);
@@ -305,9 +343,8 @@ void DatasetWriter::handle_unstage(const UnstageDatasetRequest& request,
   if (!request.record) {
     respond();
   } else {
-    holder_.load_dataset(
-        *request.record, [respond](const std::optional<Failure>&) { respond(); },
-        stage != stages_.end() ? &stage->second.content : nullptr);
+    holder_.commit_value(*request.record, stage != stages_.end() ? &stage->second.content : nullptr,
+                         [respond](const std::optional<Failure>&) { respond(); });
   }
   if (stage != stages_.end()) erase_stage(stage);
 }

@@ -17,6 +17,7 @@ namespace alate {
 ///
 /// 1. The commit is a compare-and-set on the name's record and its tombstone, and replaces either
 ///    only if it has the same digest. So a name has one value, for good.
+///    It also requires that no retirement covers the name: see DatasetRetirer.
 /// 2. A put that fails before its commit leaves the name free, and no memory reserved.
 /// 3. The caller is answered only after each holder that is not down has the record, so the loss of
 ///    one holder together with the quorum leaves the dataset usable.

@@ -36,21 +36,29 @@ QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex&
       tombstone_follower_(
           context.endpoint, context.catalog,
           {.prefix = kTombstoneKeyPrefix,
-           .on_change =
-               [this](const CatalogChange& change) {
-                 if (const auto tombstone = Tombstone::decode(change.value.value_or(""));
-                     tombstone && (is_listing_ || !tombstone->is_replacement)) {
-                   tombstone_bytes_[tombstone->user] +=
-                       estimate_catalog_bytes(change.key, *change.value);
-                 }
-               },
+           .on_change = std::bind_front(&QuotaAccounting::apply_tombstone_change, this),
            .on_listing_start =
                [this] {
                  is_listing_ = true;
+                 tombstone_charges_.clear();
                  tombstone_bytes_.clear();
                },
            .on_listing_end = [this] { is_listing_ = false; }}) {
   tombstone_follower_.start_following();
+}
+
+void QuotaAccounting::apply_tombstone_change(const CatalogChange& change) {
+  const size_t key_hash = std::hash<std::string>()(change.key);
+  if (const auto charge = tombstone_charges_.find(key_hash); charge != tombstone_charges_.end()) {
+    *charge->second.user_bytes -= charge->second.byte_count;
+    tombstone_charges_.erase(charge);
+  }
+  const std::optional<Tombstone> tombstone = Tombstone::decode(change.value.value_or(""));
+  if (!tombstone) return;
+  const TombstoneCharge charge{&tombstone_bytes_[tombstone->user],
+                               estimate_catalog_bytes(change.key, *change.value)};
+  *charge.user_bytes += charge.byte_count;
+  tombstone_charges_[key_hash] = charge;
 }
 
 void QuotaAccounting::handle_tick() {
@@ -75,7 +83,7 @@ void QuotaAccounting::handle_tick() {
     if (has_free_space && replica_bytes > disk_capacity / 8 * 5)
       excess = "5/8 of the usable disk space; drop datasets or jobs";
     if (usage.catalog_bytes > host_.get_catalog_share())
-      excess = "a user's share of the catalog, which also keeps dropped names";
+      excess = "a user's share of the catalog, which keeps dropped names until dataset-retire!";
     const auto entry = published.find(user);
     if (entry == published.end() ? !excess : excess == entry->second) continue;
     catalog_.commit_transaction({.writes = {{kExceededKeyPrefix + user, excess}}},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <string>
 
@@ -35,12 +36,21 @@ class QuotaAccounting {
   void handle_tick();
 
  private:
+  struct TombstoneCharge {
+    int64_t* user_bytes = nullptr;  // In `tombstone_bytes_`.
+    int64_t byte_count = 0;
+  };
+
+  void apply_tombstone_change(const CatalogChange& change);
+
   Catalog& catalog_;
   const FileIndex& index_;
   const StoreTable& stores_;
   const ClusterQuota& quota_;
   StorageHost& host_;
   std::map<std::string, int64_t> tombstone_bytes_;
+  /// By the hash of the key, since a deletion does not report the former value.
+  boost::unordered_flat_map<size_t, TombstoneCharge> tombstone_charges_;
   CatalogFollower tombstone_follower_;
   bool is_listing_ = true;
 };

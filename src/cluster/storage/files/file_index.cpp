@@ -7,6 +7,7 @@
 #include "cluster/jobs/job_adoption.h"
 #include "cluster/storage/datasets/dataset_record.h"
 #include "cluster/storage/job_keys.h"
+#include "cluster/storage/retirement/retirement_record.h"
 
 namespace alate {
 namespace {
@@ -33,7 +34,24 @@ FileGroup get_file_group(const std::string& key) {
       group.file_keys.push_back(get_job_file_key(file, name));
     return group;
   }
-  return {{key}, {kTombstoneKeyPrefix + key}};
+  FileGroup group{{key}, {kTombstoneKeyPrefix + key}};
+  if (key.starts_with(kDatasetFilePrefix) && is_enabled(Safeguard::kRetirementOverride)) {
+    const std::string name = key.substr(std::strlen(kDatasetFilePrefix));
+    for (const std::string_view prefix : list_name_prefixes(name))
+      group.conflicting_keys.push_back(get_retirement_key(prefix));
+  }
+  return group;
+}
+
+/// Encoding the record again makes its `first_revision` explicit. The catalog may still have the
+/// names of a retirement that the former cluster had swept.
+Bytes encode_adopted_record(const std::string& key, const FileRecord& marker) {
+  Bytes value = marker.encode();
+  std::optional<RetirementRecord> retirement =
+      RetirementRecord::decode({kFileKeyPrefix + key, value});
+  if (!retirement) return value;
+  retirement->state = RetirementRecord::State::kSweeping;
+  return retirement->encode();
 }
 
 bool is_job_outcome(const std::string& key) {
@@ -174,6 +192,13 @@ void FileIndex::apply_marker(const CatalogChange& marker, uint64_t cluster_id) {
 
 void FileIndex::apply_change(const CatalogChange& change) {
   if (change.key == kBarrierKey) return;
+  // A pending retirement has no marker, and neither it nor its removal replaces a final one's.
+  if (change.key.starts_with(kRetirementFilePrefix) &&
+      (change.value
+           ? is_pending_retirement({kFileKeyPrefix + change.key, *change.value, change.revision})
+           : needs_adoption(change.key))) {
+    return;
+  }
   if (const auto found = entries_.find(change.key); found != entries_.end()) {
     Entry& entry = found->second;
     if (entry.needs_adoption && change.value && is_job_outcome(change.key) &&
@@ -258,9 +283,9 @@ bool FileIndex::needs_adoption(const std::string& key) const {
 }
 
 bool FileIndex::allows_dataset(const std::string& key, const CatalogEntry& entry) const {
+  if (!entry.exists()) return true;
   const DatasetRecordPtr record = DatasetRecord::decode_file(key, find_record(key).value());
   if (!record || !record->metadata.has_tombstone) return false;
-  if (!entry.exists()) return true;
   if (!entry.key.starts_with(kTombstoneKeyPrefix)) return false;
   const uint64_t cluster_id = entries_.at(key).marker_cluster_id;
   const NameVersion& put_version = record->metadata.version;
@@ -291,15 +316,18 @@ void FileIndex::adopt_file(const std::string& key,
   CatalogTransaction transaction;
   for (const std::string& file_key : group.file_keys) {
     transaction.conditions.push_back({kFileKeyPrefix + file_key});
-    // Encoding the record again makes its `first_revision` explicit.
-    if (needs_adoption(file_key))
-      transaction.writes.push_back({kFileKeyPrefix + file_key, find_record(file_key)->encode()});
+    if (!needs_adoption(file_key)) continue;
+    transaction.writes.push_back(
+        {kFileKeyPrefix + file_key, encode_adopted_record(file_key, *find_record(file_key))});
   }
   for (const std::string& conflicting_key : group.conflicting_keys)
     transaction.conditions.push_back({conflicting_key});
   for (size_t index = 0; index < expected_entries.size(); ++index) {
     transaction.conditions.at(index).revision = expected_entries[index].revision;
     add_running_job_removal(transaction, expected_entries[index]);
+    // Its check of the owners may have missed this dataset.
+    if (index > 0 && is_pending_retirement(expected_entries[index]))
+      transaction.writes.push_back({expected_entries[index].key, std::nullopt});
   }
   ++adoption_count_;
   const auto handle_result = [=, this](const CatalogResult& result) {
@@ -313,6 +341,7 @@ void FileIndex::adopt_file(const std::string& key,
     }
     const std::string& first_key = group.file_keys.front();
     const auto allows_file = [&](const CatalogEntry& entry) {
+      if (is_pending_retirement(entry)) return true;
       return is_job_outcome(first_key) ? allows_outcome(*find_record(first_key), entry)
                                        : allows_dataset(first_key, entry);
     };
@@ -330,7 +359,8 @@ void FileIndex::adopt_file(const std::string& key,
       // The watch may already have reported this outcome, or a later one.
       if (!needs_adoption(file_key)) continue;
       if (result.is_committed) {
-        apply_change({file_key, find_record(file_key)->encode(), result.revision});
+        apply_change(
+            {file_key, encode_adopted_record(file_key, *find_record(file_key)), result.revision});
       } else {
         const CatalogEntry& current = result.entries[index];
         apply_change({file_key, current.exists() ? std::optional(current.value) : std::nullopt,

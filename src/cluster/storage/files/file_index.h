@@ -38,8 +38,9 @@ struct MarkerReply {
 ///
 /// Markers with another cluster id date from before a forced recovery. Records that the recovered
 /// catalog lacks are committed again from them, before anything is collected, unless their name has
-/// been dropped or used again. A record in the catalog is never replaced, except that of a job
-/// whose end the catalog has missed. That of a dataset may get other content: see ContentAdopter.
+/// been dropped, retired or used again. A record in the catalog is never replaced, except that of a
+/// job whose end the catalog has missed, or of a pending retirement. That of a dataset may get
+/// other content: see ContentAdopter.
 class FileIndex {
  public:
   struct Entry {

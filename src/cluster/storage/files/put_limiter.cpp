@@ -3,27 +3,11 @@
 #include "cluster/storage/files/put_limiter.h"
 
 #include <algorithm>
-#include <set>
 #include <vector>
 
+#include "cluster/storage/files/storage_quota.h"
+
 namespace alate {
-namespace {
-
-uint64_t measure_payload(const Payload& value) {
-  uint64_t size = value.bytes.size();
-  if (value.dependencies.is_refused) return size;
-  std::set<BlobPtr> visited_blobs;
-  for (std::vector<BlobPtr> stack = value.dependencies.blobs; !stack.empty();) {
-    const BlobPtr blob = std::move(stack.back());
-    stack.pop_back();
-    if (!visited_blobs.insert(blob).second) continue;
-    size += blob->get_memory_size();
-    std::ranges::copy(blob->get_dependencies().blobs, std::back_inserter(stack));
-  }
-  return size;
-}
-
-}  // namespace
 
 PutLimiter::PutLimiter(Endpoint& endpoint, const std::map<uint64_t, size_t>& slot_counts)
     : endpoint_(endpoint) {
@@ -32,7 +16,7 @@ PutLimiter::PutLimiter(Endpoint& endpoint, const std::map<uint64_t, size_t>& slo
 
 void PutLimiter::acquire_slot(const std::string& user, const std::string& name,
                               const Payload& value, StartFunction start_put) {
-  SizeClass& size_class = std::prev(size_classes_.upper_bound(measure_payload(value)))->second;
+  SizeClass& size_class = std::prev(size_classes_.upper_bound(compute_memory_size(value)))->second;
   if (size_class.free_slot_count == 0) {
     size_class.waiting_puts.emplace(user + '\0' + name, std::move(start_put));
     return;

@@ -1,6 +1,7 @@
 #include "cluster/storage/files/storage_quota.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <utility>
 
 namespace alate {
 namespace {
@@ -22,9 +23,17 @@ std::vector<BlobPtr> list_blobs(const Payload& value) {
 
 }  // namespace
 
+uint64_t compute_memory_size(const Payload& value) {
+  uint64_t size = value.bytes.size();
+  if (value.dependencies.is_refused) return size;
+  for (const BlobPtr& blob : list_blobs(value)) size += blob->get_memory_size();
+  return size;
+}
+
 void StorageQuota::Usage::add_bytes(int64_t byte_count) {
   total_bytes += byte_count;
-  budget.used_bytes += byte_count;
+  quota.stored_bytes_ += byte_count;
+  quota.budget_->used_bytes += byte_count;
 }
 
 StorageQuota::Charge::~Charge() {
@@ -51,7 +60,7 @@ void StorageQuota::set_limits(std::shared_ptr<MemoryBudget> budget,
 }
 
 StorageQuota::Usage& StorageQuota::get_usage(const std::string& user) {
-  return usages_.try_emplace(user, Usage{*budget_}).first->second;
+  return usages_.try_emplace(user, Usage{*this}).first->second;
 }
 
 bool StorageQuota::has_room(const std::string& user, size_t byte_count, const Payload& value) {
@@ -67,7 +76,11 @@ bool StorageQuota::has_room(const std::string& user, size_t byte_count, const Pa
 }
 
 uint64_t StorageQuota::get_free_bytes() const {
-  return std::max<int64_t>(0, std::min(budget_->get_free_bytes(), get_machine_room_()));
+  return std::max<int64_t>(0, std::min(get_node_room(), get_machine_room_()));
+}
+
+void StorageQuota::set_reclaimable_bytes(int64_t byte_count) {
+  budget_->used_bytes -= byte_count - std::exchange(reclaimable_bytes_, byte_count);
 }
 
 StorageQuota::Charge StorageQuota::charge_value(const std::string& user, size_t byte_count,

@@ -11,8 +11,11 @@
 
 namespace alate {
 
+/// The memory that `value` occupies, with every blob that it reaches.
+uint64_t compute_memory_size(const Payload& value);
+
 /// Limits what each user stores on this node: datasets, and the logs and
-/// unwritten results of jobs. It only refuses additions; nothing that is stored is ever evicted.
+/// unwritten results of jobs. It only refuses additions. DatasetMemory evicts.
 class StorageQuota {
   struct Usage;
 
@@ -47,6 +50,17 @@ class StorageQuota {
   bool has_room(const std::string& user, size_t byte_count, const Payload& value = {});
   /// How much all users together may still store.
   uint64_t get_free_bytes() const;
+  /// The two limits of that. Each is negative while it is exceeded.
+  int64_t get_node_room() const { return budget_->get_free_bytes() - reclaimable_bytes_; }
+  int64_t get_machine_room() const { return get_machine_room_(); }
+  /// What all users together are charged for.
+  int64_t get_stored_bytes() const { return stored_bytes_; }
+  /// The node's --max-memory.
+  int64_t get_max_bytes() const { return budget_->max_bytes; }
+
+  /// Lets the shares of processes count `byte_count` of the stored bytes as free. The caller must
+  /// evict them as the processes grow.
+  void set_reclaimable_bytes(int64_t byte_count);
 
   /// Does not check the limits.
   Charge charge_value(const std::string& user, size_t byte_count, const Payload& value = {});
@@ -55,7 +69,7 @@ class StorageQuota {
   struct Usage {
     void add_bytes(int64_t byte_count);
 
-    MemoryBudget& budget;
+    StorageQuota& quota;
     int64_t total_bytes = 0;
     boost::unordered_flat_map<const Blob*, size_t> charge_counts;
   };
@@ -65,6 +79,8 @@ class StorageQuota {
   std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>();
   std::function<int64_t()> get_machine_room_ = [] { return INT64_MAX; };
   std::map<std::string, Usage> usages_;
+  int64_t stored_bytes_ = 0;
+  int64_t reclaimable_bytes_ = 0;
 };
 
 }  // namespace alate

@@ -18,9 +18,9 @@ bool NameVersion::includes_version(const NameVersion& other) const {
          });
 }
 
-void NameVersion::write(ByteWriter& writer) const {
-  if (*this != NameVersion()) writer.write_varint(inherited_time);
-  if (change_counts.empty()) return;
+void NameVersion::write(ByteWriter& writer, bool is_last) const {
+  if (!is_last || *this != NameVersion()) writer.write_varint(inherited_time);
+  if (is_last && change_counts.empty()) return;
   writer.write_varint(change_counts.size());
   for (const auto& [cluster_id, change_count] : change_counts) {
     writer.write_fixed(cluster_id);

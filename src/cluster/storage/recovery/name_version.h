@@ -20,8 +20,8 @@ struct NameVersion {
   /// Whether the history of this version includes all of `other`'s.
   bool includes_version(const NameVersion& other) const;
 
-  /// The last fields of a record. They are omitted from the end while they are empty.
-  void write(ByteWriter& writer) const;
+  /// If they are the last of a record, the fields are omitted from the end while they are empty.
+  void write(ByteWriter& writer, bool is_last = true) const;
   static NameVersion read(ByteReader& reader);
 };
 

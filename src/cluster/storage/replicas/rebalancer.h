@@ -14,8 +14,8 @@ namespace alate {
 /// After the servers have changed, moves holders and replicas to this store, one at a time, until
 /// it has its share. Each store leader runs one, and decides from its own FileIndex.
 ///
-/// 1. A node is named as a holder only after it has loaded the value. Holders that the user chose
-///    never move.
+/// 1. A node is named as a holder only after it has loaded the value, or has found its memory full.
+///    Holders that the user chose never move.
 /// 2. A replica moves through ReplicaReconciler, under its invariants, and only while no repair is
 ///    pending. It never leaves the store of a holder, which loads it after a restart.
 class Rebalancer {

@@ -16,10 +16,13 @@ constexpr std::chrono::milliseconds kAccountingDelay{50};
 }  // namespace
 
 StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
-                         const ClusterQuota& cluster_quota, const CatalogHistory& history)
+                         const ClusterQuota& cluster_quota, const CatalogHistory& history,
+                         DatasetLocator& locator, DatasetHolder& holder)
     : context_(context),
       stores_(files.get_store_table()),
       cluster_quota_(cluster_quota),
+      locator_(locator),
+      holder_(holder),
       index_(context, history, files.get_verifier()),
       reconciler_(context, files, index_),
       remover_(context, index_, files.get_verifier(),
@@ -56,9 +59,12 @@ void StoreLeader::handle_tick() {
   const Placement::StoreMap& stores = context_.placement.get_stores();
   if (stores.begin()->first != context_.get_store()) {
     accounting_.reset();
+    retirement_resumer_.reset();
   } else {
     if (!accounting_) accounting_.emplace(context_, index_, stores_, cluster_quota_);
     accounting_->handle_tick();
+    if (!retirement_resumer_) retirement_resumer_.emplace(context_, locator_, holder_);
+    retirement_resumer_->handle_tick();
   }
 
   const uint64_t version = context_.placement.get_version();

@@ -10,6 +10,7 @@
 #include "cluster/storage/replicas/replica_drain.h"
 #include "cluster/storage/replicas/replica_reconciler.h"
 #include "cluster/storage/replicas/replica_scrubber.h"
+#include "cluster/storage/retirement/retirement_resumer.h"
 
 namespace alate {
 
@@ -18,7 +19,7 @@ namespace alate {
 class StoreLeader {
  public:
   StoreLeader(const StorageContext& context, FileStore& files, const ClusterQuota& cluster_quota,
-              const CatalogHistory& history);
+              const CatalogHistory& history, DatasetLocator& locator, DatasetHolder& holder);
 
   void handle_tick();
   /// `node` may have missed or released datasets that it should hold.
@@ -40,6 +41,8 @@ class StoreLeader {
   StorageContext context_;
   StoreTable& stores_;
   const ClusterQuota& cluster_quota_;
+  DatasetLocator& locator_;
+  DatasetHolder& holder_;
   FileIndex index_;
   ReplicaReconciler reconciler_;
   ReplicaRemover remover_;
@@ -48,6 +51,7 @@ class StoreLeader {
   ReplicaScrubber scrubber_;
   Rebalancer rebalancer_;
   std::optional<QuotaAccounting> accounting_;
+  std::optional<RetirementResumer> retirement_resumer_;
   bool is_accounting_scheduled_ = false;
   IncrementalScan<FileIndex::EntryMap> assignment_scan_;
   std::optional<uint64_t> assigned_version_;

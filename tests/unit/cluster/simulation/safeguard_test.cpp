@@ -152,6 +152,13 @@ constexpr SafeguardCase kCases[] = {
     {"HolderReplacement", kHolderReplacement,
      "Datasets.HaveHoldersOnTwoMachinesAlsoAfterOneIsLost"},
 
+    {"OnlyCopyRetention", kOnlyCopyRetention, "DatasetMemory.NeverEvictsAValueThatHasNoFile"},
+    {"RetirementFence", kRetirementFence, "Retirement.FreesLiveAndDroppedNamesForGood"},
+    {"RetirementRecheck", kRetirementRecheck,
+     "Retirement.AndARacingPutOfAnotherUserNeverBothSucceed"},
+    {"RetirementResumption", kRetirementResumption, "Retirement.IsAllOrNothingIfItsCallerCrashes"},
+    {"RetirementOverride", kRetirementOverride,
+     "Retirement.OverridesOlderMarkersAndCatalogsInARecovery"},
     {"LoadBalancing", kLoadBalancing, "Tasks.AvoidABusyNode"},
     {"TaskBatching", kTaskBatching, "Tasks.ShareOneCopyOfTheirProcedurePerNode"},
     {"Hedging", kHedging, "Tasks.OnASilentNodeAreHedgedLongBeforeTheFailureTimeout"},

@@ -35,11 +35,15 @@ class FakeStorageHost final : public StorageHost {
   bool is_durable() override { return has_disks; }
   uint64_t get_cluster_id() override { return cluster_id; }
   bool has_idle_worker() override { return is_idle; }
+  void collect_garbage(std::function<void()> on_done) override {
+    endpoint_.start_timer(collection_time, std::move(on_done));
+  }
   int64_t get_catalog_share() override { return catalog_share; }
 
   bool has_disks = true;
   uint64_t cluster_id = 1;
   bool is_idle = true;
+  Duration collection_time = kDelay;
   int64_t catalog_share = INT64_MAX;
 
  private:
