@@ -35,8 +35,17 @@ executors: a wrong estimate would there be unbounded, and small clusters gain li
 The first version used only the entry's own measurements. In `bench/main_job` on 32 local nodes it gained nothing (1.80 against 1.82 million valuations per core-second, one run each, and 1.33 before ranges), probably because few entries had
 run the code. Reports have carried the estimate since; that benchmark was not repeated.
 
+## Code that becomes slow
+
+I took a mistake of 32 task times as acceptable. A model tester showed that it is ordinary: an analyst tries a function with few paths, and then runs it with many. 24 tasks of 0.15 s ran on one of three holders in 2.1 s, against 0.9 s.
+Hedges did not help, because tasks that share a core all end late, and stragglers are sought only after half of the results.
+
+So the placing node now abandons the other holders' share of a packed range that is unfinished after 250 ms, as a draining relay does, unless jobs wait for admission. That took 1.3 s, in one run. It needs none of the exceptions above, because
+it acts only on a route, which attempts with output or effects have left. Those stay where they are for that one map.
+
 ## Not solved
 
+- If a task's process on another node obtains the claim before the caller has adopted the attempt, and the move falls between the two, the task fails with the outcome `unknown`. The drain of a relay has the same window. It was not observed.
 - The time includes waits. A task that confirms a cached read waits for a round trip, so it looks slow and is spread as before. CPU time alone would make a parent with heavy children look fast.
 - A job over hundreds of shards still reaches about half of their holders.
 - A client still goes through its entry. Sending to the holders would save one hop, and upload the capture to each.

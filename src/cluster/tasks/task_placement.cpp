@@ -66,7 +66,7 @@ class TaskPlacement::Plan {
         is_holder_(range.executor == kNoNode && range.elements.front().dataset != nullptr),
         fills_threads_(is_holder_ ||
                        services_.servers.list_executors().size() > kFullComparisonLimit),
-        opening_cost_(is_holder_ && range.hedge_reason == HedgeReason::kNone
+        opening_cost_(is_holder_ && range.number == 1
                           ? placement.estimate_opening_cost(range.batch->code_key)
                           : kMinOpeningCost),
         placed_count_(placement.get_attempt_count(kNoNode, level.account)),
@@ -117,8 +117,10 @@ class TaskPlacement::Plan {
         entry_ = kNoNode;
       open_window(entry_candidate_, {level_, *entry_, true});
     }
-    if (*entry_ != kNoNode && has_room(entry_candidate_))
-      return add_to_candidate(entry_candidate_, Outcome::kEntry, *entry_, std::move(element));
+    if (*entry_ != kNoNode && has_room(entry_candidate_)) {
+      add_to_candidate(entry_candidate_, Outcome::kEntry, *entry_, std::move(element));
+      return;
+    }
     auto& piece_index = *entry_ != kNoNode ? entry_blocked_piece_index_
                                            : get_choices(element.dataset).rejected_piece_index;
     if (!piece_index)
@@ -134,13 +136,26 @@ class TaskPlacement::Plan {
       const bool is_hedge = header_.hedge_reason != HedgeReason::kNone;
       if (penalty < kDownPenalty && penalty <= choices.blocked_penalty &&
           (!is_hedge || (penalty == 0 && may_help_straggler(best.node)))) {
-        return add_to_candidate(*best.candidate, Outcome::kExecutor, best.node, std::move(element));
+        Piece& piece =
+            add_to_candidate(*best.candidate, Outcome::kExecutor, best.node, std::move(element));
+        if (opening_cost_ > 1 && piece.unused_holder == kNoNode)
+          record_unused_holder(choices, *best.candidate, piece);
+        return;
       }
       choices.rejected_piece_index = choices.blocked_penalty < penalty
                                          ? obtain_blocked_piece(choices)
                                          : add_piece(Outcome::kNoCandidate);
     }
     pieces_[*choices.rejected_piece_index].elements.push_back(std::move(element));
+  }
+
+  static void record_unused_holder(const Choices& choices, const Candidate& best, Piece& piece) {
+    if (best.attempt_count <= best.thread_count) return;
+    for (const auto& [node, candidate] : choices.open) {
+      if (candidate == nullptr || candidate->penalty != 0 || candidate->attempt_count > 0) continue;
+      piece.unused_holder = node;
+      piece.holder_count = choices.open.size();
+    }
   }
 
   bool may_help_straggler(NodeId node) const {
@@ -284,7 +299,8 @@ class TaskPlacement::Plan {
     return entry->second;
   }
 
-  void add_to_candidate(Candidate& candidate, Outcome outcome, NodeId node, RangeElement element) {
+  Piece& add_to_candidate(Candidate& candidate, Outcome outcome, NodeId node,
+                          RangeElement element) {
     if (!candidate.piece_index) {
       candidate.piece_index = add_piece(outcome, node);
       // Most ranges have one destination.
@@ -308,6 +324,7 @@ class TaskPlacement::Plan {
     if (piece.elements.size() >= candidate.max_piece_size ||
         piece.byte_count >= kMaxPieceByteCount || !is_enabled(Safeguard::kTaskBatching))
       candidate.piece_index.reset();
+    return piece;
   }
 
   TaskPlacement& placement_;

@@ -32,6 +32,10 @@ class TaskPlacement {
     std::vector<RangeElement> elements;
     size_t byte_count = 0;  ///< For a WindowShare.
     Blockage blockage;      ///< For kNoRoom.
+    /// Set if attempts queue on `node` only because their code has been fast: another holder of
+    /// their dataset, and how many holders it has.
+    NodeId unused_holder = kNoNode;
+    size_t holder_count = 0;
   };
 
   TaskPlacement(const ClusterServices& services, PeerMonitor& peers, const TaskPacer& pacer)
@@ -43,6 +47,8 @@ class TaskPlacement {
 
   /// Adds `change` to the number of attempts that this node has placed on `executor`.
   void count_attempts(NodeId executor, uint64_t account, int change);
+  /// Whether this node has placed under half as many attempts on `node` as on `other`.
+  bool has_less_work(NodeId node, NodeId other, uint64_t account) const;
   /// For the attempts that this node executes, whoever placed them.
   void count_local_attempts(const TaskLevel& level, int change);
   void record_load(NodeId executor, uint8_t load);
@@ -78,7 +84,6 @@ class TaskPlacement {
   bool needs_entry(const RangeHeader& header) const;
   NodeId select_entry(NodeId avoided_node);
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
-  bool has_less_work(NodeId node, NodeId other, uint64_t account) const;
   /// The time that using another executor costs, in the times of one task.
   double estimate_opening_cost(uint64_t code_key) const;
   double estimate_nested_transfer_cost(const TaskLevel& level) const;

@@ -286,6 +286,7 @@ void TaskRelay::place_piece(const RoutePtr& source, AttemptRange range,
     sender_.add_range(piece.node, std::move(range));
   } else {
     set_route_executor(*route, range.executor = piece.node);
+    if (piece.unused_holder != kNoNode) schedule_rebalancing(route, piece);
     placed_ranges_.push_back(std::move(range));
   }
 }

@@ -176,6 +176,11 @@ class TaskRelay final : public Service {
   void check_awaited_nodes();
   void handle_tick();
   void report_silent_hops();
+  /// Cancels `ids`, and has the caller run their tasks again.
+  void abandon_attempts(Route& route, const AttemptSet& ids, NodeId avoided_node);
+  /// `piece`, which has `route`, has an unused holder. If its code turns out to be slow, the caller
+  /// runs the share of the other holders again.
+  void schedule_rebalancing(const RoutePtr& route, const TaskPlacement::Piece& piece);
 
   ClusterServices services_;
   TaskHost& host_;

@@ -1,4 +1,4 @@
-// The part of TaskRelay that acts on silent nodes and on a drain.
+// The part of TaskRelay that acts on silent nodes, on slow ranges, and on a drain.
 #include <algorithm>
 #include <utility>
 
@@ -20,6 +20,8 @@ constexpr Duration kMaxLinkDelay = 1s;
 constexpr Duration kMinBatchSilence = 200ms;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
+/// Far more than attempts should queue on a holder. It also bounds the work that a move discards.
+constexpr Duration kRebalancingDelay = 250ms;
 
 }  // namespace
 
@@ -104,6 +106,31 @@ void TaskRelay::report_silent_hops() {
   }
 }
 
+// A direct attempt has left the route, so none that has asked its caller for anything moves.
+void TaskRelay::schedule_rebalancing(const RoutePtr& route, const TaskPlacement::Piece& piece) {
+  const auto rebalance = [this, weak_route = std::weak_ptr(route), holder = piece.unused_holder,
+                          holder_count = piece.holder_count] {
+    const RoutePtr slow = weak_route.lock();
+    // Under overload every range is slow.
+    if (!slow || slow->ids.is_empty() || slow->is_direct || limiter_.has_waiting_ticket() ||
+        !placement_.has_less_work(holder, slow->executor, slow->flow->level.account))
+      return;
+    const size_t kept_count = (slow->ids.get_size() + holder_count - 1) / holder_count;
+    AttemptSet moved_ids(slow->ids.get_caller(), slow->ids.get_number());
+    size_t position = 0;
+    slow->ids.visit_ids([&](const AttemptId& id) {
+      if (position++ >= kept_count) moved_ids.add_serial(id.task.serial);
+    });
+    if (!moved_ids.is_empty()) abandon_attempts(*slow, moved_ids, slow->executor);
+  };
+  services_.endpoint.start_timer(kRebalancingDelay, rebalance);
+}
+
+void TaskRelay::abandon_attempts(Route& route, const AttemptSet& ids, NodeId avoided_node) {
+  queue_report(route.flow, {ids, ResultKind::kAbandoned, avoided_node}, false);
+  cancel_attempts(route, ids);
+}
+
 // Attempts that have started become direct by themselves. The caller places the others again.
 void TaskRelay::continue_drain(std::vector<std::string>& remaining) {
   const bool has_other_relay = !services_.servers.is_executor(get_self());
@@ -113,10 +140,8 @@ void TaskRelay::continue_drain(std::vector<std::string>& remaining) {
        })) {
     const AttemptSet ids = route->ids;
     relayed_count += ids.get_size();
-    if (!has_other_relay || services_.endpoint.get_now() - route->start_time <= 2 * kDetachmentAge)
-      continue;
-    queue_report(route->flow, {ids, ResultKind::kAbandoned, get_self()}, false);
-    cancel_attempts(*route, ids);
+    if (has_other_relay && services_.endpoint.get_now() - route->start_time > 2 * kDetachmentAge)
+      abandon_attempts(*route, ids, get_self());
   }
   for (const auto& [key, flow] : flows_) relayed_count += flow->reports.is_empty() ? 0 : 1;
   if (relayed_count > 0) remaining.push_back(format_count(relayed_count, "relayed task"));

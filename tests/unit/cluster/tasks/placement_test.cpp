@@ -51,6 +51,51 @@ TEST_F(FewExecutorsTest, TasksShareHoldersOnlyWhileTheirCodeIsMeasuredAsFast) {
   EXPECT_EQ(count_map_executors(1, 1s), 13);
 }
 
+TEST(FewExecutors, TasksMoveToTheOtherHoldersIfTheirCodeHasBecomeSlow) {
+  for (const uint32_t has_effect : {0, 1}) {
+    TaskCluster cluster(3);
+    std::vector<NodeId> holders;
+    for (const TaskNode* server : cluster.servers) holders.push_back(server->get_id());
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value", holders));
+    const auto submit_map = [&](const TaskScript& script) {
+      const auto group = std::make_shared<TaskGroup>();
+      group->code_key = 1;
+      return cluster.submit_tasks(script, 24, "a", group);
+    };
+    expect_success(cluster, submit_map({20us}));
+    TaskGroupPtr group;
+    const size_t initial_count = count_executors(cluster, [&] {
+      group = submit_map({1s, 0, has_effect});
+      cluster.network.run_for(100ms);
+    });
+    EXPECT_EQ(initial_count, 1);
+    cluster.network.run_for(400ms);
+    for (const TaskNode* server : cluster.servers)
+      EXPECT_EQ(server->executor.get_attempt_count(), 8);
+    expect_success(cluster, group);
+    EXPECT_EQ(cluster.effect_counts.size(), 24 * has_effect);
+    for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
+  }
+}
+
+// The move races with the tasks' claims.
+TEST(FewExecutors, MovedTasksCauseTheirEffectOnce) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(4, 0, seed);
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+    if (seed % 3 == 0) cluster.client = cluster.servers[0];
+    for (const TaskScript& script : {TaskScript{20us}, TaskScript{248ms, 0, 1, 10ms}}) {
+      const auto group = std::make_shared<TaskGroup>();
+      group->code_key = 1;
+      expect_success(cluster, cluster.submit_tasks(script, 24, "a", group));
+      for (TaskNode* server : cluster.servers) server->max_extra_time = 4ms;
+    }
+    EXPECT_EQ(cluster.effect_counts.size(), 24);
+    for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
+  }
+}
+
 TEST(FewExecutors, TasksFillTheThreadsOfTheSameFewExecutorsOfALargeCluster) {
   TaskCluster cluster(1);
   for (int index = 0; index < 24; ++index) {
