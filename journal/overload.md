@@ -59,7 +59,7 @@ No CPU was wasted: every job advanced, and all ended with the backlog. The limit
 | Saturation was one sample of the entry's own unstarted tasks. Under overload they have all started, and wait in the run queues. | An average of samples of the run queues, here and in the executors' reports. |
 | Three credits per thread, although executors may share cores. | Three per core, divided among a machine's executors. |
 
-In two runs, 22 jobs/s then finished in the burst, against measured capacities of 18 and 20, and the median latency after it was 0.9 s.
+In three runs, 21-22 jobs/s then finished in the burst, against measured capacities of 18-25, and the median latency after it was 0.9-1.3 s.
 
 `FlowLimiter`, `TaskPacer` and `TaskAdmission` were to become one queue. They remain three: the first two act on the placing node under its lock, and the third on an executor's workers without it.
 With 150 entries the credits exceed the number of clients, so the spread layout still needs a limit at the executors. Nothing was measured on real machines.

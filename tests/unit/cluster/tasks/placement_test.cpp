@@ -55,6 +55,7 @@ TEST(FewExecutors, TasksMoveToTheOtherHoldersIfTheirCodeHasBecomeSlow) {
   for (const uint32_t has_effect : {0, 1}) {
     TaskCluster cluster(3);
     std::vector<NodeId> holders;
+    holders.reserve(cluster.servers.size());
     for (const TaskNode* server : cluster.servers) holders.push_back(server->get_id());
     ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value", holders));
     const auto submit_map = [&](const TaskScript& script) {
