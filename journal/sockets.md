@@ -21,6 +21,12 @@ broke the test of that limit, which I had not run.
 
 An input port kept its buffer of 64 KB, which would have been 640 MB for 10,000 connections that have each read a line. It is now freed before a wait.
 
+## Found by a model tester
+
+- **Output was lost silently if input was unread.** A program wrote 1 MB to a peer whose greeting it had not read, and closed its ports: the peer got 128,000 bytes and a reset. `close` with unread input
+  discards the send queue. A socket now discards its input and stays open until the peer has acknowledged everything, and a client's exit waits for that. `SO_LINGER` does not prevent the reset.
+- **A supervised server could not restart.** The listener of the crashed process was closed only by the next collection, seconds later. `tcp-listen` now collects up to three times before it reports that the address is in use.
+
 ## Figures
 
 `bench/sockets/run.py`, once, at a load average of about 35 on 32 cores: 5.3 million lines/s read and 5.0 written, and 29 µs per echo. With 10,000 idle

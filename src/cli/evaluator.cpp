@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/standard_streams.h"
+#include "builtins/ports/connection_closing.h"
 #include "cli/error_display.h"
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
@@ -37,6 +38,7 @@ Evaluator::Evaluator(Node& server, std::vector<std::string> command_line)
 Evaluator::~Evaluator() {
   if (node_.get_options().is_client) node_.get_component<OutputComponent>().flush_servers();
   node_.stop();
+  if (node_.get_options().is_client) wait_for_socket_output();
 }
 
 void Evaluator::spawn_main_process() {

@@ -5,6 +5,7 @@ import resource
 import socket
 import struct
 import threading
+import time
 
 import pytest
 
@@ -219,3 +220,30 @@ def test_sockets_of_one_client_leave_descriptors_for_another(alate):
     repl = server.start_repl()
     assert repl.evaluate(f"(define listeners {task}) (length listeners)") == "144"
     assert server.evaluate(f"(length {task})") == "36"
+
+
+@pytest.mark.parametrize("ending", ["(close-port output) (close-port input) (sleep 1000)",
+                                    "(close-port output) (exit)", "(exit)"])
+def test_unread_input_loses_no_output(alate, listener, ending):
+    repl = alate.start_repl()
+    with connect_repl(repl, listener) as peer:
+        peer.sendall(b"greeting\n")
+        repl.send_input("(begin (write-string \"ready\" output) (read-line input)"
+                        f" (write-string (make-string 1000000 #\\a) output) {ending})")
+        assert peer.recv(5) == b"ready"
+        received_size = 0
+        while data := peer.recv(20000):
+            received_size += len(data)
+            if received_size < 500000:
+                peer.sendall(b"unread\n")
+                time.sleep(0.01)  # The writer finishes first.
+        assert received_size == 1000000
+    repl.process.kill()
+
+
+def test_listener_of_a_crashed_process_frees_its_address(alate):
+    assert alate.evaluate(f"""
+        (map (lambda (index)
+               (spawn-monitor (lambda () (tcp-listen {alate.allocate_ports()}) (raise 'crash)))
+               (recv (('down _ _ reason) reason)))
+             (iota 3))""") == "(crash crash crash)"

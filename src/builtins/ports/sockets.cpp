@@ -46,7 +46,7 @@ struct SocketRequest {
     }).detach();
   }
 
-  void open_socket(const SocketAddress& target) const {
+  void open_socket(const SocketAddress& target, int collection_count = 3) const {
     if (!token.is_pending()) return;
     const auto* pointer = reinterpret_cast<const sockaddr*>(&target.storage);
     const int descriptor =
@@ -60,9 +60,16 @@ struct SocketRequest {
     }
     const int is_enabled = 1;
     ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-    if (::bind(descriptor, pointer, target.size) != 0 || ::listen(descriptor, SOMAXCONN) != 0)
-      return fail(errno);
-    token.complete({.data = socket});
+    if (::bind(descriptor, pointer, target.size) == 0 && ::listen(descriptor, SOMAXCONN) == 0) {
+      token.complete({.data = socket});
+    } else if (errno == EADDRINUSE && collection_count > 0 && get_runtime().request_census) {
+      // The listener of a process that has crashed stays open until it is collected.
+      get_runtime().request_census([request = *this, target, collection_count] {
+        request.open_socket(target, collection_count - 1);
+      });
+    } else {
+      fail(errno);
+    }
   }
 
   void finish_connection() const {
@@ -99,6 +106,7 @@ MemoryShare& get_current_share() { return get_current_owner().get_account().get_
 SocketPtr await_socket(const HostPort& address, bool is_listener) {
   if (!acquire_effect_permission()) return nullptr;
   const auto answer = await_request([&](RequestToken token) {
+    if (is_listener) Worker::get_current().get_process().flags.needs_collection = true;
     SocketRequest{token, address, is_listener, reserve_socket(get_current_share())}.start();
   });
   if (!answer) return nullptr;

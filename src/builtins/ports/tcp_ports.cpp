@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "builtins/ports/connection_closing.h"
 #include "net/socket.h"
 #include "objects/file_output_port.h"
 #include "objects/input_port.h"
@@ -28,8 +29,14 @@ std::string format_local_address(const FileDescriptor& socket) {
 
 }  // namespace
 
+ReservedSocket::~ReservedSocket() {
+  if (has_connection_ports) close_connection(std::move(descriptor), std::move(reservation));
+}
+
 SocketPtr reserve_socket(MemoryShare& share) {
-  return std::make_shared<ReservedSocket>(reserve_file_descriptor(share, DescriptorUse::kSocket));
+  auto socket = std::make_shared<ReservedSocket>();
+  socket->reservation = reserve_file_descriptor(share, DescriptorUse::kSocket);
+  return socket;
 }
 
 Value make_connection_ports(Heap& heap, const SocketPtr& socket, std::string_view peer_name,
@@ -44,6 +51,8 @@ Value make_connection_ports(Heap& heap, const SocketPtr& socket, std::string_vie
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 6);
+  register_connection(socket->descriptor);
+  socket->has_connection_ports = true;
   Port& input = InputPort::create_for_socket(descriptor, peer_name, is_binary);
   Port& output = FileOutputPort::create_for_socket(descriptor, peer_name, is_binary);
   input.set_reservation(socket);

@@ -8,8 +8,11 @@ namespace alate {
 
 /// A socket that counts as one open file.
 struct ReservedSocket {
+  ~ReservedSocket();
+
   std::shared_ptr<void> reservation;
   FileDescriptor descriptor;
+  bool has_connection_ports = false;
 };
 using SocketPtr = std::shared_ptr<ReservedSocket>;
 
