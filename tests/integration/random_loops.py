@@ -178,6 +178,10 @@ FLOAT_FORMS = [
 ]
 # Lane calls, owned objects, choices, continuations and folded recursions.
 FALLBACK_FORMS = [
+    "(f64vector-ref (vector-ref rows i) 2)", "(f64vector-ref (vector-ref rows (quotient i 2)) 1)",
+    "(f64vector-ref flat (+ (* 3 i) 1))", "(mean (vector-ref rows i))",
+    "(rng-uniform! (vector-ref generators i))", "(* 1.0 ((vector-ref stateful i) 1))",
+    "(hash-table-ref/default tally (modulo i 7) 0.5)", "(* 1.0 (hash-table-size tally))",
     "(interpolate curve-xs curve-ys (clamp F))", "(interpolate curve-xs curve-ys (clamp N) 'cubic)",
     "(interpolate '(-40 40) (list F N) (clamp F))", "(interpolate curve-xs work (clamp F))",
     "(let ((x (atan F))) (find-root (lambda (y) (- (* y y y) x)) -2.0 2.0))",
