@@ -27,6 +27,10 @@ size_t get_table_unit_index(std::span<const Value> words) {
   return words.size() / 2 - 1 - get_runs(words).size();
 }
 
+struct ObjectNameHasher {
+  size_t operator()(ObjectName name) const { return name.segment_id + name.unit_index; }
+};
+
 /// Cheney's algorithm over objects in segments.
 class ExcerptBuilder {
  public:
@@ -64,15 +68,19 @@ class ExcerptBuilder {
     const SegmentInstance* segment = SegmentInstance::find_containing(value);
     if (segment == nullptr || segment->get_kind() != kind_ || !is_divisible(*segment))
       return add_reference(value);
-    if (const auto copy = copies_.find(value); copy != copies_.end()) return copy->second;
+    const ObjectName name = get_object_name(*segment, value);
+    if (const auto copy = copies_.find(name); copy != copies_.end()) {
+      check_same_type(value, words_[copy->second.get_bits() / kUnitSize * 2]);
+      return copy->second;
+    }
     if (const std::optional<Value> reference = boundary_(*segment, value))
       return add_reference(*reference);
     if (subject_.empty()) subject_ = segment->get_subject();
-    names_.add_object(get_object_name(*segment, value), words_.size() / 2);
+    names_.add_object(name, words_.size() / 2);
     const Value offset = Value::from_bits(words_.size() * sizeof(Value) + value.get_tag());
     const Value* source = value.get_address();
     words_.insert(words_.end(), source, source + get_object_word_count(*source));
-    return copies_[value] = offset;
+    return copies_[name] = offset;
   }
 
   Value add_reference(Value value) {
@@ -88,7 +96,8 @@ class ExcerptBuilder {
   const SegmentKind kind_;
   const ExcerptBoundary& boundary_;
   std::vector<Value> words_;
-  boost::unordered_flat_map<Value, Value> copies_;
+  /// By name, not by address: the roots may reach an object in several unregistered segments.
+  boost::unordered_flat_map<ObjectName, Value, ObjectNameHasher> copies_;
   NameTableWriter names_;
   std::string_view subject_;
   uint32_t cell_segment_count_ = 0;
@@ -137,6 +146,11 @@ ObjectName get_object_name(const SegmentInstance& segment, Value object) {
   const NameRun& run =
       *(std::ranges::upper_bound(get_name_runs(segment), unit_index, {}, &NameRun::unit_index) - 1);
   return {run.segment_id, run.original_unit_index + (unit_index - run.unit_index)};
+}
+
+void check_same_type(Value object, Value first_word) {
+  if (object.is_pair() ? first_word.is_header() : first_word != *object.get_address())
+    throw DecodeError("two objects of different types have one name");
 }
 
 std::span<const NameRun> get_name_runs(const SegmentInstance& excerpt) {

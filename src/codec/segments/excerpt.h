@@ -50,6 +50,9 @@ class NameTableWriter {
 bool is_divisible(const SegmentInstance& segment);
 /// `object` is in the divisible `segment`.
 ObjectName get_object_name(const SegmentInstance& segment, Value object);
+/// Throws DecodeError unless `object` has the type and size of the object with the same name that
+/// starts with `first_word`.
+void check_same_type(Value object, Value first_word);
 /// The runs of an excerpt.
 std::span<const NameRun> get_name_runs(const SegmentInstance& excerpt);
 /// The number of units that `run`, an element of get_name_runs(excerpt), covers.
@@ -61,7 +64,8 @@ void check_name_table(std::span<const Value> words);
 using ExcerptBoundary = std::function<std::optional<Value>(const SegmentInstance&, Value object)>;
 
 /// Copies the objects in divisible segments of `kind` that `roots` reach within `boundary` into a
-/// new excerpt, and replaces each root with its counterpart. Returns null if nothing was copied.
+/// new excerpt, and replaces each root with its counterpart. Objects with one name get one copy.
+/// Returns null if nothing was copied. Throws as check_same_type does.
 const SegmentInstance* create_excerpt(std::span<Value> roots, SegmentKind kind,
                                       const ExcerptBoundary& boundary);
 

@@ -86,10 +86,9 @@ class Directory {
     if (entry == ranges_.end()) return std::nullopt;
     const Range& range = entry->second;
     const uint64_t unit_index = range.unit_index + (name.unit_index - entry->first.unit_index);
-    const Value first_word = range.segment->get_words()[2 * unit_index];
-    if (!is_object_start(*range.segment, unit_index) ||
-        (copy.is_pair() ? first_word.is_header() : first_word != *copy.get_address()))
-      throw DecodeError("two objects of different types have one name");
+    if (!is_object_start(*range.segment, unit_index))
+      throw DecodeError("the name of an object points inside another object");
+    check_same_type(copy, range.segment->get_words()[2 * unit_index]);
     return range.segment->get_object(unit_index * kUnitSize + copy.get_tag());
   }
 

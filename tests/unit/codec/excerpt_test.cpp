@@ -23,6 +23,13 @@ Value make_excerpt(Value object, SegmentKind kind) {
   return object;
 }
 
+/// As an excerpt that has arrived at a node which lacks the original.
+Value make_excerpt_without_representatives(Value object) {
+  create_excerpt({&object, 1}, kContent,
+                 [](const SegmentInstance&, Value) { return std::optional<Value>(); });
+  return object;
+}
+
 class ExcerptTest : public testing::Test {
  protected:
   Value decode_archive(const Bytes& archive) {
@@ -54,6 +61,35 @@ TEST_F(ExcerptTest, EveryObjectOfAnExcerptResolvesToItsOriginal) {
       ASSERT_EQ(decode_archive(write_archive(encode_frozen(copy))), object) << "seed " << seed;
     }
   }
+}
+
+TEST_F(ExcerptTest, CopiesInSeveralExcerptsResolveToOneNewRepresentative) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const Value content =
+        freeze_value(process_.heap, generate_graph(process_.heap, seed, 60), kContent);
+    const std::span<const Value> words = SegmentInstance::find_containing(content)->get_words();
+    std::vector<Value> values;
+    for (size_t index = 0; index < words.size(); index += get_object_word_count(words[index])) {
+      const Value object = Value::from_address(&words[index], get_pointer_tag(words[index]));
+      values.push_back(make_excerpt_without_representatives(object));
+      values.push_back(make_excerpt_without_representatives(object));
+    }
+    resolve_objects(values, {kContent});
+    for (size_t index = 0; index < values.size(); index += 2)
+      ASSERT_EQ(values[index], values[index + 1]) << "seed " << seed;
+    ASSERT_TRUE(are_isomorphic(content, values.front())) << "seed " << seed;
+  }
+}
+
+TEST_F(ExcerptTest, CopiesOfDifferentTypesWithOneNameAreRejected) {
+  Heap& heap = process_.heap;
+  const Value pair = freeze_value(heap, heap.make_pair(kTrue, kNull), kContent);
+  const Value vector = freeze_value(heap, heap.make_vector(3, kTrue), kContent);
+  const_cast<SegmentInstance*>(SegmentInstance::find_containing(vector))->id =
+      SegmentInstance::find_containing(pair)->id;
+  std::vector<Value> values = {make_excerpt_without_representatives(pair),
+                               make_excerpt_without_representatives(vector)};
+  EXPECT_THROW(resolve_objects(values, {kContent}), DecodeError);
 }
 
 TEST_F(ExcerptTest, ADamagedExcerptIsRejectedOrDecoded) {
