@@ -170,6 +170,32 @@ For a remote cell the process searches the content that it last stored or got fr
 `tests/integration/test_identity.py` compares `eq?` with labels after random stores, updates, tasks, captures, migrations and drains, with random path limits.
 0.3.0 failed all four seeds within the first round. The new code passed each of 32 seeds at the first attempt.
 
+### One name, copied twice
+
+Seed 4 later failed in 1 to 3% of runs: in a task of a map, the label 3815 had two objects. After tasks began to run in ranges it passed 162 of 162 runs, with the bug still there.
+
+One payload can carry an object twice. A capture sends an excerpt of a segment of which it reaches little, and a large list that travels whole brings that same segment as a dependency.
+If the receiver can register either copy, the other resolves to it. If it holds another object of both, it registers neither, and copies from both into a new excerpt.
+That copy recognized visited objects by address, so an object without a representative was copied twice, and the directory silently kept the first name.
+The collector and the choice of executors only decided which objects the receiver still held.
+
+Reading the code found it. A temporary check at the sender tied it to the failure: in 12 runs of seed 4, exactly one entry ever travelled twice in a capture, 3815, 36 times in all.
+`capture_reaches_row_by_two_paths` failed in every run before the fix.
+
+| Option | Result |
+| --- | --- |
+| The sender excerpts no segment that a whole one depends on | Not coded. It would have to search all that the whole segments reach, and a receiver can also have two instances of a segment, from a bundle and a concurrent transfer. |
+| **The copy recognizes visited objects by name** | Chosen. No excerpt can then have a name twice, however its sources arrived. |
+
+Eight alternating runs at a load average of 70 on 32 cores: 50 reads of a list of 20,000 stores took 519 to 852 ms before and 573 to 805 ms after.
+A task that captures 1 million rows, on a node that holds one, took 914 to 1,108 ms before and 948 to 1,254 ms after.
+
+**Wrong guesses**, each excluded by reading:
+
+- The collector frees a representative too early, or a cached blob outlives one. A registered segment points only to registered ones and keeps them alive, and so does a capture that was resolved in place.
+- A concurrent transfer gives a second instance of a capture. It can, but a lookup by hash returns the oldest live one.
+- An ignored failure of `try_register_segment`. Those callers have either a segment made on this node, whose names are new, or one that a process reaches, which is registered.
+
 ## Costs
 
 Time per operation with one server, in three alternating runs at a load average of 39 on 32 cores, so only large differences count:
