@@ -2,6 +2,8 @@
 
 import re
 
+import pytest
+
 PROGRAM = """(define (spin seconds)
   (let ((end (+ (cdr (assq 'cpu-seconds (node-stats))) seconds)))
     (do () ((> (cdr (assq 'cpu-seconds (node-stats))) end)) (count-symbols))))
@@ -65,8 +67,12 @@ def test_profile_reports_the_wait_for_large_code_once(cluster):
     assert "transfers" not in small_report
 
 
-def test_the_reads_of_a_setting_by_each_task_are_a_wait(cluster):
-    result = cluster.run_program("""
+# 200 tasks read the setting five times each.
+@pytest.mark.parametrize("speculation_mode, expected_counts",
+                         [("off", [1000]), ("on", range(200, 1000))])
+def test_the_reads_of_a_setting_by_each_task_are_a_wait(alate, speculation_mode, expected_counts):
+    alate.environment["ALATE_SPECULATION"] = speculation_mode
+    result = alate.start_cluster(3).run_program("""
         (define rate 0)
         (set! rate 2)
         (define task-count (box 0))
@@ -76,7 +82,7 @@ def test_the_reads_of_a_setting_by_each_task_are_a_wait(cluster):
         (define (sum-nested count) (parallel-sum sum-rates (list count count)))
         (display (profile (parallel-sum sum-nested (make-list 100 5))))""")
     assert result.stdout == "2000"
-    assert 200 <= count_setting_waits(result.stderr) < 1000  # The tasks, and their reads.
+    assert count_setting_waits(result.stderr) in expected_counts
 
 
 def test_a_read_after_a_known_dataset_is_a_wait(cluster):

@@ -134,6 +134,8 @@ def test_stateful_service_survives_the_rolling_upgrade(alate):
         (define updates
           (list (lambda () (box-add! total 1))
                 (lambda () (box-update! total (lambda (value) (+ value 1))))
+                ;; Unlike a plain addition, this update runs in a process at the home.
+                (lambda () (box-update! total (lambda (value) (+ (abs value) 1))))
                 (lambda () (call (car (group-members 'ledgers)) (lambda () (box-add! total 1))))
                 (lambda ()
                   (let retry ((value (unbox total)))

@@ -15,7 +15,10 @@ SOURCE = f"""
 {"" if IS_CONTROL else RUNAWAY_SOURCE}
 (do ((deadline (+ (current-second) 6))) ((> (current-second) deadline) 'done)
   (guard (raised ((limit-error? raised) #f))
-    (box-update! total (lambda (old) (+ old 1)))))
+    (box-update! total (lambda (old) (+ old 1))))
+  ;; Unlike a plain addition, this update needs a process at the home.
+  (guard (raised ((limit-error? raised) #f))
+    (box-update! total (lambda (old) (+ (abs old) 1)))))
 """
 
 result = run_alate("eval", "--nodes=1", "--threads=2", "--max-memory=300M", SOURCE)

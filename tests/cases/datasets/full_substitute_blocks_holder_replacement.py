@@ -1,6 +1,6 @@
 # A failed holder is replaced if one other node is full and another one has room.
 # case: timeout=70 severity=3
-from harness import IS_CONTROL, Cluster, check_condition, wait_until
+from harness import IS_CONTROL, Cluster, check_condition, check_equal, wait_until
 
 DATASET_COUNT = 16
 COUNT_SOURCE = "(map (lambda (name) (length (dataset-nodes name))) (datasets '(shard)))"
@@ -23,3 +23,10 @@ client.run_setup("(do () ((not (memq 'a0 (nodes)))) (sleep 0.1))")
 expected = f"({' '.join('2' * DATASET_COUNT)})"
 check_condition(wait_until(lambda: client.evaluate_source(COUNT_SOURCE) == expected, 35),
                 "two holders per dataset within 35 s", client.evaluate_source(COUNT_SOURCE))
+# A holder need not have the value in memory, so each must show that it can load it.
+check_equal("the shards that a holder cannot read", "()", client.evaluate_source("""
+  (remove (lambda (name)
+            (define (read-first-element) (f64vector-ref (dataset-ref name) 0))
+            (every (lambda (node) (= (await (async node read-first-element)) (+ (cadr name) 0.5)))
+                   (dataset-nodes name)))
+          (datasets '(shard)))"""))

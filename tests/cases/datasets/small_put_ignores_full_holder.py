@@ -16,5 +16,7 @@ if not IS_CONTROL:
 for index in range(20):
     result = cluster.run_command("eval", "--user=alice", f"""
       (dataset-put! {index} (make-f64vector 240 {index}.5))
-      (length (dataset-nodes {index}))""")
-    check_equal(f"number of holders of dataset {index}", "2", result.stdout.strip())
+      (define (read-first-element) (f64vector-ref (dataset-ref {index}) 0))
+      (map (lambda (node) (await (async node read-first-element))) (dataset-nodes {index}))""")
+    check_equal(f"the first element on each holder of dataset {index}", f"({index}.5 {index}.5)",
+                result.stdout.strip())
