@@ -1,5 +1,7 @@
 """However a client fills the mailbox of another client's process, only its senders are stopped."""
 
+import time
+
 import pytest
 
 # It passes over every message but a call, unless it is asked to count and remove them.
@@ -80,6 +82,7 @@ def test_messages_in_transit_from_many_nodes_do_not_end_the_receiver(cluster, ow
             (sleep 0.05)
             'sent""")
     assert [sender.read_line() for sender in senders] == ["sent"] * len(senders)
+    time.sleep(0.25)  # Slow senders go on filling their windows.
     cluster.resume_node("a0")
     for sender in senders:
         assert sender.evaluate("(recv (('down _ _ reason) reason))") == "memory-limit"

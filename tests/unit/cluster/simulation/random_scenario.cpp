@@ -48,13 +48,14 @@ class RandomScenario {
     if (seed % 4 == 0) world_.max_handoff_delay = 30ms;  // As behind a stalled worker.
   }
 
-  ScenarioResult run_and_check(bool caches_reads) {
+  ScenarioResult run_and_check(const ScenarioOptions& options) {
+    if (options.blocks_datagrams) network_.conditions.datagram_loss_probability = 1;
     for (size_t count = network_.draw_integer(3); count > 0; --count)
       world_.owning_client = simulation_.add_client();
     network_.run_for(100ms);
     schedule_reconnection();
     FaultInjector faults(simulation_);
-    if (caches_reads) workloads_.push_back(make_cached_read_workload(simulation_, faults));
+    if (options.caches_reads) workloads_.push_back(make_cached_read_workload(simulation_, faults));
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
     faults.schedule_faults(load_duration);
@@ -158,7 +159,7 @@ class RandomScenario {
 ScenarioResult run_random_scenario(const ScenarioOptions& options) {
   const size_t server_count =
       options.node_count != 0 ? options.node_count : 3 + mix_bits(options.seed) % 6;
-  return RandomScenario(options.seed, server_count).run_and_check(options.caches_reads);
+  return RandomScenario(options.seed, server_count).run_and_check(options);
 }
 
 }  // namespace alate

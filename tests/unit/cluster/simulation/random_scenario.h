@@ -9,8 +9,9 @@ namespace alate {
 
 struct ScenarioOptions {
   uint64_t seed = 0;
-  size_t node_count = 0;      ///< Of servers. Zero lets the seed choose from 3 to 8.
-  bool caches_reads = false;  ///< Runs only the cells' workload, with speculative reads.
+  size_t node_count = 0;          ///< Of servers. Zero lets the seed choose from 3 to 8.
+  bool caches_reads = false;      ///< Runs only the cells' workload, with speculative reads.
+  bool blocks_datagrams = false;  ///< As behind a firewall, so each stall delays all packets.
 };
 
 struct ScenarioResult {

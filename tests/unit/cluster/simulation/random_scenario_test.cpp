@@ -37,6 +37,11 @@ TEST(RandomScenarioTest, LargerClusterKeepsEveryPromise) {
   }
 }
 
+TEST(RandomScenarioTest, ClusterWithoutDatagramsKeepsEveryPromise) {
+  for (uint64_t seed = 0; seed < kSeedsPerCase; ++seed)
+    EXPECT_EQ(run_random_scenario({.seed = seed, .blocks_datagrams = true}).violation, "") << seed;
+}
+
 TEST(RandomScenarioTest, CachedReadsKeepEveryPromise) {
   std::map<std::string, uint64_t> event_counts;
   for (uint64_t seed = 0; seed < kSeedsPerCase; ++seed) {

@@ -59,6 +59,14 @@ TEST(TaskPacer, LetsASmallMapPassALargeOne) {
   EXPECT_LT(large_group->completed_count, 10'000);
 }
 
+// The window grows to thousands of tasks, so the bound is a time: ten round trips of at most 1 ms.
+TEST(TaskPacer, LetsASmallMapPassALargeOneOfInstantTasks) {
+  TaskCluster cluster(1);
+  const TaskGroupPtr large_group = cluster.submit_tasks({}, 200'000);
+  run_tasks(cluster, {}, 10, 10ms);
+  EXPECT_LT(large_group->completed_count, 40'000);
+}
+
 TEST(TaskPacer, BlocksCallersWhileManyGroupsWait) {
   TaskCluster cluster(1);
   TaskPacer& pacer = cluster.client->relay.get_pacer();
