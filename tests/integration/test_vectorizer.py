@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from harness import IS_SANITIZED
 from random_loops import generate_loop_program
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
@@ -32,7 +33,9 @@ def run_source(alate, source, mode, *options):
     return alate.run_command("run", *options, path, timeout=500)
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+# Odd seeds mostly generate fallback forms. Further even ones give SEED_COUNT programs without them.
+@pytest.mark.parametrize("seed", [*range(SEED_COUNT),
+                                  *range(SEED_COUNT, 0 if IS_SANITIZED else 2 * SEED_COUNT, 2)])
 def test_random_loops_print_the_same_in_every_mode(alate, seed):
     source = generate_loop_program(seed)
     expected = run_source(alate, source, INTERPRETER).stdout.splitlines()
