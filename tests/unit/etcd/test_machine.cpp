@@ -53,9 +53,10 @@ void TestMachine::stop_supervisor() {
   catalog_.handle_disconnected();
   status_ = {};
   supervisor_->stop_threads(CatalogSupervisor::StopReason::kOperatorRequest);
-  router_thread_.reset();
+  router_thread_->stop_thread();
   supervisor_.reset();
   router_.reset();
+  router_thread_.reset();
 }
 
 pid_t TestMachine::get_etcd_pid() const {
