@@ -70,3 +70,4 @@ agrees within 1e-9, relatively.
   calls `factorial`, and Numba's `target_redemption` reuses one path buffer where the kernel keeps all paths.
 
 Once the compiler is tuned on these kernels, they are no longer held out, and the next measurement needs a new set.
+That now applies to `rating_migration` and `kalman_hedge_ratio`: see [translation-budget.md](translation-budget.md).

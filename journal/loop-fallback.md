@@ -63,4 +63,4 @@ The differential fuzzer found one wrong answer before the change landed: the pro
 
 - `find-root` leaves its loop vectorized, but a lane call takes longer than the native tier: 9 times the pricer's time.
 - These still make the pricer scalar: `append-map` over a list of unknown length, `linear-solve`, `least-squares`, string ports, a raise that is often caught, and a store into an existing hash table with a list as its key.
-- So does `(apply append (map ...))`. The translator fails the path of the profiled length but accepts longer ones, so nothing is blamed and every batch fails its setup.
+- So did `(apply append (map ...))`, where every batch failed its setup. [translation-budget.md](translation-budget.md) has the cause and the fix.

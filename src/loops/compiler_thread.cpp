@@ -14,6 +14,7 @@
 #include "base/resource_usage.h"
 #include "loops/settings.h"
 #include "loops/translation/graph.h"
+#include "loops/translation/step_budget.h"
 #include "value/error.h"
 #include "value/mutator_scope.h"
 
@@ -37,6 +38,7 @@ void run_compilation(const Compilation& compilation) {
   const Duration start = get_thread_cpu_time();
   CompilationResult result;
   try {
+    const StepBudget budget;
     result.object = &compilation.compile(compilation.profile);
   } catch (Unsupported& unsupported) {
     result.obstacle = std::move(unsupported.reason);

@@ -14,11 +14,14 @@ constexpr int64_t kMinIterationCount = 32;
 constexpr int64_t kMaxIterationCount = 1024;
 /// Of counting one iteration, in nanoseconds.
 constexpr double kCountingCost = 0.6;
+/// More pauses during one trial probably come from an inner loop, for which they matter.
+constexpr int kMaxIgnoredPauseCount = 8;
 
 struct Trial {
   double batch_iteration_time = 0;
   int64_t iteration_count = 0;
   std::optional<Clock::time_point> start_time;
+  int ignored_pause_count = 0;
 };
 thread_local constinit Trial trial;
 
@@ -44,7 +47,14 @@ std::optional<double> advance_trial(LoopCountdown& countdown) {
          trial.batch_iteration_time;
 }
 
-void pause_batches(LoopCountdown& countdown, const void* site) { countdown = {site, INT64_MAX}; }
+void pause_batches(LoopCountdown& countdown, const void* site) {
+  // An enclosing loop that waits for its profile would otherwise cancel each trial that spans two
+  // entries of the inner loop. See journal/translation-budget.md.
+  const bool has_other_trial = countdown.site != nullptr && countdown.site != site &&
+                               countdown.iteration_count <= kMaxIterationCount;
+  if (has_other_trial && ++trial.ignored_pause_count <= kMaxIgnoredPauseCount) return;
+  countdown = {site, INT64_MAX};
+}
 
 void end_pause(LoopCountdown& countdown) {
   if (countdown.iteration_count > kMaxIterationCount) countdown = {};

@@ -18,7 +18,8 @@ void start_trial(LoopCountdown& countdown, const void* site, int64_t iteration_c
 /// trial, returns the time of a scalar iteration divided by that of an iteration of the batch.
 std::optional<double> advance_trial(LoopCountdown& countdown);
 
-/// Lets this thread run the loop of `site` in the scalar tier, untimed, until end_pause.
+/// Lets this thread run the loop of `site` in the scalar tier, untimed, until end_pause. The first
+/// few calls during the trial of another loop do nothing.
 void pause_batches(LoopCountdown& countdown, const void* site);
 /// Does nothing if `countdown` belongs to a trial.
 void end_pause(LoopCountdown& countdown);

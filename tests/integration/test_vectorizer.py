@@ -157,6 +157,24 @@ def test_operation_leaves_its_loop_vectorized(alate, expression, has_lane_calls)
     assert ("call" in list_operations(programs["body"]).split()) == has_lane_calls
 
 
+@pytest.mark.parametrize("expression", [
+    "(apply + (map (lambda (rate) (* rate x)) rates))",
+    "(fold + 0 (apply append (map (lambda (rate) (list rate (* rate x))) rates)))",
+    "(fold + 0 (append-map (lambda (rate) (list rate (* rate x))) rates))",
+])
+def test_map_over_a_short_existing_list_runs_in_batches(alate, expression):
+    source = DEFINITIONS + f"""
+      (define (kernel rates) (f64vector-map (lambda (x) {expression}) xs))
+      (write (kernel '(0.1 0.2 0.3)))"""
+    decisions = re.findall(r"loop in kernel at line \d+: (vectorized|scalar)",
+                           run_source(alate, source, EAGER).stderr)
+    assert set(decisions) == {"vectorized"}
+    assert_same_as_interpreter(alate, source + """
+      (for-each (lambda (rates) (write (guard (error (#t 'error)) (kernel rates))))
+                '((0.5 0.25) () (0.1 0.2 0.3 0.4) (0.1 2 0.3) (0.1 rate 0.3) (0.1 0.2 0.3 . 0.4)
+                  0.1 (0.4 0.5 0.6)))""")
+
+
 @pytest.mark.parametrize("statement", [
     "(f64vector-set! ys i (+ (median ys) i))",
     "(f64vector-set! ys i (interpolate xs ys (* rate i)))",

@@ -162,6 +162,15 @@ NodeId Graph::add_with_constant(Operation operation, NodeId a, int64_t constant)
   return add_node({.opcode = operation, .operands = {a, kNoNode, kNoNode}, .immediate = constant});
 }
 
+bool Graph::is_profiled_path() const {
+  // The passes of an unrolled loop share their counts. If a branch is invariant, as at the end of
+  // an existing list, a pass always takes one side, and the counts do not say which.
+  for (PredicateId id = current; id >= first_unrolled_predicate; id = predicates_[id].parent) {
+    if (is_invariant(predicates_[id].condition)) return false;
+  }
+  return predicates_[current].frequency > 0;
+}
+
 void Graph::add_check(NodeId condition) {
   if (condition == kTrueNode) return;
   if (condition == kFalseNode)
@@ -171,7 +180,7 @@ void Graph::add_check(NodeId condition) {
     return add_check(node.operands[1]);
   }
   // An invariant condition on a path that the profile took has held, so it is checked only once.
-  const bool is_hoisted = is_invariant(condition) && predicates_[current].frequency > 0;
+  const bool is_hoisted = is_invariant(condition) && is_profiled_path();
   roots.push_back(intern_node({.opcode = kCheck, .operands = {condition, kNoNode, kNoNode}},
                               is_hoisted ? kInvariant : current));
 }

@@ -161,6 +161,9 @@ class Graph {
   void end_loop(LoopId loop, NodeId repeat_condition);
 
   PredicateId current = kEachIteration;
+  /// While a loop is unrolled, the lowest predicate that can belong to its passes.
+  PredicateId first_unrolled_predicate = INT32_MAX;
+  PredicateId get_predicate_count() const { return static_cast<PredicateId>(predicates_.size()); }
   /// The checks, private stores and loop ends, which run although no node uses them.
   std::vector<NodeId> roots;
 
@@ -182,6 +185,8 @@ class Graph {
   NodeId fold_instruction(const simd::Instruction& instruction);
   NodeId intern_node(const simd::Instruction& instruction, PredicateId predicate);
   PredicateId add_predicate(Branch branch);
+  /// Whether the profile took the path of `current`, so that its invariant conditions have held.
+  bool is_profiled_path() const;
 
   boost::unordered_flat_map<simd::Instruction, NodeId, InstructionHash> latest_nodes_;
 };

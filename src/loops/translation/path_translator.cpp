@@ -2,6 +2,7 @@
 
 #include "loops/intrinsics/intrinsics.h"
 #include "loops/translation/natural_loops.h"
+#include "loops/translation/step_budget.h"
 #include "vm/procedure_call.h"
 
 namespace alate::loops {
@@ -9,15 +10,6 @@ namespace {
 
 /// Thrown if a call ends only through continuations.
 struct NoReturn {};
-
-/// Assigns `variable` for the life of the result.
-template <typename T>
-auto assign_temporarily(T& variable, T content) {
-  auto restore = [previous = std::exchange(variable, std::move(content))](T* address) {
-    *address = previous;
-  };
-  return std::unique_ptr<T, decltype(restore)>(&variable, restore);
-}
 
 bool is_loop_head(const Frame& frame, int index) {
   return frame.code.instructions[index].get_opcode() == Opcode::kLoop ||
@@ -183,6 +175,9 @@ Edges PathTranslator::translate_branch(const Frame& frame, State state, NodeId c
 /// Translates from `index` to the next transfer of control, loop head or `end`.
 Edges PathTranslator::translate_block(const Frame& frame, int index, int end, State state) {
   do {
+    // Each branch and call copies the state, which has an entry for each virtual object.
+    constexpr int64_t kObjectsPerStep = 256;
+    StepBudget::charge_steps(1 + std::ssize(state.fields) / kObjectsPerStep);
     begin_instruction(frame, index, state);
     const Instruction instruction = frame.code.instructions[index];
     const Profile::Site& site = frame.scope.sites[index];

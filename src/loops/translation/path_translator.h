@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <utility>
 
 #include "loops/translation/instruction_translator.h"
 #include "loops/translation/private_lists.h"
@@ -32,6 +34,15 @@ struct Region {
   int start = 0;
   const std::vector<bool>* members = nullptr;
 };
+
+/// Assigns `variable` for the life of the result.
+template <typename T>
+auto assign_temporarily(T& variable, T content) {
+  auto restore = [previous = std::exchange(variable, std::move(content))](T* address) {
+    *address = previous;
+  };
+  return std::unique_ptr<T, decltype(restore)>(&variable, restore);
+}
 
 /// Abstract interpretation of bytecode. It translates both sides of a branch and inlines calls. A
 /// subclass translates the loops.

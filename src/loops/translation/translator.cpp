@@ -334,6 +334,9 @@ class Translator final : PathTranslator {
   /// For a loop whose variables change their structure, such as `map` over a short list.
   Edges unroll_loop(const Frame& frame, const Region& region, State state) {
     const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
+    const auto unrolling_scope =
+        assign_temporarily(graph_.first_unrolled_predicate,
+                           std::min(graph_.first_unrolled_predicate, graph_.get_predicate_count()));
     Edges exits;
     for (uint32_t remaining = pass_counts >> 1; remaining != 0; remaining >>= 1) {
       Edges edges = translate_region(frame, region, std::move(state));
