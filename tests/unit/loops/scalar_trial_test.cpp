@@ -29,5 +29,18 @@ TEST(ScalarTrialTest, ReportsTheSpeedupOfTheBatch) {
   EXPECT_LT(run_trial(1e15), 1);
 }
 
+TEST(ScalarTrialTest, SurvivesOnlyAFewPausesOfAnotherLoop) {
+  const int trial_site = 0;
+  const int paused_site = 0;
+  LoopCountdown countdown;
+  start_trial(countdown, &trial_site, 100, 1e4);
+  pause_batches(countdown, &paused_site);
+  EXPECT_EQ(countdown.site, &trial_site);
+  for (int index = 0; index < 100; ++index) pause_batches(countdown, &paused_site);
+  EXPECT_EQ(countdown.site, &paused_site);
+  end_pause(countdown);
+  EXPECT_EQ(countdown.site, nullptr);
+}
+
 }  // namespace
 }  // namespace alate::loops
