@@ -1,5 +1,7 @@
 # Where the time goes
 
+A [second run](where-the-time-goes-2.md) measured b384254c, and this code again on faster machines.
+
 ## The question
 
 At full size, which phase of a desk VaR takes the time, in each layout, and what breaks first beyond that load? One host cannot
