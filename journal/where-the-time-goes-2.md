@@ -252,3 +252,15 @@ Packed, the echoes take only 5 / 40, so that layout's p99 of 270 is Alate's own,
 **3. Two holders of the hottest shards set the capacity of 150 machines.** At 300 jobs/s, m77 and m132 finished last in 93% of the 342 traced jobs that took over 2 s. They took part in 2.9 times as many jobs as the median machine and were 5-7% idle, against a mean of 23%.
 When the hot set moved, four others replaced them (77%), which is why I attribute it to the shards. So 300 cores serve little more than 32 do. The ticks' p99 reaches 9-11 s there, and new small jobs wait behind the backlog. Popular shards need more holders, and executors need a limit of
 their own ([overload](overload.md)). Packed, the capacity is CPU: a job costs about 42 ms of it (jobs alone, from 20 to 200 a second) for 1.5 ms of valuations, and 1,000 jobs/s on 32 cores allow well under 32.
+
+## On one machine
+
+`bench/main_job/run.py --fleet --shard-mb 2` on an idle machine of 32 cores, alternating with 0.3.0 under the same driver, three runs each. Desk VaR p50 / p99 in ms:
+
+| Duration | Commit | That commit | 0.3.0 |
+| --- | --- | --- | --- |
+| 20 s, 131 jobs | 21bc031c | 37 / 159, 31 / 95, 32 / 94 | 69 / 4,922, 66 / 4,846, 65 / 4,802 |
+| 30 s, 168 jobs | 4e2a5148 | 41 / 166, 35 / 131, 38 / 130 | 70 / 5,348, 173 / 12,872, 66 / 5,176 |
+
+The two durations draw different jobs, and a p99 is the second slowest of them, so the rows do not show a regression, and the two runs below 100 do not show that the target is met.
+The slowest tick, which had been 455-526 ms at cbcf1865, is 122-189, as in 0.3.0.
