@@ -171,6 +171,7 @@
 (check-equal (map (lambda (field) (get-job-field '(nightly 1) field))
                   '(state tasks-completed tasks-total))
              '(done 5 5))
+(check-true (<= 1e9 (get-job-field '(nightly 1) 'submit-time) (get-job-field '(nightly 1) 'end-time)))
 (check-error-message (job-submit '(nightly 1) list) "already exists")
 (check-error-message (job-status 'unknown) "does not exist")
 
@@ -180,7 +181,9 @@
 
 (job-submit 'endless (lambda () (recv)))
 (check-raises timeout-error? (job-result 'endless 0.05))
+(check-equal (get-job-field 'endless 'end-time) #f)
 (job-cancel! 'endless)
+(check-true (< (get-job-field 'endless 'submit-time) (get-job-field 'endless 'end-time)))
 (check-equal (get-job-field 'endless 'state) 'cancelled)
 (check-error-message (job-result 'endless) "was cancelled")
 (check-true (lset= equal? (jobs) '((nightly 1) failing endless)))

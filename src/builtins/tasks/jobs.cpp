@@ -84,6 +84,10 @@ Value open_job_log() {
   return get_node().get_component<JobComponent>().create_log_port(get_current_owner().get_id().job);
 }
 
+Value make_job_time(Heap& heap, JobTime time) {
+  return time == JobTime() ? kFalse : heap.make_float(Seconds(time).count());
+}
+
 Value get_job_status(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   const auto report = await_query<JobReport>(
@@ -98,7 +102,9 @@ Value get_job_status(CallContext& call, Value name) {
              {"run-count", Value::from_fixnum(job.run_number)},
              {"tasks-completed", Value::from_fixnum(job.progress.completed)},
              {"tasks-total", Value::from_fixnum(job.progress.total)},
-             {"failure", job.failure.empty() ? kFalse : Value(heap.make_string(job.failure))}});
+             {"failure", job.failure.empty() ? kFalse : Value(heap.make_string(job.failure))},
+             {"submit-time", make_job_time(heap, job.submit_time)},
+             {"end-time", make_job_time(heap, job.end_time)}});
 }
 
 /// The error for a job that has no result to return or raise.
@@ -178,7 +184,8 @@ Value list_job_names(CallContext& call) {
 constexpr Builtin kJobBuiltins[] = {
     {"(job-status name)",
      "Returns an alist with the job's `state` (running, done, failed or cancelled), `user`, "
-     "`node`, `run-count`, `tasks-completed`, `tasks-total` and `failure` (a string or #f).",
+     "`node`, `run-count`, `tasks-completed`, `tasks-total`, `failure` (a string or #f), and "
+     "`submit-time` and `end-time` (seconds since the epoch, or #f).",
      invoke_builtin<get_job_status>},
     {"(job-log name)", "Returns what the job and its tasks have written so far, as a string.",
      invoke_builtin<get_job_log>},

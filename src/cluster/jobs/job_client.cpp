@@ -267,7 +267,8 @@ void JobClient::commit_final_record(const JobRecord& record, const JobEntry& exp
 }
 
 void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallback& on_done) {
-  const JobRecord cancelled = make_ended_record(*job.record, JobState::kCancelled);
+  const JobRecord cancelled =
+      make_ended_record(*job.record, JobState::kCancelled, services_.host.get_unix_time());
   commit_final_record(cancelled, job, [=, this](const JobEntry& current) {
     if (current.failure) {
       return on_done(describe_failure({FailureKind::kNodeDownUnknown, current.failure->message},
@@ -304,7 +305,8 @@ void JobClient::find_and_drop_job(const std::string& name, const std::string& us
       const bool is_dropped = current.record && current.record->state == JobState::kDropped;
       is_dropped ? on_done(std::nullopt) : find_and_drop_job(name, user, on_done);
     };
-    commit_final_record(make_ended_record(record, JobState::kDropped), job, handle_entry);
+    commit_final_record(make_ended_record(record, JobState::kDropped, record.end_time), job,
+                        handle_entry);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "cluster/jobs/job_record.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/wire_format.h"
@@ -11,6 +12,10 @@ constexpr uint8_t kFormatVersion = 1;
 
 std::optional<Bytes> read_optional_bytes(ByteReader& reader) {
   return reader.read_byte() != 0 ? std::optional(Bytes(reader.read_bytes())) : std::nullopt;
+}
+
+uint64_t read_trailing_varint(ByteReader& reader) {
+  return reader.is_at_end() ? 0 : reader.read_varint();
 }
 
 }  // namespace
@@ -39,7 +44,10 @@ Bytes JobRecord::encode() const {
     writer.write_byte(content->has_value());
     if (*content) writer.write_bytes(**content);
   }
-  if (retry_count != 0) writer.write_varint(retry_count);
+  if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime()) return bytes;
+  writer.write_varint(retry_count);
+  writer.write_varint(submit_time.count());
+  writer.write_varint(end_time.count());
   return bytes;
 }
 
@@ -59,10 +67,13 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .failure = std::string(reader.read_bytes()),
           .inline_value = read_optional_bytes(reader),
           .inline_log = read_optional_bytes(reader),
-          .retry_count = reader.is_at_end() ? 0 : reader.read_varint()};
+          .retry_count = read_trailing_varint(reader),
+          .submit_time = JobTime(read_trailing_varint(reader)),
+          .end_time = JobTime(read_trailing_varint(reader))};
 }
 
-JobRecord make_ended_record(JobRecord record, JobState state, std::string failure) {
+JobRecord make_ended_record(JobRecord record, JobState state, JobTime now, std::string failure) {
+  record.end_time = std::max(now, record.submit_time);
   record.state = state;
   record.failure = std::move(failure);
   record.inline_value = record.inline_log = Bytes();

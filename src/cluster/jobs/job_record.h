@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -41,6 +42,9 @@ enum class JobState : uint8_t {
 /// As `job-status` reports it.
 std::string_view get_job_state_name(JobState state);
 
+/// Since the Unix epoch, by the clock of the node that wrote it. Zero if it is not known.
+using JobTime = std::chrono::microseconds;
+
 /// What the catalog stores for a job.
 struct JobRecord {
   std::string name;
@@ -60,8 +64,11 @@ struct JobRecord {
   /// The thunk while the job runs, then what it returned or raised. Nothing if that is in a file.
   std::optional<Bytes> inline_value = Bytes();
   std::optional<Bytes> inline_log = Bytes();  ///< Nothing if the log is in a file.
-  /// The number of runs that have ended with a node-down error. Encoded only if it is not zero.
-  uint64_t retry_count = 0;
+
+  // Release 0.3.0 wrote at most the first of these. They are encoded only if one is set.
+  uint64_t retry_count = 0;  ///< The number of runs that have ended with a node-down error.
+  JobTime submit_time{};
+  JobTime end_time{};
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.
@@ -69,6 +76,8 @@ struct JobRecord {
 };
 
 /// The `record` of a running job after it has ended with `state`, without a result or a log.
-JobRecord make_ended_record(JobRecord record, JobState state, std::string failure = {});
+/// Its `end_time` is `now`, but never before its `submit_time`.
+JobRecord make_ended_record(JobRecord record, JobState state, JobTime now,
+                            std::string failure = {});
 
 }  // namespace alate

@@ -43,7 +43,8 @@ void JobRun::finish_job(JobState state, std::string failure, Payload result) {
   was_thunk_repeatable_ = is_repeatable();
   set_phase(Phase::kStoringOutcome);
   stop_thunk();
-  outcome_ = make_ended_record(get_status(), state, std::move(failure));
+  outcome_ =
+      make_ended_record(get_status(), state, services_.host.get_unix_time(), std::move(failure));
   outcome_.is_claimed = state != JobState::kCancelled;
   value_ = std::move(result);
   stored_result_ = share_bytes({});

@@ -74,6 +74,7 @@ void JobRunner::handle_submission(Payload thunk, SubmitJobRequest request,
     return send_reply(*failure);
   if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user))
     return send_reply(make_memory_failure(record.user));
+  record.submit_time = services_.host.get_unix_time();
   add_run(std::move(record), kAbsentRevision)->submit_job(std::move(thunk), send_reply);
 }
 
@@ -92,7 +93,8 @@ void JobRunner::handle_takeover(const TakeOverJobRequest& request,
     return add_run(record, revision)->take_over_job(send_reply);
   }
 
-  const JobRecord lost = make_ended_record(record, JobState::kLost, std::string(kLostJobFailure));
+  const JobRecord lost = make_ended_record(record, JobState::kLost, services_.host.get_unix_time(),
+                                           std::string(kLostJobFailure));
   services_.store.commit_record(lost, {.record = record, .revision = revision}, {},
                                 [=, this](const JobEntry& entry) {
                                   if (entry.record) record_ended_job(*entry.record);

@@ -34,6 +34,7 @@ class JobHost {
   virtual void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) = 0;
   virtual void decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) = 0;
 
+  virtual JobTime get_unix_time() = 0;
   /// The TaskGroup::context of a run of `job`.
   virtual Bytes encode_job_context(const JobRecord& job) = 0;
   virtual RaisedValue describe_raised_value(const Payload& value) = 0;

@@ -5,6 +5,12 @@
 #include "cluster/wire_format.h"
 
 namespace alate {
+namespace {
+
+constexpr uint8_t kClientFlag = 1;
+constexpr uint8_t kEphemeralFlag = 2;
+
+}  // namespace
 
 void write_member(ByteWriter& writer, const Member& member) {
   writer.write_fixed(member.id);
@@ -13,7 +19,8 @@ void write_member(ByteWriter& writer, const Member& member) {
   writer.write_bytes(member.machine);
   writer.write_bytes(member.user);
   writer.write_varint(member.thread_count);
-  writer.write_byte(member.is_client);
+  writer.write_byte((member.is_client ? kClientFlag : 0) |
+                    (member.is_ephemeral ? kEphemeralFlag : 0));
   writer.write_byte(member.is_draining);
   writer.write_fixed(member.state);
   writer.write_varint(member.version);
@@ -31,7 +38,9 @@ Member read_member(ByteReader& reader) {
   member.machine = reader.read_bytes();
   member.user = reader.read_bytes();
   member.thread_count = reader.read_varint();
-  member.is_client = reader.read_byte() != 0;
+  const uint8_t flags = reader.read_byte();
+  member.is_client = (flags & kClientFlag) != 0;
+  member.is_ephemeral = (flags & kEphemeralFlag) != 0;
   member.is_draining = reader.read_byte() != 0;
   member.state = reader.read_fixed<MemberState>();
   member.version = reader.read_varint();

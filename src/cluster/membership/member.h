@@ -31,6 +31,8 @@ struct Member {
   uint64_t store_id = 0;    ///< Of its data directory, or zero if it has none.
   DrainBacklog drain_backlog = DrainBacklog::kNone;
   NodeId daemon_destination = kNoNode;  ///< Of a draining server: where its daemons go.
+  /// The server may vanish without notice. It only runs tasks and caches data.
+  bool is_ephemeral = false;
 
   bool is_live() const { return state <= MemberState::kSuspect; }
 };

@@ -7,15 +7,32 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 namespace alate {
+namespace {
 
 using namespace std::chrono_literals;
+
+/// Keeps the `servers` with the most threads on their machine, and sorts them by id. An ephemeral
+/// server displaces no other.
+void retain_executors(std::vector<const Member*>& servers) {
+  boost::unordered_flat_map<std::pair<std::string_view, bool>, uint32_t> max_thread_counts;
+  for (const Member* server : servers) {
+    uint32_t& max_thread_count = max_thread_counts[{server->machine, server->is_ephemeral}];
+    max_thread_count = std::max(max_thread_count, server->thread_count);
+  }
+  std::erase_if(servers, [&](const Member* server) {
+    return server->thread_count < max_thread_counts[{server->machine, server->is_ephemeral}];
+  });
+  std::ranges::sort(servers, {}, &Member::id);
+}
+
+}  // namespace
 
 void ServerView::record_member_change(const Member& member) {
   has_seen_server_ |= !member.is_client;
   snapshot_version_.reset();
   if (member.is_live() && down_times_.empty()) return;
   const Member* latest = membership_.find_member(member.name);
-  if (latest != nullptr && latest->state == MemberState::kDown) {
+  if (latest != nullptr && latest->state == MemberState::kDown && !latest->is_ephemeral) {
     down_times_.emplace(member.name, endpoint_.get_now());
   } else {
     down_times_.erase(member.name);
@@ -31,6 +48,11 @@ bool ServerView::is_draining(NodeId node) const {
   return member != nullptr && member->is_draining;
 }
 
+bool ServerView::is_ephemeral(NodeId node) const {
+  const Member* member = membership_.find_member(node);
+  return member != nullptr && member->is_ephemeral;
+}
+
 bool ServerView::is_executor(NodeId node) const {
   return std::ranges::binary_search(list_executors(), node, {}, &Member::id);
 }
@@ -41,29 +63,30 @@ const ServerView::Snapshot& ServerView::get_snapshot() const {
   snapshot_version_ = version;
   std::vector<const Member*>& servers = snapshot_.reachable_servers;
   servers = membership_.get_servers();
-  snapshot_.live_count = std::ranges::count_if(
-      servers, [&](const Member* server) { return !endpoint_.has_exited(server->id); });
+  snapshot_.live_count = std::ranges::count_if(servers, [&](const Member* server) {
+    return !server->is_ephemeral && !endpoint_.has_exited(server->id);
+  });
   if (servers.empty() && !has_seen_server_) servers = {&membership_.get_self()};
   std::erase_if(servers,
                 [&](const Member* server) { return endpoint_.is_unreachable(server->id); });
 
+  snapshot_.reachable_count = std::ranges::count(servers, false, &Member::is_ephemeral);
   const bool are_all_draining = std::ranges::all_of(servers, &Member::is_draining);
+  const bool are_permanent_servers_draining = std::ranges::all_of(
+      servers, [](const Member* server) { return server->is_draining || server->is_ephemeral; });
   boost::unordered_flat_map<std::string_view, size_t> machine_indexes;
-  boost::unordered_flat_map<std::string_view, uint32_t> max_thread_counts;
   snapshot_.candidates.clear();
   snapshot_.executors.clear();
+  snapshot_.permanent_executors.clear();
   for (const Member* server : servers) {
-    if (server->is_draining && !are_all_draining) continue;
+    if (!server->is_draining || are_all_draining) snapshot_.executors.push_back(server);
+    if (server->is_ephemeral || (server->is_draining && !are_permanent_servers_draining)) continue;
     const auto machine = machine_indexes.try_emplace(server->machine, machine_indexes.size()).first;
     snapshot_.candidates.push_back({server->id, machine->second});
-    snapshot_.executors.push_back(server);
-    uint32_t& max_thread_count = max_thread_counts[server->machine];
-    max_thread_count = std::max(max_thread_count, server->thread_count);
+    snapshot_.permanent_executors.push_back(server);
   }
-  std::erase_if(snapshot_.executors, [&](const Member* server) {
-    return server->thread_count < max_thread_counts[server->machine];
-  });
-  std::ranges::sort(snapshot_.executors, {}, &Member::id);
+  retain_executors(snapshot_.executors);
+  retain_executors(snapshot_.permanent_executors);
   snapshot_.machine_count = machine_indexes.size();
   return snapshot_;
 }
@@ -106,7 +129,7 @@ bool ServerView::reaches_majority() const {
   if (!is_enabled(Safeguard::kMajority)) return true;
   const size_t down_count = std::ranges::count_if(
       down_times_, [&](const auto& entry) { return endpoint_.get_now() - entry.second < 5min; });
-  return 2 * list_reachable_servers().size() > get_snapshot().live_count + down_count;
+  return 2 * get_snapshot().reachable_count > get_snapshot().live_count + down_count;
 }
 
 }  // namespace alate

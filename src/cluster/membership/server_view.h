@@ -24,6 +24,8 @@ class ServerView {
   /// Whether `node` is neither down nor draining.
   bool is_available(NodeId node) const;
   bool is_draining(NodeId node) const;
+  /// Whether `node` may vanish without notice, and so must get nothing but tasks and cached data.
+  bool is_ephemeral(NodeId node) const;
   /// The servers that are not down, draining ones included. Valid until a server's state changes.
   const std::vector<const Member*>& list_reachable_servers() const {
     return get_snapshot().reachable_servers;
@@ -34,9 +36,14 @@ class ServerView {
   /// server's state changes.
   const std::vector<const Member*>& list_executors() const { return get_snapshot().executors; }
   bool is_executor(NodeId node) const;
+  /// As list_executors(), among the servers that are not ephemeral.
+  const std::vector<const Member*>& list_permanent_executors() const {
+    return get_snapshot().permanent_executors;
+  }
 
   /// Returns up to `count` available servers outside `existing`, by ascending `get_rank`, except
   /// that a machine is used again only if no other is left. If all are draining, it selects those.
+  /// It never selects an ephemeral server.
   std::vector<NodeId> select_on_distinct_machines(
       size_t count, const std::vector<NodeId>& existing,
       const std::function<uint64_t(NodeId)>& get_rank) const;
@@ -46,7 +53,8 @@ class ServerView {
   NodeId select_random_server(const std::vector<NodeId>& existing = {}) const;
 
   /// Whether this node reaches more than half of the servers seen in the last 5 minutes. Servers
-  /// that are known to have exited cannot be across a partition, so they do not count.
+  /// that are known to have exited cannot be across a partition, so they do not count. Nor do
+  /// ephemeral ones.
   bool reaches_majority() const;
 
  private:
@@ -59,7 +67,10 @@ class ServerView {
   struct Snapshot {
     std::vector<const Member*> reachable_servers;
     std::vector<const Member*> executors;  // By id.
+    std::vector<const Member*> permanent_executors;
+    // The remaining fields exclude ephemeral servers.
     std::vector<Candidate> candidates;
+    size_t reachable_count = 0;
     size_t machine_count = 0;
     size_t live_count = 0;
   };

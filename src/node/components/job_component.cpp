@@ -76,6 +76,10 @@ void JobComponent::decode_job_value(SharedBytes bytes, JobFile file, ValueCallba
   decode_in_background(std::move(bytes), kind, std::move(on_done));
 }
 
+JobTime JobComponent::get_unix_time() {
+  return std::chrono::duration_cast<JobTime>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 Bytes JobComponent::encode_job_context(const JobRecord& job) {
   return encode_task_context({.user = job.user, .job = job.name});
 }

@@ -23,6 +23,7 @@ class JobComponent final : private JobHost {
  private:
   void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) override;
   void decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) override;
+  JobTime get_unix_time() override;
   Bytes encode_job_context(const JobRecord& job) override;
   RaisedValue describe_raised_value(const Payload& value) override;
   void fence_job(const std::string& name) override;

@@ -64,10 +64,14 @@ TEST(GoldenRecords, OfFilesAndDatasets) {
 }
 
 TEST(GoldenRecords, OfJobs) {
-  const JobRecord record{"eod", "ann",  {1, 2}, true, JobState::kRaised, 3, {4, 5}, "n0",
-                         true,  {7, 6}, "why",  "ok", std::nullopt};
+  JobRecord record{"eod", "ann",  {1, 2}, true, JobState::kRaised, 3, {4, 5}, "n0",
+                   true,  {7, 6}, "why",  "ok", std::nullopt};
   check_record("job", record, JobRecord::decode);
   EXPECT_THROW(JobRecord::decode('\2' + record.encode().substr(1)), DecodeError);
+  EXPECT_EQ(JobRecord::decode(record.encode() + '\3').retry_count, 3);
+  record.submit_time = JobTime(8);
+  record.end_time = JobTime(9);
+  check_record("timed_job", record, JobRecord::decode);
 }
 
 TEST(GoldenRecords, OfEtcdAndItsSupervisor) {

@@ -25,6 +25,9 @@ class FakeJobHost final : public JobHost {
     endpoint_.start_timer(
         {}, std::bind_front(on_done, Payload{Bytes(ByteReader(*bytes).read_bytes())}));
   }
+  JobTime get_unix_time() override {
+    return std::chrono::duration_cast<JobTime>(endpoint_.get_now().time_since_epoch());
+  }
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
   RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
   void fence_job(const std::string& name) override { fenced_names.insert(name); }
