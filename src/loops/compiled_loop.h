@@ -38,6 +38,9 @@ class CompiledLoop final : public NodeObject {
     return max_iteration_count_.load(std::memory_order_relaxed);
   }
 
+  /// The value of its site's clock when it last matched a frame.
+  mutable std::atomic<int64_t> last_use_time = 0;
+
   const Profile& get_profile() const { return profile_; }
   const LoweredLoop& get_lowered_loop() const { return loop_; }
   void trace() const override;

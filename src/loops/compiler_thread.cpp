@@ -177,7 +177,8 @@ struct ThreadExitBarrier {
 
 void submit_compilation(const Code& owner, Compilation compilation) {
   const auto shared = std::make_shared<const Compilation>(std::move(compilation));
-  if (get_settings().is_eager || !CompilerThread::get_instance().try_enqueue(owner, shared))
+  if (shared->is_synchronous || get_settings().is_eager ||
+      !CompilerThread::get_instance().try_enqueue(owner, shared))
     return run_compilation(*shared);
   thread_local const ThreadExitBarrier barrier;
 }

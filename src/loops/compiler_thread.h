@@ -21,11 +21,12 @@ struct Compilation {
   std::function<const NodeObject&(Profile)> compile;
   std::function<void(CompilationResult)> finish;
   const void* key = nullptr;  ///< For run_overdue_compilation.
+  bool is_synchronous = false;
 };
 
 /// Keeps `owner`, and so its loop sites, alive until `compilation` has finished. The calling thread
-/// runs it itself in the eager modes, if the queue is full, or if the thread cannot start. It must
-/// therefore hold no lock that Compilation::finish takes.
+/// runs it itself if it is synchronous, in the eager modes, if the queue is full, or if the thread
+/// cannot start. It must therefore hold no lock that Compilation::finish takes.
 void submit_compilation(const Code& owner, Compilation compilation);
 
 /// Runs the compilation with `key` on the calling thread, if it has waited for a good part of its

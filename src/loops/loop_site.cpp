@@ -28,7 +28,8 @@
 // at least 32 lanes, and is abandoned after an estimated 8 ms.
 //
 // A loop keeps up to 16 variants for different callees, and one variant serves all definitions that
-// differ only in float, string and list literals and in source positions.
+// differ only in float, string and list literals and in source positions. A variant for a new
+// definition inherits the profile of an earlier one (`redefinition.h`).
 
 #include "loops/loop_site.h"
 
@@ -88,6 +89,16 @@ constexpr int64_t kRepaymentPerSample = 1'000;
 /// So attempts to compile an unsupported loop take at most 0.2% of its time.
 constexpr int64_t kRetryCostPerSample = 100;
 
+/// Of the last compilation's time. Most of the runs that end sooner are small jobs.
+constexpr double kUnservedTimeFraction = 0.4;
+/// Unserved iterations that are further apart probably belong to different jobs.
+constexpr std::chrono::milliseconds kMaxUnservedGap(5);
+/// Running in the native tier beside a compilation would double its cost, and gain little.
+constexpr int64_t kMaxSynchronousTime = 5'000'000;
+
+/// The latest loops for which this thread has found no variant since its last sample.
+thread_local constinit std::array<const LoopSite*, 4> unserved_sites = {};
+
 void (*arming_listener)(const LoopSite&) = nullptr;
 
 /// Without a locked instruction: a lost update only shifts a heuristic.
@@ -95,6 +106,12 @@ int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
   const int64_t sum = counter.load(kRelaxed) + amount;
   counter.store(sum, kRelaxed);
   return sum;
+}
+
+bool has_large_gain(const Costs& costs) {
+  constexpr double kMinSpeedup = 3;
+  return costs.scalar_iteration >=
+         kMinSpeedup * (costs.lane + costs.lane_group / static_cast<double>(costs.lane_count));
 }
 
 std::string describe_site(const CodeDefinition& definition, int head) {
@@ -120,6 +137,8 @@ const char* describe_loss(Outcome outcome) {
 
 }  // namespace
 
+void forget_unserved_loops() { unserved_sites = {}; }
+
 LoopSite::LoopSite(const Code& code, int head)
     : is_armed_(get_settings().is_eager),
       description_(get_settings().logs_decisions ? describe_site(code.get_definition(), head) : ""),
@@ -138,6 +157,11 @@ bool LoopSite::record_sample(Sample sample, bool is_waiting) {
   budget_.record_time(sample.elapsed_time, sample.saved_time);
   if (is_compiling_) {
     run_overdue_compilation(this);
+    return true;
+  }
+  if (has_unserved_iteration_.load(kRelaxed)) {
+    has_unserved_iteration_.store(false, kRelaxed);
+    if (!is_waiting) record_unserved_time(sample.elapsed_time);
     return true;
   }
   // Batches are tried first.
@@ -162,6 +186,18 @@ bool LoopSite::record_sample(Sample sample, bool is_waiting) {
   return true;
 }
 
+void LoopSite::record_unserved_time(int64_t nanoseconds) {
+  const Clock::time_point now = Clock::now();
+  if (now - last_unserved_sample_time_.exchange(now, kRelaxed) > kMaxUnservedGap)
+    unserved_time_.store(0, kRelaxed);
+  add_approximately(unserved_time_, nanoseconds);
+}
+
+bool LoopSite::is_recompilation_due() const {
+  return static_cast<double>(unserved_time_.load(kRelaxed)) >=
+         kUnservedTimeFraction * static_cast<double>(last_compilation_time_.load(kRelaxed));
+}
+
 Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
   if (nest_site_.is_active()) {
@@ -172,25 +208,31 @@ Progress LoopSite::run_batches(Machine& machine) {
   LoopCountdown& countdown = machine.get_loop_countdown();
   if (countdown.site == this) end_pause(countdown);
   if (countdown.site == this && !finish_trial(machine)) return progress;
+  if (std::ranges::find(unserved_sites, this) != unserved_sites.end()) {
+    // The countdown serves one loop, and saves more in an inner one.
+    if (countdown.site == nullptr) pause_batches(countdown, this);
+    return progress;
+  }
   while (can_run_batches()) {
-    CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
     const CompiledLoop* variant = nullptr;
-    for (const auto& slot : variants_) {
-      const CompiledLoop* candidate = slot.load(std::memory_order_acquire);
-      if (candidate == nullptr) break;
-      batch = run_variant(machine, *candidate);
-      if (batch.outcome == Outcome::kMismatch) continue;
-      variant = candidate;
-      break;
-    }
+    const CompiledLoop::Batch batch = run_matching_variant(machine, variant);
     if (variant == nullptr && is_warming_up()) break;
     if (variant != nullptr && variant == unconfirmed_variant_.load(kRelaxed))
       confirm_variant(variant);
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
+    const bool is_unserved = has_failed && batch.gain <= 0 && is_volatile_.load(kRelaxed);
+    if (is_unserved && !is_recompilation_due()) {
+      has_unserved_iteration_.store(true, kRelaxed);
+      std::shift_right(unserved_sites.begin(), unserved_sites.end(), 1);
+      unserved_sites[0] = this;
+      pause_batches(countdown, this);
+      break;
+    }
     const Adaptation adaptation =
-        has_failed ? adapt_variants(machine, variant, batch.offered_count) : Adaptation::kNone;
+        has_failed ? adapt_variants(machine, variant, batch.offered_count, is_unserved)
+                   : Adaptation::kNone;
     // A variant that is about to be replaced says nothing about the speed of the next.
     if (adaptation != Adaptation::kNone && slow_count_.load(kRelaxed) > 1)
       slow_count_.store(1, kRelaxed);
@@ -209,6 +251,34 @@ Progress LoopSite::run_batches(Machine& machine) {
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
   }
   return progress;
+}
+
+CompiledLoop::Batch LoopSite::run_matching_variant(Machine& machine, const CompiledLoop*& variant) {
+  CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
+  const auto try_variant = [&](size_t index) {
+    const CompiledLoop* candidate = variants_[index].load(std::memory_order_acquire);
+    if (candidate == nullptr) return false;
+    batch = run_variant(machine, *candidate);
+    if (batch.outcome == Outcome::kMismatch) return false;
+    variant = candidate;
+    if (const int64_t time = sample_count_.load(kRelaxed);
+        variant->last_use_time.load(kRelaxed) != time)
+      variant->last_use_time.store(time, kRelaxed);
+    return true;
+  };
+  const size_t first_index = last_matched_index_.load(kRelaxed);
+  if (try_variant(first_index)) {
+    // A newer variant may have the missing path.
+    if (first_index != 0 && batch.outcome == Outcome::kFailed)
+      last_matched_index_.store(0, kRelaxed);
+    return batch;
+  }
+  for (size_t index = 0; index < kMaxVariantCount; ++index) {
+    if (index == first_index || !try_variant(index)) continue;
+    last_matched_index_.store(index, kRelaxed);
+    break;
+  }
+  return batch;
 }
 
 CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& variant) {
@@ -281,7 +351,7 @@ bool LoopSite::is_warming_up() {
 }
 
 LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
-                                              int64_t offered_count) {
+                                              int64_t offered_count, bool is_due) {
   // Most failures, such as a loop's early exits, show nothing new.
   constexpr int64_t kAlwaysProfiledCount = 4;
   std::unique_lock lock(mutex_, std::try_to_lock);
@@ -294,10 +364,16 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
   int64_t max_debt = compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
   if (is_short_ || (has_lost_ && !is_profitable_.load(kRelaxed))) max_debt = 0;
   const int64_t failure_count = add_approximately(failure_count_, 1);
-  if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
-      (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
+  if (is_due) {
+    unserved_time_.store(0, kRelaxed);
+    if (may_abbreviate_) budget_.renew_grant();
+  } else if ((failure_count > kAlwaysProfiledCount &&
+              !std::has_single_bit<uint64_t>(failure_count)) ||
+             (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
     return Adaptation::kNone;
   }
+  // It stays volatile only while its profiles show something new.
+  if (is_due) is_volatile_.store(false, kRelaxed);
   if (!budget_.request_profile()) {
     add_approximately(failure_count_, -1);
     return Adaptation::kDeferred;
@@ -306,21 +382,28 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
   Adaptation adaptation = Adaptation::kNone;
   const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
   Profile profile;
+  ProfileResult result;
+  bool is_volatile = false;
   try {
     if (base != nullptr)
-      adaptation = extend_profile(machine, base, failed_variant == nullptr, profile);
+      adaptation = extend_profile(machine, base, failed_variant == nullptr, profile, result);
+    is_volatile = adaptation == Adaptation::kSubmitted &&
+                  (is_due || result.has_redefinition || result.has_new_literals) &&
+                  has_large_gain(base->get_lowered_loop().costs);
+    if (result.has_redefinition) base = nullptr;  // Others may still use the old definition.
     if (adaptation == Adaptation::kNone && failed_variant == nullptr) {
       base = nullptr;
-      adaptation = extend_profile(machine, nullptr, false, profile);
+      adaptation = extend_profile(machine, nullptr, false, profile, result);
     }
   } catch (Unsupported& unsupported) {
     reject_profile(std::move(unsupported.reason));
     if (!uses_batches())
       add_approximately(arming_sample_count_,
-                        std::exchange(last_compilation_time_, 0) / kRetryCostPerSample);
+                        last_compilation_time_.exchange(0) / kRetryCostPerSample);
   }
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
-  charge_attempt(duration.count());
+  if (!is_due || !is_volatile) charge_attempt(duration.count());
+  if (is_volatile && !has_lost_ && !get_settings().is_eager) is_volatile_.store(true, kRelaxed);
   if (duration > kMaxUnpolledDuration) machine.request_poll();
   if (adaptation == Adaptation::kDeferred)
     add_approximately(failure_count_, -1);
@@ -329,40 +412,53 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
   if (adaptation != Adaptation::kSubmitted) return adaptation;
   is_compiling_ = true;
   lock.unlock();
-  submit_compilation(
-      Stack::get_code(machine.get_stack().frame),
-      {std::move(profile),
-       [this](Profile copy) -> const NodeObject& {
-         return CompiledLoop::create(std::move(copy), head_);
-       },
-       [this, base](CompilationResult result) { finish_compilation(std::move(result), base); },
-       this});
+  const bool is_synchronous = is_due && last_compilation_time_ <= kMaxSynchronousTime;
+  if (is_synchronous) machine.request_poll();
+  submit_compilation(Stack::get_code(machine.get_stack().frame),
+                     {std::move(profile),
+                      [this](Profile copy) -> const NodeObject& {
+                        return CompiledLoop::create(std::move(copy), head_);
+                      },
+                      [=, this](CompilationResult outcome) {
+                        finish_compilation(std::move(outcome), base, is_due && is_volatile);
+                      },
+                      this, is_synchronous});
   return adaptation;
 }
 
 LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLoop* base,
-                                              bool is_mismatch, Profile& profile) {
-  std::optional<ProfileResult> result =
+                                              bool is_mismatch, Profile& profile,
+                                              ProfileResult& result) {
+  std::optional<ProfileResult> budgeted_result =
       budget_.run_profile(kMaxProfiledInstructionCount, [&](int64_t limit) {
         profile = base ? base->get_profile() : Profile{};
         // Another callee at a call that is the same in all iterations gets a variant of its own.
-        return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile,
-                                 !is_mismatch);
+        ProfileResult attempt = profile_iteration(
+            machine, machine.get_stack().frame, head_, limit, profile,
+            {.allows_new_callees = !is_mismatch,
+             .accepts_redefinitions = is_mismatch,
+             .may_abbreviate = may_abbreviate_ && limit < kMaxProfiledInstructionCount});
+        // The omitted passes may have had the new path, or have prevented the obstacle.
+        attempt.is_truncated |=
+            attempt.is_abbreviated && !(attempt.is_complete && attempt.has_grown);
+        return attempt;
       });
-  if (!result) return Adaptation::kDeferred;
-  if (!result->obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result->obstacle)};
-  if (!result->is_complete) return Adaptation::kNone;
-  if (result->has_grown) return Adaptation::kSubmitted;
+  if (!budgeted_result) return Adaptation::kDeferred;
+  result = std::move(*budgeted_result);
+  if (!result.obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result.obstacle)};
+  if (!result.is_complete) return Adaptation::kNone;
+  if (result.has_grown) return Adaptation::kSubmitted;
   if (is_mismatch && base == unconfirmed_variant_ && superseded_variant_ == nullptr) {
     // It was compiled for just such an iteration, so another compilation would not match either.
     remove_variant(base);
+    if (profile.is_inherited) return Adaptation::kNone;  // A rare path has another old callee.
     throw Unsupported{
         "has overlapping vectors, or invariant operands outside the supported ranges"};
   }
   return Adaptation::kNone;
 }
 
-void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* base) {
+void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* base, bool is_due) {
   std::unique_lock lock(mutex_);
   if (const auto* variant = static_cast<const CompiledLoop*>(result.object)) {
     if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
@@ -373,6 +469,15 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
     if (base != nullptr && base == superseded_variant_) remove_variant(unconfirmed_variant_);
     superseded_variant_ = base;
     unconfirmed_variant_ = variant;
+    // The private memory of a lane is sized by the passes that the profile has seen.
+    may_abbreviate_ &= !variant->get_lowered_loop().private_word_count;
+    if (may_abbreviate_) budget_.renew_grant();
+    variant->last_use_time = sample_count_.load(kRelaxed);
+    if (variants_.back().load() != nullptr) {
+      remove_variant(*std::ranges::min_element(
+          variants_, {}, [](const auto& slot) { return slot.load()->last_use_time.load(); }));
+    }
+    last_matched_index_.store(0, kRelaxed);
     for (auto& slot : variants_) {
       variant->mark();  // The collector may have passed the slot that it moves to.
       variant = slot.exchange(variant);
@@ -381,7 +486,7 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
   } else {
     reject_profile(std::move(result.obstacle));
   }
-  charge_attempt(result.nanoseconds);
+  if (!is_due || result.object == nullptr) charge_attempt(result.nanoseconds);
   is_compiling_ = false;
   lock.unlock();
   notify_if_armed();
@@ -410,6 +515,8 @@ void LoopSite::remove_variant(const CompiledLoop* variant) {
 void LoopSite::reject_profile(std::string obstacle) {
   constexpr int64_t kRejectedFailureCount = 32;
   obstacle_ = std::move(obstacle);
+  may_abbreviate_ &= variants_[0].load() != nullptr;
+  is_volatile_.store(false, kRelaxed);
   failure_count_.store(std::max(failure_count_.load(kRelaxed), kRejectedFailureCount), kRelaxed);
   if (variants_[0].load() == nullptr) disarm_loop(obstacle_);
 }
@@ -445,6 +552,7 @@ void LoopSite::record_gain(double gain, Outcome outcome) {
 
 void LoopSite::disarm_loop(std::string obstacle, bool is_profitable) {
   is_profitable_.store(is_profitable, kRelaxed);
+  is_volatile_.store(false, kRelaxed);
   is_armed_.store(false, kRelaxed);
   const int64_t backoff = std::clamp(4 * backoff_sample_count_.load(kRelaxed),
                                      kMinBackoffSampleCount, kMaxBackoffSampleCount);

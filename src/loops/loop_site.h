@@ -26,6 +26,9 @@ struct Sample {
   int64_t saved_time;  ///< By compiled loops, according to the cost model.
 };
 
+/// Call at each sample. The thread then tries the variants of volatile loops again.
+void forget_unserved_loops();
+
 /// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
 /// it; see site_table.h. Thread-safe; its counters are approximate.
 ///
@@ -33,6 +36,10 @@ struct Sample {
 /// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
 /// batches cost more than they save, by the cost model or in trials (scalar_trial.h). It is not
 /// armed while its first variant is being compiled (compiler_thread.h).
+///
+/// A profitable loop whose callees have been redefined is *volatile*: each user may have a
+/// definition of their own. An iteration that no variant serves then costs it no credit. It is
+/// compiled again once such iterations have run for a good part of the time that this takes.
 class LoopSite {
  public:
   LoopSite(const Code& code, int head);
@@ -73,20 +80,25 @@ class LoopSite {
     return uses_batches() && (variants_[0] != nullptr || !is_compiling_);
   }
   void notify_if_armed() const;
+  /// Sets `variant` unless the result is a mismatch.
+  CompiledLoop::Batch run_matching_variant(Machine& machine, const CompiledLoop*& variant);
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
   /// Returns false until the running scalar trial has ended.
   bool finish_trial(Machine& machine);
   void record_slow_batch();
   bool is_warming_up();
+  /// For a volatile loop that has run an iteration without a variant since the previous sample.
+  void record_unserved_time(int64_t nanoseconds);
+  bool is_recompilation_due() const;
   /// Profiles the next iteration, and submits a compilation if it shows something new.
-  /// `failed_variant` is null if none matched.
+  /// `failed_variant` is null if none matched. With `is_due`, unserved time has paid for it.
   Adaptation adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
-                            int64_t offered_count);
+                            int64_t offered_count, bool is_due);
   /// Sets `profile` to that of `base`, if any, extended by the next iteration. Throws Unsupported.
   Adaptation extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch,
-                            Profile& profile);
+                            Profile& profile, ProfileResult& result);
   /// `base` is the variant that the result supersedes, if any. It may have been deleted.
-  void finish_compilation(CompilationResult result, const CompiledLoop* base);
+  void finish_compilation(CompilationResult result, const CompiledLoop* base, bool is_due);
   void confirm_variant(const CompiledLoop* variant);
   void remove_variant(const CompiledLoop* variant);
   void reject_profile(std::string obstacle);
@@ -100,6 +112,11 @@ class LoopSite {
   std::atomic<bool> is_compiling_ = false;
   /// Keeps a nest from replacing the batches while the debt delays their next compilation.
   std::atomic<bool> is_profitable_ = false;
+  std::atomic<bool> is_volatile_ = false;
+  std::atomic<bool> has_unserved_iteration_ = false;  ///< Since the previous sample.
+  std::atomic<int64_t> unserved_time_ = 0;            ///< In nanoseconds, as is the next.
+  std::atomic<int64_t> last_compilation_time_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> last_unserved_sample_time_ = {};
   std::atomic<int64_t> sample_count_ = 0;
   std::atomic<int64_t> arming_sample_count_ = 1;
   std::atomic<int64_t> backoff_sample_count_ = 0;
@@ -114,6 +131,7 @@ class LoopSite {
   std::atomic<int64_t> debt_ = 0;
   /// The newest is first.
   std::array<std::atomic<const CompiledLoop*>, kMaxVariantCount> variants_ = {};
+  std::atomic<size_t> last_matched_index_ = 0;
   /// The newest variant, until it has matched a frame. It is only compared.
   std::atomic<const CompiledLoop*> unconfirmed_variant_ = nullptr;
   ProfileBudget budget_;
@@ -128,9 +146,9 @@ class LoopSite {
   /// What `unconfirmed_variant_` replaces once it is confirmed, if anything. It is only compared.
   const CompiledLoop* superseded_variant_ = nullptr;
   int64_t compilation_count_ = 0;
-  int64_t last_compilation_time_ = 0;
-  bool is_short_ = false;  ///< At the last batch that failed.
-  bool has_lost_ = false;  ///< Batches have been measured to be no faster.
+  bool may_abbreviate_ = true;  ///< See ProfileOptions.
+  bool is_short_ = false;       ///< At the last batch that failed.
+  bool has_lost_ = false;       ///< Batches have been measured to be no faster.
   std::string obstacle_;
 };
 

@@ -11,6 +11,7 @@
 #include "loops/fallback/pure_instructions.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/redefinition.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/scratch_detector.h"
 #include "objects/shared_cell.h"
@@ -35,13 +36,14 @@ bool is_library_code(const Code& code) { return code.get_definition().file.is_fa
 
 class Profiler {
  public:
-  Profiler(CallContext& call, Profile& profile, bool allows_new_callees, int64_t instruction_count)
+  Profiler(CallContext& call, Profile& profile, ProfileOptions options, int64_t instruction_count)
       : call_(call),
         heap_(call.get_heap()),
         profile_(profile),
-        allows_new_callees_(allows_new_callees),
+        options_(options),
         initial_registers_(heap_.registers),
-        remaining_count_(instruction_count) {}
+        remaining_count_(instruction_count),
+        max_overdraft_(options.may_abbreviate ? instruction_count : 0) {}
 
   ProfileResult run_iteration(const Value* frame, int head,
                               std::span<const Profile::Position> positions) {
@@ -78,6 +80,9 @@ class Profiler {
     for (Profile::Scope& scope : profile_.scopes) {
       for (Profile::Site& site : scope.sites) record_pass_count(site);
     }
+    result_.has_redefinition = !redefinitions_.empty();
+    if (result_.has_redefinition && result_.is_complete)
+      apply_redefinitions(profile_, redefinitions_);
     heap_.registers.fuel = heap_.needs_collection() ? -1 : initial_registers_.fuel;
     result_.instruction_count = initial_count - remaining_count_;
     return std::move(result_);
@@ -329,18 +334,24 @@ class Profiler {
     const Code* code = procedure.is_closure() ? &ClosureRef(procedure).get_code() : nullptr;
     for (const Profile::Callee& callee : site.callees) {
       if (callee.code == code && (!body || profile_.scopes[callee.scope_index].code == body)) {
+        count_redefined_call(callee.scope_index);
         return callee.scope_index;
       }
       if (body == nullptr || body != code || callee.scope_index < 0 ||
           !has_same_structure(*code, *callee.code))
         continue;
       bool& has_variable_literals = profile_.scopes[callee.scope_index].has_variable_literals;
-      if (!allows_new_callees_) record_bits(has_variable_literals, true);
+      if (!options_.allows_new_callees && !has_variable_literals) vary_literals(callee.code);
       if (has_variable_literals) return callee.scope_index;
     }
+    if (options_.accepts_redefinitions && body != nullptr && body == code &&
+        site.callees.size() == 1 && is_redefinition(site.callees[0], *code) &&
+        std::ranges::count(redefinitions_, site.callees[0].scope_index,
+                           &Redefinition::scope_index) == 0)
+      return replace_callee(site.callees[0], *code);
     constexpr size_t kMaxCalleeCount = 8;
     constexpr const char* kReason = "calls too many different procedures from one call site";
-    require(allows_new_callees_ || site.callees.empty(), kReason);
+    require(options_.allows_new_callees || site.callees.empty(), kReason);
     require_inlining(site.callees.size() < kMaxCalleeCount, kReason);
     result_.has_grown = true;
     std::vector<const Code*> clauses;
@@ -351,6 +362,36 @@ class Profiler {
     }
     site.callees.push_back({code, std::move(clauses), body ? add_scope(*body) : -1});
     return site.callees.back().scope_index;
+  }
+
+  /// Also at the calls that this iteration does not make.
+  void vary_literals(const Code* code) {
+    for (Profile::Scope& scope : profile_.scopes) scope.has_variable_literals |= scope.code == code;
+    result_.has_grown = result_.has_new_literals = true;
+  }
+
+  int replace_callee(Profile::Callee& callee, const Code& code) {
+    const int scope_index = add_scope(code);
+    profile_.scopes[scope_index].has_variable_literals =
+        profile_.scopes[callee.scope_index].has_variable_literals;
+    redefinitions_.push_back({callee.code, scope_index, 1});
+    callee = {&code, {}, scope_index};
+    return scope_index;
+  }
+
+  void count_redefined_call(int scope_index) {
+    for (Redefinition& change : redefinitions_)
+      change.call_count += static_cast<double>(change.scope_index == scope_index);
+  }
+
+  /// Returns the jump by which the inner loop at `head` is to end in this pass, or -1.
+  int find_early_exit(const Code& code, int head, const Profile::Site& site) const {
+    // With fewer, the translator might unroll the loop for that count.
+    constexpr uint32_t kMinPassCount = 32;
+    return site.current_pass_count == kMinPassCount ||
+                   (site.current_pass_count > kMinPassCount && site.current_pass_count % 8 == 0)
+               ? find_single_exit(code, head)
+               : -1;
   }
 
   /// Discards what the profile has about the callees of `site`.
@@ -370,11 +411,12 @@ class Profiler {
     operands.insert(operands.end(), arguments.begin(), arguments.end());
     heap_.registers.fuel = 0;
     const WriteSet no_writes;
-    Evaluator evaluator(call_, initial_registers_.top, no_writes, -remaining_count_);
+    Evaluator evaluator(call_, initial_registers_.top, no_writes,
+                        -(remaining_count_ + max_overdraft_));
     const Value result =
         evaluator.call_procedure(operands, call_.get_dynamic(DynamicRegister::kParameters));
     remaining_count_ += heap_.registers.fuel;
-    result_.is_truncated = remaining_count_ <= 0;
+    result_.is_truncated = remaining_count_ <= -max_overdraft_;
     if (result == kSignal) throw Unsupported{reason};
     if (evaluator.has_changed_older_object())
       oldest_write_ = std::min(oldest_write_, std::bit_cast<uint64_t>(initial_registers_.top));
@@ -615,6 +657,8 @@ class Profiler {
     Value* const registers = frames_[depth].data();
     const Code& code = ClosureRef(registers[0]).get_code();
     bool has_recursed = false;
+    int early_exit_index = -1;
+    int early_exit_head = 0;
     for (int index = start;;) {
       if (depth == 0 && is_back_edge && index == head_) return kTrue;
       if (depth == 0 && !members_[index]) return kFalse;
@@ -627,11 +671,15 @@ class Profiler {
       }
       --remaining_count_;
       if (index == 0 || opcode == Opcode::kLoop) {
-        result_.is_truncated = remaining_count_ <= 0 ||
+        result_.is_truncated = remaining_count_ <= -max_overdraft_ ||
                                heap_.registers.top - initial_registers_.top >= kMaxAllocatedWords;
         require(!result_.is_truncated, "has iterations that are too long");
         if (!std::exchange(is_back_edge, false)) record_pass_count(site);
         ++site.current_pass_count;
+        if (remaining_count_ <= 0 && (depth > 0 || index != head_) && early_exit_index < 0) {
+          early_exit_index = find_early_exit(code, index, site);
+          early_exit_head = index;
+        }
       }
       Value& a = registers[instruction.get_a()];
       const Value* const b = registers + instruction.get_b();
@@ -641,7 +689,11 @@ class Profiler {
         case Opcode::kJump:
         case Opcode::kJumpIfFalse:
         case Opcode::kJumpIfTrue:
-          if (opcode == Opcode::kJump || a.is_false() == (opcode == Opcode::kJumpIfFalse)) {
+          if (index == early_exit_index) [[unlikely]] {
+            early_exit_index = -1;
+            result_.is_abbreviated = true;
+            if (find_loop_members(code, early_exit_head)[index + 1]) index += c;
+          } else if (opcode == Opcode::kJump || a.is_false() == (opcode == Opcode::kJumpIfFalse)) {
             is_back_edge = c < 0;
             index += c;
           }
@@ -694,11 +746,13 @@ class Profiler {
   CallContext& call_;
   Heap& heap_;
   Profile& profile_;
-  const bool allows_new_callees_;
+  const ProfileOptions options_;
   const Heap::Registers initial_registers_;
   ProfileResult result_;
   ScratchDetector scratch_detector_;
   int64_t remaining_count_;
+  const int64_t max_overdraft_;
+  std::vector<Redefinition> redefinitions_;
   int head_ = 0;
   std::vector<bool> members_;
   std::vector<std::vector<Value>> frames_;
@@ -740,18 +794,16 @@ TypeSet classify_type(Value value) {
 
 ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
                                 int64_t instruction_count, Profile& profile,
-                                bool allows_new_callees) {
+                                ProfileOptions options) {
   const Profile::Position start = {0, head};
-  return profile_remainder(call, frame, head, {&start, 1}, instruction_count, profile,
-                           allows_new_callees);
+  return profile_remainder(call, frame, head, {&start, 1}, instruction_count, profile, options);
 }
 
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
                                 std::span<const Profile::Position> positions,
                                 int64_t instruction_count, Profile& profile,
-                                bool allows_new_callees) {
-  return Profiler(call, profile, allows_new_callees, instruction_count)
-      .run_iteration(frame, head, positions);
+                                ProfileOptions options) {
+  return Profiler(call, profile, options, instruction_count).run_iteration(frame, head, positions);
 }
 
 }  // namespace alate::loops

@@ -99,6 +99,24 @@ struct Profile {
   uint64_t iteration_count = 0;
   bool reads_shared_cell = false;
   bool has_opaque_stores = false;  ///< By a built-in procedure that has no intrinsic.
+  bool is_inherited = false;       ///< Partly recorded before a redefinition.
+};
+
+/// A call whose scope now stands for a new definition of its callee.
+struct Redefinition {
+  const Code* old_code;
+  int scope_index;
+  double call_count = 0;  ///< Of the new definition.
+};
+
+struct ProfileOptions {
+  /// If false, a different callee at a known call is an obstacle.
+  bool allows_new_callees = true;
+  /// A new definition of a known callee replaces it, and is no obstacle. See redefinition.h.
+  bool accepts_redefinitions = false;
+  /// At the instruction limit, the inner loops that have a single exit take it, so that the rest
+  /// of the iteration is profiled. The cost is then at most twice the limit.
+  bool may_abbreviate = false;
 };
 
 inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;
@@ -106,24 +124,26 @@ inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;
 struct ProfileResult {
   /// Why the iteration cannot be compiled. Empty if it reached the next one, or left the loop.
   std::string obstacle;
-  bool is_complete = false;   ///< It reached the next iteration.
-  bool is_truncated = false;  ///< The obstacle is its length.
-  bool has_grown = false;     ///< It had a path, a type or a callee that the profile lacked.
+  bool is_complete = false;       ///< It reached the next iteration.
+  bool is_truncated = false;      ///< The obstacle is its length.
+  bool has_grown = false;         ///< It had a path, a type or a callee that the profile lacked.
+  bool is_abbreviated = false;    ///< It has left an inner loop early.
+  bool has_redefinition = false;  ///< Of the structure of a callee.
+  bool has_new_literals = false;  ///< In a callee of the same structure.
   int64_t instruction_count = 0;
 };
 
 /// Executes at most about `instruction_count` instructions of the iteration that starts at
-/// instruction `head` of `frame`, adds them to `profile`, and undoes their stores. If
-/// `allows_new_callees` is false, a different callee at a known call is an obstacle.
+/// instruction `head` of `frame`, adds them to `profile`, and undoes their stores.
 ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
                                 int64_t instruction_count, Profile& profile,
-                                bool allows_new_callees = true);
+                                ProfileOptions options = {});
 
 /// As profile_iteration, for the rest of an iteration.
 /// `frame` and its callees on the stack stand at `positions`.
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
                                 std::span<const Profile::Position> positions,
                                 int64_t instruction_count, Profile& profile,
-                                bool allows_new_callees = true);
+                                ProfileOptions options = {});
 
 }  // namespace alate::loops

@@ -43,6 +43,11 @@ void ProfileBudget::expect_iteration_time(int64_t nanoseconds) {
   expected_count_.store(std::max(count, nanoseconds * kNativeInstructionsPerNanosecond), kRelaxed);
 }
 
+void ProfileBudget::renew_grant() {
+  balance_.store(kGrant, kRelaxed);
+  expected_count_.store(0, kRelaxed);
+}
+
 bool ProfileBudget::request_profile(int64_t max_count) {
   const int64_t required_count = std::min(expected_count_.load(kRelaxed), max_count);
   if (get_settings().is_eager || balance_.load(kRelaxed) >= required_count) return true;

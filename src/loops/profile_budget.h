@@ -30,6 +30,9 @@ class ProfileBudget {
   /// Raises the estimate for an iteration that exceeds the grant, from its native time.
   void expect_iteration_time(int64_t nanoseconds);
 
+  /// Lets the next profile start at once, within the grant. A compilation has justified it.
+  void renew_grant();
+
   /// Whether it covers an iteration, or `max_count` instructions. If not, it starts to accumulate.
   bool request_profile(int64_t max_count = kMaxProfiledInstructionCount);
   /// Calls `profile` with an instruction limit of at most `max_count`. Returns nothing if the

@@ -108,6 +108,7 @@ void sample_loops(Machine& machine) {
       std::min<Clock::duration>(now - std::exchange(last_sample_time, now), 4 * kSampleInterval);
   const Sample sample = {interval.count(), std::exchange(unsampled_saved_time, 0)};
   end_pause(machine.get_loop_countdown());
+  forget_unserved_loops();
   struct {
     boost::container::small_vector<LoopSite*, kMaxSampledFrameCount> sites;  // Innermost first.
     int frame_count = 0;

@@ -513,3 +513,40 @@ def test_invalid_setting_is_reported(alate):
     result = alate.run_command("eval", "1", check=False)
     assert result.returncode != 0
     assert "ALATE_LOOPS must be one of on, batches, off, eager, eager-nests" in result.stderr
+
+
+BOOK = """
+    (define (price-bond rate) (exp (- (adjust rate))))
+    (define (price position rate)
+      (cond ((eq? position 'bond) (price-bond rate))
+            ((< position 0.0) (* position (log (+ 2.0 (adjust rate)))))
+            (else (* position (sqrt (+ 3.0 (adjust rate)))))))
+    (define (revalue book)
+      (mean (f64vector-tabulate
+              (lambda (scenario)
+                (do ((index 0 (+ index 1))
+                     (total 0.0 (+ total (price (vector-ref book index) (* 0.001 scenario)))))
+                    ((= index (vector-length book)) total)))
+              200)))
+    (define (show book) (write (revalue book)) (newline))"""
+
+
+def test_redefinition_inherits_the_paths_of_other_procedures(alate):
+    bodies = ["x", "(* x x)", "(+ x x)", "(abs x)", "(* x (* x x))", "(+ x (* x x))"]
+    source = BOOK + "".join(
+        f"""(define (adjust x) {body})
+            (for-each (lambda (position) (show (make-vector 40 position))) '(1.5 -2.5 bond))"""
+        for body in bodies)
+    result = assert_same_as_interpreter(alate, source)
+    # The first definition discovers the three paths one by one.
+    assert len(re.findall(r"loop in revalue .*: vectorized", result.stderr)) == 2 + len(bodies)
+
+
+@pytest.mark.parametrize("rare_index", [0, 2999])
+def test_abbreviated_profile_may_omit_a_path(alate, rare_index):
+    source = BOOK + f"""
+        (define book (make-vector 3000 1.5))
+        (vector-set! book {rare_index} 'bond)""" + "".join(
+        f"(define (adjust x) {body}) (show book) (show book)"
+        for body in ["x", "(* x x)", "(if (< x 0.1) x (* 0.5 x))", "(* 0.25 x)", "(* 0.75 x)"])
+    assert run_source(alate, source, {}).stdout == run_source(alate, source, INTERPRETER).stdout

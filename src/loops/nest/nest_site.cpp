@@ -228,7 +228,7 @@ std::optional<Profile> NestSite::profile_failure(Machine& machine, const Compile
         run_profile(kMaxIterationLength, [&](int64_t limit) {
           profile = nest.get_profile();
           return profile_remainder(machine, frame, head_, positions, limit, profile,
-                                   allows_new_callees);
+                                   {.allows_new_callees = allows_new_callees});
         });
     if (!result) {
       failure_count_.fetch_sub(1, kRelaxed);  // So the next failure is profiled.

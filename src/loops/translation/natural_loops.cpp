@@ -38,4 +38,18 @@ std::vector<bool> find_loop_members(const Code& code, int head) {
   return members;
 }
 
+int find_single_exit(const Code& code, int head) {
+  const std::vector<bool> members = find_loop_members(code, head);
+  int exit_index = -1;
+  for (int index = head; index < std::ssize(members); ++index) {
+    const int target = get_jump_target(code, index);
+    if (!members[index] || target < 0 || !can_fall_through(code.instructions[index].get_opcode()) ||
+        (members[target] && members[index + 1]))
+      continue;
+    if (exit_index >= 0) return -1;
+    exit_index = index;
+  }
+  return exit_index;
+}
+
 }  // namespace alate::loops

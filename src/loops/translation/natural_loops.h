@@ -18,4 +18,7 @@ bool is_recursive_tail_call(const Code& code, int index);
 /// For each instruction, whether it lies on a path from `head` back to `head`.
 std::vector<bool> find_loop_members(const Code& code, int head);
 
+/// The conditional jump by which the loop at `head` ends, or -1 unless it has exactly one.
+int find_single_exit(const Code& code, int head);
+
 }  // namespace alate::loops
