@@ -81,15 +81,22 @@
 ;; that the caller's client or job used meanwhile on all nodes, to the current error port.
 (define-syntax time
   (syntax-rules ()
-    ((_ expression) (%call-with-timing (lambda () expression) #f))))
+    ((_ expression) (%call-with-timing (lambda () expression) 'time))))
 
 ;; (profile expression) is as `time`, but also writes the CPU time by procedure and by line, the waits
 ;; for remote cells, datasets and transfers, and the reason why each hot loop was not vectorized.
 (define-syntax profile
   (syntax-rules ()
-    ((_ expression) (%call-with-timing (lambda () expression) #t))))
+    ((_ expression) (%call-with-timing (lambda () expression) 'profile))))
 
-(define (%call-with-timing thunk detailed?)
+;; (trace-tasks expression) is as `time`, but also writes, for each map that ends meanwhile, the time
+;; that its tasks spent queued, transferring, compiling, computing and returning, and its slowest tasks.
+(define-syntax trace-tasks
+  (syntax-rules ()
+    ((_ expression) (%call-with-timing (lambda () expression) 'trace))))
+
+(define (%call-with-timing thunk kind)
+  (define detailed? (eq? kind 'profile))
   (define ref (make-ref))
   (define node-count (%start-measurement ref detailed?))
   (let ((start-counts (and detailed? (%get-transferred-byte-counts)))
@@ -97,7 +104,8 @@
         (report (list #f)))
     (define (stop-measurement!)
       (let ((elapsed (/ (* 1000.0 (- (current-jiffy) start-time)) (jiffies-per-second))))
-        (set-car! report (format "; ~a ms elapsed~a" elapsed (%stop-measurement ref node-count)))))
+        (set-car! report (format "; ~a ms elapsed~a" elapsed
+                                 (%stop-measurement ref node-count (eq? kind 'trace))))))
     (let ((results (dynamic-wind (lambda () #f) thunk stop-measurement!)))
       (flush-output-port)
       (write-string (car report) (current-error-port))

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "base/compilation_timer.h"
 #include "jit/cache_policy.h"
 #include "jit/compiler.h"
 #include "jit/interrupted_frames.h"
@@ -97,6 +98,7 @@ class Tier final : public NativeTier {
 
   const void* compile_entry(Machine& machine, const Code& code, size_t index) override {
     if (!can_compile(code)) return nullptr;
+    const CompilationTimer timer;
     const std::lock_guard lock(mutex_);
     if (!ensure_cache()) return nullptr;
     std::atomic<const void*>& entry = NativeAttachment::ensure(code).get_entry(index);
@@ -108,6 +110,7 @@ class Tier final : public NativeTier {
 
   const void* compile_call_entry(const Code& code, const Value* registers) {
     if (!can_compile(code)) return nullptr;
+    const CompilationTimer timer;
     const std::lock_guard lock(mutex_);
     if (!ensure_cache()) return nullptr;
     if (code.native_call_entry == nullptr) {
@@ -118,6 +121,7 @@ class Tier final : public NativeTier {
   }
 
   StubResult resolve_stub(Machine& machine, Stub& stub, InterruptedFrames& frames) {
+    const CompilationTimer timer;
     const std::lock_guard lock(mutex_);
     if (stub.target != nullptr) return {stub.target};
     if (!ensure_cache() || !cache_->contains(stub.jump_end)) {

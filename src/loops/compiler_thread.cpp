@@ -11,6 +11,7 @@
 #include <system_error>
 #include <thread>
 
+#include "base/compilation_timer.h"
 #include "base/resource_usage.h"
 #include "loops/settings.h"
 #include "loops/translation/graph.h"
@@ -34,6 +35,7 @@ Duration compute_start_timeout(const Profile& profile) {
 
 void run_compilation(const Compilation& compilation) {
   constexpr const char* kLacksMemory = "could not be compiled for lack of memory";
+  const CompilationTimer timer;
   // On an overloaded machine, elapsed time would be mostly that of other threads.
   const Duration start = get_thread_cpu_time();
   CompilationResult result;

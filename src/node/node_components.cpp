@@ -16,6 +16,7 @@
 #include "node/node.h"
 #include "node/node_collector.h"
 #include "node/profiling/profile_component.h"
+#include "node/profiling/trace_component.h"
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
@@ -53,6 +54,7 @@ void add_node_components(Node& node) {
   node.add_component<AdminComponent>();
   node.add_component<MonitoringComponent>();
   node.add_component<ProfileComponent>();
+  node.add_component<TraceComponent>();
 }
 
 }  // namespace alate

@@ -186,8 +186,10 @@ Value get_dataset(CallContext& call, Value name) {
       entry != recent_values.end() && !has_waited && !is_in_critical_section()) {
     return entry->second;
   }
+  StartedAttempt* const attempt = find_current_attempt();
   const auto answer = await_query_result<FetchAnswer>(
       [&](auto on_done) { fetch_with_revision(written_name, on_done); });
+  if (attempt != nullptr) answer ? attempt->end_transfer() : attempt->begin_transfer();
   if (!answer) return call.suspend();
   const auto& [result, revision] = *answer;
   if (const auto* failure = std::get_if<Failure>(&result)) throw make_failure_error(*failure);

@@ -1,4 +1,4 @@
-// The primitives under `time` and `profile`.
+// The primitives under `time`, `profile` and `trace-tasks`.
 
 #include <fmt/format.h>
 
@@ -27,7 +27,7 @@ Value start_measurement(CallContext& call, Value ref, bool is_detailed) {
   return report ? Value::from_fixnum(report->node_count) : call.suspend();
 }
 
-Value stop_measurement(CallContext& call, Value ref, size_t start_node_count) {
+Value stop_measurement(CallContext& call, Value ref, size_t start_node_count, bool is_trace) {
   if (is_in_critical_section()) return call.get_heap().make_string("\n");
   const OwnerId& owner = get_current_owner().get_id();
   const auto report = await_result<Report>([&](auto on_done) {
@@ -44,13 +44,14 @@ Value stop_measurement(CallContext& call, Value ref, size_t start_node_count) {
       std::max(start_node_count, report->node_count) - report->reported_node_count;
   if (silent_count != 0)
     text += fmt::format("; {} did not report", format_count(silent_count, "node"));
-  return call.get_heap().make_string(text + "\n" + report->profile.format_sections());
+  return call.get_heap().make_string(text + "\n" + report->profile.format_sections() +
+ (is_trace ? report->profile.trace.format_maps() : ""));
 }
 
 constexpr Builtin kProfilingBuiltins[] = {
     {"(%start-measurement ref detailed?)", "Returns the number of nodes that it measures.",
      invoke_builtin<start_measurement>},
-    {"(%stop-measurement ref node-count)", "Returns the text that follows the elapsed time.",
+    {"(%stop-measurement ref node-count trace?)", "Returns the text that follows the elapsed time.",
      invoke_builtin<stop_measurement>},
 };
 const BuiltinTopic kTopic("Evaluation", kProfilingBuiltins);

@@ -52,11 +52,13 @@ Value get_task_arguments(CallContext& call) {
   // The attempt keeps the pointer, so that the value is not evicted while the task runs.
   if (const Payload* value = attempt.dataset_value.get())
     return heap.make_pair(decode_frozen(*value, SegmentKind::kDataset), take_arguments());
+  attempt.begin_transfer();
   const auto dataset = await_result<DatasetStore::FetchResult>([&](auto on_done) {
     get_task_component().get_executor().fetch_dataset(attempt.get_id(), *attempt.get_dataset(),
                                                       on_done);
   });
   if (!dataset) return call.suspend();
+  attempt.end_transfer();
   if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
   return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),
                         take_arguments());

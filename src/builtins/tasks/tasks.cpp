@@ -2,6 +2,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/utf8_prefix.h"
 #include "builtins/data/random.h"
 #include "builtins/sharing/view_transfer.h"
 #include "builtins/tasks/task_support.h"
@@ -13,6 +14,7 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "heap/condition.h"
+#include "node/profiling/sampler.h"
 #include "node/proxy/home_call.h"
 #include "node/proxy/operations.h"
 #include "node/race_checks/cell_access_log.h"
@@ -138,6 +140,16 @@ uint64_t compute_code_key(Value procedure) {
   return std::hash<ByteView>()(view_as_bytes(instructions.data(), instructions.size()));
 }
 
+/// See TaskGroup::procedure_name. A result of `idempotent` has the name of its argument.
+std::string format_procedure_name(Value procedure, bool is_idempotent) {
+  constexpr size_t kMaxNameSize = 200;
+  if (is_idempotent) procedure = ClosureRef(procedure).get_free_variable(0);
+  if (!procedure.is_closure()) return "a procedure";
+  std::string name = format_code_location(ClosureRef(procedure).get_code(), 0);
+  name.resize(get_utf8_prefix(name, kMaxNameSize).size());
+  return name;
+}
+
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
@@ -146,6 +158,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
+  group->procedure_name = format_procedure_name(procedure, is_idempotent);
   // All results of `idempotent` have the same code.
   if (!is_idempotent) group->code_key = compute_code_key(procedure);
   *group->held_bytes = kTaskOverheadBytes / 2 + group->procedure.bytes.size();

@@ -41,7 +41,8 @@ struct AttemptBatch {
   GlobalId group;              ///< The id of its first task.
   NodeId first_hop = kNoNode;  ///< The node that got it from the caller; kNoNode at the caller.
   uint64_t lineage = 0;
-  uint64_t code_key = 0;  ///< See TaskGroup.
+  uint64_t code_key = 0;   ///< See TaskGroup.
+  Duration submit_time{};  ///< By the caller's TaskHost::read_wall_clock.
   bool is_pinned = false;
   bool is_permitted = false;
   bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
@@ -54,6 +55,7 @@ struct AttemptBatch {
   std::unique_ptr<BatchAccount> account;
   std::forward_list<TaskDataset> datasets;
   size_t running_count = 0;
+  Instant arrival_time;  ///< On this node.
 };
 
 /// Why an attempt runs beside another of its task.
@@ -76,6 +78,7 @@ struct RangeHeader {
   uint32_t number = 0;
   NodeId executor = kNoNode;      ///< Set once the attempts are placed.
   NodeId avoided_node = kNoNode;  ///< Earlier attempts were lost or are delayed there.
+  Duration queue_time{};          ///< For which the attempts have waited for their placement.
   HedgeReason hedge_reason = HedgeReason::kNone;
   bool needs_start_report = false;  ///< See TaskPacer.
   bool bypasses_entry = false;

@@ -166,8 +166,12 @@ void RangeRunner::collect_results(const RunningRangePtr& range, bool may_add) {
     if (may_relay_result(batch, range->header.executor, ResultKind::kReturned, slot->payload)) {
       results.report.ids.add_serial(slot->serial);
       values.push_back(std::move(slot->payload.bytes));
+      if (batch.ends_with_caller) {
+        results.report.times.add_attempt(slot->serial - batch.group.serial, range->header.executor,
+                                         slot->phases);
+      }
     } else {
-      results.direct_results.push_back({slot->serial, std::move(slot->payload), std::move(charge)});
+      results.direct_results.push_back({slot->serial, std::move(slot->payload), std::move(charge), slot->phases});
     }
   }
   results.run_time /= std::ssize(slots);

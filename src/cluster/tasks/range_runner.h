@@ -14,6 +14,7 @@ struct RangeResults {
     uint64_t serial = 0;
     Payload value;
     std::shared_ptr<void> charge;
+    PhaseTimes phases;
   };
 
   RunningRangePtr range;

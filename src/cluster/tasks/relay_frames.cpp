@@ -26,6 +26,7 @@ enum ElementFlag : uint8_t {
 };
 
 constexpr size_t kMinLargeArgumentSize = 256;
+constexpr uint64_t kMaxQueueMicroseconds = uint64_t{1} << 48;
 
 /// Omits the prefix and suffix that `bytes` shares with `previous`, and assigns it to that.
 void write_difference(ByteWriter& writer, ByteView bytes, Bytes& previous) {
@@ -64,7 +65,7 @@ Duration read_service(ByteReader& reader) {
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
   writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.code_key,
-                                 batch.is_pinned, batch.is_permitted, batch.is_sum,
+ batch.submit_time,                                 batch.is_pinned, batch.is_permitted, batch.is_sum,
                                  batch.ends_with_caller, batch.is_idempotent, batch.is_coalesced));
   writer.write_bytes(batch.context);
   transfer.write_payload(writer, destination, batch.procedure);
@@ -77,6 +78,7 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
                    .first_hop = reader.read_fixed<NodeId>(),
                    .lineage = reader.read_fixed<uint64_t>(),
                    .code_key = reader.read_fixed<uint64_t>(),
+                   .submit_time = reader.read_fixed<Duration>(),
                    .is_pinned = reader.read_byte() != 0,
                    .is_permitted = reader.read_byte() != 0,
                    .is_sum = reader.read_byte() != 0,
@@ -97,6 +99,7 @@ void RangeCodec::write_range(ByteWriter& writer, const AttemptRange& range) {
     writer.write_varint(range.number);
     writer.write_raw(encode_fields(range.avoided_node, range.hedge_reason));
   }
+  writer.write_varint(range.queue_time / std::chrono::microseconds(1));
   writer.write_varint(range.elements.size());
   const RangeElement origin{range.batch->group.serial - 1};
   for (const RangeElement* previous = &origin; const RangeElement& element : range.elements)
@@ -116,6 +119,7 @@ AttemptRange RangeCodec::read_range(ByteReader& reader,
     range.avoided_node = reader.read_fixed<NodeId>();
     range.hedge_reason = read_enum(reader, HedgeReason::kStraggler);
   }
+  range.queue_time = std::chrono::microseconds(std::min(reader.read_varint(), kMaxQueueMicroseconds));
   const size_t element_count = reader.read_count();
   if (element_count == 0 || element_count > AttemptRange::kMaxSize)
     throw DecodeError("a range of attempts is empty or exceeds AttemptRange::kMaxSize");
@@ -187,6 +191,7 @@ void AttemptReport::write(ByteWriter& writer) const {
   ids.write(writer);
   writer.write_varint(values.size());
   for (const Bytes& value : values) writer.write_bytes(value);
+  if (kind < ResultKind::kAbandoned) times.write(writer);
   if (failure) writer.write_raw(encode_completion(failure));
 }
 
@@ -201,6 +206,7 @@ AttemptReport AttemptReport::read(ByteReader& reader) {
       has_result ? report.ids.get_size() : size_t{report.kind == ResultKind::kMisplaced};
   if (report.values.size() != value_count && (!report.is_partial_sum() || report.values.empty()))
     throw DecodeError("the number of values in a report does not match its kind and attempts");
+  if (has_result) report.times = TaskTimes::read(reader);
   if (report.kind != ResultKind::kUnplaced) return report;
   report.failure = read_completion(reader);
   if (!report.failure) throw DecodeError("the report of an unplaced attempt has no failure");

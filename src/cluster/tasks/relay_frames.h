@@ -4,6 +4,7 @@
 
 #include "cluster/failure.h"
 #include "cluster/tasks/attempt_range.h"
+#include "cluster/tasks/task_times.h"
 
 namespace alate {
 
@@ -40,6 +41,7 @@ struct AttemptReport {
   std::optional<Failure> failure;  ///< Set exactly for ResultKind::kUnplaced.
   bool is_summable = false;  ///< Not sent. False for the hedge of a straggler, which would often
                              ///< make the caller discard a partial sum.
+  TaskTimes times;           ///< Only of a map, and before ResultKind::kAbandoned.
 };
 
 // The readers throw DecodeError. A writer's payloads must have been prepared for `destination`.

@@ -39,8 +39,10 @@ bool ReportBuffer::start_merge(SumMerger& merger, std::function<void()> on_done)
       AttemptReport& total = reports_.emplace_back(std::move(summands.front()));
       total.values.resize(1);
       total.values.front() = std::move(*sum);
-      for (const AttemptReport& summand : std::span(summands).subspan(1))
+      for (const AttemptReport& summand : std::span(summands).subspan(1)) {
         total.ids.add_attempts(summand.ids);
+        total.times.add_times(summand.times);
+      }
     } else {
       is_sum_ = false;
       for (auto part = parts->begin(); AttemptReport & summand : summands) {

@@ -19,10 +19,12 @@ int64_t count_buffered_bytes(const Payload& result) {
 
 }  // namespace
 
-RunningRange::RunningRange(AttemptRange range, Instant now)
+RunningRange::RunningRange(AttemptRange range, Instant now, Duration wall_time)
     : header(range),
       ids(range.list_ids()),
       arrival_time(now),
+      transfer_time(wall_time - std::clamp(header.batch->submit_time, Duration(), 2 * wall_time) -
+ header.queue_time),
       slots_(range.elements.size()),
       pending_count_(slots_.size()) {
   const bool is_permitted = header.batch->is_permitted || !is_enabled(Safeguard::kClaim);
@@ -75,6 +77,7 @@ bool RunningRange::try_finish_attempt(Slot& slot, AttemptResult& result) {
   slot.payload = std::move(result.value);
   slot.charge = std::move(result.charge);
   slot.run_time = result.run_time;
+  slot.phases = result.phases;
   if (!try_remove_attempt(slot, kFinished)) {
     result.value = std::move(slot.payload);
     result.charge = std::move(slot.charge);
@@ -157,8 +160,24 @@ void StartedAttempt::report_running() {
   runner_->get_admission().pass_credit(range_, *running_time_);
 }
 
+void StartedAttempt::begin_transfer() {
+  if (!transfer_start_time_) transfer_start_time_ = runner_->read_clock();
+}
+
+void StartedAttempt::end_transfer() {
+  if (const std::optional<Instant> start_time = std::exchange(transfer_start_time_, std::nullopt))
+    phases_.transferring += runner_->read_clock() - *start_time;
+}
+
 void StartedAttempt::report_result(AttemptResult result, bool has_had_children) {
   if (running_time_) result.run_time = runner_->read_clock() - *running_time_;
+  end_transfer();
+  result.phases = {
+      .queued = range_->header.queue_time +
+                std::max(running_time_.value_or(slot_->start_time) - range_->arrival_time, {}),
+      .transferring = range_->transfer_time + phases_.transferring,
+      .compiling = phases_.compiling,
+      .computing = std::max(result.run_time - phases_.transferring - phases_.compiling, {})};
   runner_->get_admission().record_exit(*range_, result.run_time);
   runner_->finish_attempt(range_, *slot_, std::move(result), has_had_children);
   report_running();

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "cluster/tasks/task_host.h"
+#include "cluster/tasks/task_times.h"
 
 namespace alate {
 
@@ -16,7 +17,8 @@ struct AttemptResult {
   Payload value;
   bool has_survivors = false;    ///< The attempt has other processes on this node.
   std::shared_ptr<void> charge;  ///< Kept until the caller has the value.
-  Duration run_time{};           ///< Set by StartedAttempt.
+  Duration run_time{};           ///< Set by StartedAttempt, like `phases`.
+  PhaseTimes phases;
 };
 
 /// A range on its executor. Workers take its attempts by a cursor, and leave the results in its
@@ -39,10 +41,12 @@ class RunningRange {
     std::shared_ptr<void> charge;
     Instant start_time;
     Duration run_time{};  ///< From when its process began to run. Set with the result.
+    PhaseTimes phases;
     std::atomic<uint8_t> flags = 0;
   };
 
-  RunningRange(AttemptRange range, Instant now);
+  /// `wall_time` is `now` by TaskHost::read_wall_clock.
+  RunningRange(AttemptRange range, Instant now, Duration wall_time);
 
   std::span<Slot> get_slots() { return slots_; }
   /// The range must have `serial`.
@@ -78,6 +82,7 @@ class RunningRange {
   const RangeHeader header;
   const AttemptSet ids;
   const Instant arrival_time;
+  const Duration transfer_time;  ///< From the caller to this node.
   std::shared_ptr<AdmissionLevel> level;
   /// How many of its first attempts have ended or become direct. Needs the node's lock.
   size_t old_attempt_count = 0;
@@ -131,6 +136,10 @@ class StartedAttempt {
   uint64_t get_lineage() const { return lineage_; }
   /// The process has begun to run, so another attempt may start. Idempotent.
   void report_running();
+  /// For traces. A call of `end_transfer` without one of `begin_transfer` does nothing.
+  void add_compilation_time(Duration time) { phases_.compiling += time; }
+  void begin_transfer();
+  void end_transfer();
   /// Call once, when the process has ended. `has_had_children` is whether it has started a process
   /// or a task, of which the TaskExecutor may not have heard yet.
   void report_result(AttemptResult result, bool has_had_children);
@@ -145,6 +154,8 @@ class StartedAttempt {
   Payload own_procedure_;
   uint64_t lineage_ = 0;
   std::optional<Instant> running_time_;
+  std::optional<Instant> transfer_start_time_;
+  PhaseTimes phases_;
 };
 
 }  // namespace alate

@@ -82,6 +82,7 @@ std::shared_ptr<AttemptBatch> TaskDispatcher::create_batch(TaskGroup& group, boo
       AttemptBatch{.group = {services_.endpoint.get_node_id(), group.first_serial},
                    .lineage = group.lineage,
                    .code_key = group.code_key,
+                   .submit_time = host_.read_wall_clock(),
                    .is_pinned = is_pinned,
                    // A task that is never hedged needs no round trip for its claim.
                    .is_permitted = is_pinned && !group.request_parent_claim,
@@ -90,7 +91,8 @@ std::shared_ptr<AttemptBatch> TaskDispatcher::create_batch(TaskGroup& group, boo
                    .is_idempotent = group.is_idempotent,
                    .is_coalesced = is_coalesced,
                    .context = group.context,
-                   .procedure = std::exchange(group.procedure, {})});
+                   .procedure = std::exchange(group.procedure, {}),
+ .arrival_time = group.start_time});
   batch->account = host_.open_account(*batch, 0);
   return batch;
 }
@@ -316,17 +318,18 @@ std::vector<GlobalId> TaskDispatcher::list_unfinished_tasks(
 }
 
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
-  std::vector<std::tuple<AttemptId, ResultKind, bool, Payload>> results;
+  std::vector<std::tuple<AttemptId, ResultKind, bool, PhaseTimes, Payload>> results;
   std::vector<AttemptSet> ended_ids;
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
     const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
     const bool has_survivors = reader.read_byte() != 0;
-    results.emplace_back(id, kind, has_survivors, services_.transfer.read_payload(reader, source));
+    const PhaseTimes phases = PhaseTimes::read(reader);
+    results.emplace_back(id, kind, has_survivors, phases, services_.transfer.read_payload(reader, source));
     if (kind < ResultKind::kAbandoned) append_attempts(ended_ids, AttemptSet(id));
   }
   for (const AttemptSet& ids : ended_ids) relay_.forget_attempts(ids);
-  for (auto& [id, kind, has_survivors, result] : results) {
+  for (auto& [id, kind, has_survivors, phases, result] : results) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
     if (kind == ResultKind::kMisplaced) {
@@ -342,12 +345,22 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     } else if (kind >= ResultKind::kAbandoned) {
       handle_lost_attempt(location, kind, source);
     } else {
+      TaskTimes times;
+      times.add_attempt(location.index, source, phases);
+      record_times(location.group, times);
       complete_task(location, kind, std::move(result), has_survivors);
     }
   }
 }
 
+void TaskDispatcher::record_times(const TaskGroupPtr& group, const TaskTimes& times) const {
+  if (group && !group->is_done && group->ends_with_caller)
+    group->times.add_results(times, host_.read_clock() - group->start_time);
+}
+
 void TaskDispatcher::handle_report(AttemptReport report) {
+  if (report.times.attempt_count > 0)
+    record_times(find_attempt(report.ids.get_first_id()).group, report.times);
   if (report.is_partial_sum()) return handle_partial_sum(std::move(report));
   size_t position = 0;
   report.ids.visit_ids([&](const AttemptId& id) {

@@ -100,6 +100,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void update_job_presence(NodeId source, uint64_t job_serial, bool is_present);
   void report_process_losses(NodeId peer);
   void handle_results(NodeId source, ByteReader& reader);
+  void record_times(const TaskGroupPtr& group, const TaskTimes& times) const;
   void complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
                      bool has_survivors);
   /// Removes the header of a kDatasetUnreachable result. Returns whether the task continues.

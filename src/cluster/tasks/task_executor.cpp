@@ -59,7 +59,7 @@ void TaskExecutor::start_range(AttemptRange range) {
   if (range.elements.empty()) return;
   range.batch->running_count += range.elements.size();
   const auto running =
-      std::make_shared<RunningRange>(std::move(range), services_.endpoint.get_now());
+      std::make_shared<RunningRange>(std::move(range), services_.endpoint.get_now(), host_.read_wall_clock());
   boost::unordered_flat_map<const TaskDataset*, std::shared_ptr<const Payload>> values;
   for (RunningRange::Slot& slot : running->get_slots()) {
     if (slot.dataset == nullptr) continue;
@@ -201,14 +201,15 @@ void TaskExecutor::complete_attempts(RangeResults results) {
   if (!results.direct_results.empty()) {
     const bool is_interactive = header.batch->account->get_service()->is_interactive();
     std::vector<Result>& queue = unsent_results_[results.ids.get_caller()];
-    for (auto& [serial, value, charge] : results.direct_results) {
+    for (auto& [serial, value, charge, phases] : results.direct_results) {
       if (!results.ids.has_serial(serial)) continue;
       queue.push_back({.id = header.get_id(serial),
                        .kind = ResultKind::kReturned,
                        .value = std::move(value),
                        .charge = std::move(charge),
                        .is_relayed = true,
-                       .is_interactive = is_interactive});
+                       .is_interactive = is_interactive,
+ .phases = phases});
     }
     flush_results(results.ids.get_caller());
   }
@@ -218,7 +219,7 @@ void TaskExecutor::complete_attempts(RangeResults results) {
 void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
   Attempt* attempt = find_attempt(id);
   if (attempt == nullptr || !attempt->batch) return;
-  auto& [kind, value, has_survivors, charge, run_time] = result;
+  auto& [kind, value, has_survivors, charge, run_time, phases] = result;
   const NodeId self = services_.endpoint.get_node_id();
   if (kind == ResultKind::kRaised && attempt->has_migrated_loss)
     kind = ResultKind::kMigratedAndLost;
@@ -241,6 +242,8 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
   if (!attempt->is_direct && may_relay_result(*batch, self, kind, value)) {
     AttemptReport report{.ids = AttemptSet(id), .kind = kind};
     report.values.push_back(std::move(value.bytes));
+    if (batch->ends_with_caller)
+      report.times.add_attempt(id.task.serial - batch->group.serial, self, phases);
     relay_.report_attempts(std::move(report));
     if (is_large_summand)
       relay_.get_sum_merger().call_when_merged(self, [retained = std::move(charge)] {});
@@ -248,7 +251,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
     unsent_results_[id.task.node].push_back(
         {id, kind, awaits_decision, std::move(value), std::move(charge),
          attempt->is_permitted || awaits_decision, !attempt->is_direct,
-         batch->account->get_service()->is_interactive(), is_large_summand});
+         batch->account->get_service()->is_interactive(), is_large_summand, phases});
     if (kind != ResultKind::kReturned || batch->is_coalesced) {
       flush_results(id.task.node);
     } else if (batch->running_count > 1) {
@@ -396,6 +399,7 @@ void TaskExecutor::send_results(NodeId caller) {
     write_attempt_id(writer, result.id);
     writer.write_fixed(result.kind);
     writer.write_byte(result.has_survivors);
+    result.phases.write(writer);
     services_.transfer.write_payload(writer, caller, result.value);
     if (result.is_large_summand) summand_charges.push_back(result.charge);
     if (result.is_irreplaceable) {

@@ -89,6 +89,7 @@ class TaskExecutor final : public Service,
     bool is_relayed = false;        // The relays still have the attempt.
     bool is_interactive = false;
     bool is_large_summand = false;
+    PhaseTimes phases;
   };
   /// An irreplaceable result for a client whose epoch ended before it was acknowledged.
   struct KeptResult {

@@ -15,6 +15,7 @@
 #include "base/payload.h"
 #include "cluster/failure.h"
 #include "cluster/tasks/task_host.h"
+#include "cluster/tasks/task_times.h"
 
 namespace alate {
 
@@ -74,6 +75,7 @@ struct TaskGroup {
 
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
   Payload procedure;
+  std::string procedure_name;  ///< For traces.
   uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
   /// Equal for groups that apply the same code, whose tasks probably take a similar time. Zero if
   /// unknown.
@@ -103,6 +105,7 @@ struct TaskGroup {
   bool has_lost_joined_node =
       false;  ///< A task went on after a node with its processes had failed.
   size_t completed_count = 0;
+  TaskTimes times;  ///< Only of a map.
   /// The task that ended the group early: with `failure`, or else by raising its `result`.
   std::optional<size_t> failed_index;
   std::optional<Failure> failure;

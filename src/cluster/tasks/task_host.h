@@ -57,6 +57,8 @@ class TaskHost {
   virtual uint8_t get_load() = 0;
   /// On the clock of Endpoint::get_now.
   virtual Instant read_clock() = 0;
+  /// The time since the Unix epoch. Only traces depend on it.
+  virtual Duration read_wall_clock() = 0;
 };
 
 }  // namespace alate

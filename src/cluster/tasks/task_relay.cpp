@@ -87,6 +87,7 @@ void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
       host_.open_account(*batch, batch->procedure.bytes.size() + codec.get_argument_size() +
                                      attempt_count * sizeof(RangeElement));
   batch->account->get_service()->inherit_time(service);
+  batch->arrival_time = services_.endpoint.get_now();
   placement_.record_load(get_self(), host_.get_load());
   for (AttemptRange& range : ranges) accept_range(source, std::move(range));
 }
@@ -279,6 +280,7 @@ void TaskRelay::place_piece(const RoutePtr& source, AttemptRange range,
   route->unstarted_ids = route->ids;
   route->window_byte_count = piece.byte_count;
   route->placement_time = services_.endpoint.get_now();
+  range.queue_time += route->placement_time - range.batch->arrival_time;
   range.needs_start_report =
       pacer_.add_attempts(*route->window, {range.elements.size(), piece.byte_count});
   if (is_entry) {

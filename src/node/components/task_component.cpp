@@ -10,6 +10,7 @@
 #include "heap/condition.h"
 #include "node/components/fence_component.h"
 #include "node/components/transfer_component.h"
+#include "node/profiling/trace_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/race_checks/cell_access_log.h"
 #include "node/storage/storage_component.h"
@@ -120,6 +121,11 @@ StartedAttempt& get_current_attempt() {
   return *static_cast<StartedAttempt*>(get_current_attachment());
 }
 
+StartedAttempt* find_current_attempt() {
+  if (Worker::find_current() == nullptr) return nullptr;
+  return static_cast<StartedAttempt*>(get_current_attachment());
+}
+
 TaskLevel get_task_level(const OwnerId& caller) {
   return {boost::hash_value(std::tie(caller.client, caller.user, caller.job)), caller.task_depth};
 }
@@ -183,6 +189,7 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
   }
   if (group->pinned_node != kNoNode)
     get_fence_service().record_process_destination(group->pinned_node);
+  if (group->ends_with_caller) get_trace_component().watch_map(group, caller);
   dispatcher_.submit_group(group);
   if (caller->is_killed()) dispatcher_.cancel_group(group);
 }

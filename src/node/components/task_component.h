@@ -53,6 +53,9 @@ class TaskComponent final : private TaskHost {
   void post_after_output(NodeId caller, std::function<void()> callback) override;
   uint8_t get_load() override;
   Instant read_clock() override { return Clock::now(); }
+  Duration read_wall_clock() override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
 
   void join_attempt(const OwnerPtr& owner);
   void handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, Value value);
@@ -78,6 +81,8 @@ bool acquire_exclusive_run(Exclusivity reason);
 
 /// The attempt whose first process is running.
 StartedAttempt& get_current_attempt();
+/// The same, or null if this thread is running no such process.
+StartedAttempt* find_current_attempt();
 
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);

@@ -23,6 +23,7 @@ void Profile::add_row(Section section, const std::string& label, Row row) {
 
 void Profile::add_profile(const Profile& other) {
   cpu_time += other.cpu_time;
+  trace.add_trace(other.trace);
   for (const auto& [key, row] : other.rows) add_row(key.first, key.second, row);
 }
 

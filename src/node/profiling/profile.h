@@ -4,11 +4,11 @@
 #include <map>
 #include <string>
 
-#include "base/time.h"
+#include "cluster/traces/task_trace.h"
 
 namespace alate {
 
-/// What one client or job did on some nodes during a `time` or `profile` form.
+/// What one client or job did on some nodes during a `time`, `profile` or `trace-tasks` form.
 struct Profile {
   enum class Section : uint8_t { kProcedure, kLine, kWait, kScalarLoop };
   friend constexpr Section get_last_enumerator(Section /*type*/) { return Section::kScalarLoop; }
@@ -25,6 +25,7 @@ struct Profile {
 
   Duration cpu_time{};
   std::map<std::pair<Section, std::string>, Row> rows;
+  TaskTrace trace;
 };
 
 }  // namespace alate

@@ -69,9 +69,22 @@ void ProfileComponent::handle_start(NodeId caller, const StartProfileRequest& re
   const auto& [id, pid, is_detailed, owner] = request;
   const auto [entry, is_new] =
       measurements_.try_emplace(id, get_runtime().owners.obtain_account(owner), is_detailed);
+  entry->second.owner = owner;
   if (is_detailed && caller == get_local_node_id())
     entry->second.initial_transfer_waits = get_transfer_waits();
   renew_lease(id, caller, pid);
+}
+
+void ProfileComponent::record_map(const OwnerId& caller, const MapTrace& map) {
+  for (auto& [id, measurement] : measurements_) {
+    const OwnerId& owner = measurement.owner;
+    if (!is_cluster_wide(owner)) {
+      if (caller == owner) measurement.trace.add_map(map);
+    } else if (caller.client == owner.client && caller.user == owner.user &&
+               caller.job == owner.job) {
+      measurement.trace.add_map(map);
+    }
+  }
 }
 
 TransferSender::Waits ProfileComponent::get_transfer_waits() const {
@@ -80,6 +93,7 @@ TransferSender::Waits ProfileComponent::get_transfer_waits() const {
 
 Profile ProfileComponent::compute_profile(const Measurement& measurement) const {
   Profile profile = measurement.sampler.compute_profile();
+  profile.trace = measurement.trace;
   const TransferSender::Waits waits = get_transfer_waits();
   const TransferSender::Waits initial = measurement.initial_transfer_waits.value_or(waits);
   if (waits.count != initial.count) {

@@ -40,7 +40,8 @@ struct RenewProfileRequest {
   GlobalId pid;
 };
 
-/// Runs a Sampler on this node and on every server, for `time` and `profile`. Needs the NodeLock.
+/// Runs a Sampler on this node and on every server, for `time`, `profile` and `trace-tasks`. Needs
+/// the NodeLock.
 ///
 /// 1. A node that does not answer in time is left out, and is counted in the report.
 /// 2. A sampler is leased: it ends when the process that started it no longer exists on its node.
@@ -66,12 +67,18 @@ class ProfileComponent {
                          ReportCallback on_done);
   void stop_measurement(GlobalId id, const OwnerId& owner, ReportCallback on_done);
 
+  bool is_measuring() const { return !measurements_.empty(); }
+  /// A process of `caller` on this node has called `map`, which has ended.
+  void record_map(const OwnerId& caller, const MapTrace& map);
+
  private:
   struct Measurement {
     Measurement(std::shared_ptr<Account> account, bool is_detailed)
         : sampler(std::move(account), is_detailed) {}
 
     Sampler sampler;
+    OwnerId owner;
+    TaskTrace trace;
     /// Only on the node that evaluates `profile`, because transfers belong to no account.
     std::optional<TransferSender::Waits> initial_transfer_waits;
   };

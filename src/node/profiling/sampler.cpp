@@ -25,15 +25,6 @@ std::vector<Sampler*>& get_detailed_samplers() {
   return *samplers;
 }
 
-std::string format_location(const Code& code, size_t instruction_index) {
-  const CodeDefinition& definition = code.get_definition();
-  const std::string_view name =
-      is_symbol(definition.name) ? get_symbol_name(definition.name) : "lambda";
-  if (!is_symbol(definition.file) || definition.lines.empty()) return std::string(name);
-  return fmt::format("{} at {}:{}", name, get_symbol_name(definition.file),
-                     definition.lines[instruction_index]);
-}
-
 /// The innermost frame with a source file, or else an outer frame of the built-in library.
 std::pair<const Code*, size_t> find_sampled_frame(Machine& machine) {
   constexpr size_t kMaxFrameCount = 64;
@@ -47,6 +38,15 @@ std::pair<const Code*, size_t> find_sampled_frame(Machine& machine) {
 }
 
 }  // namespace
+
+std::string format_code_location(const Code& code, size_t instruction_index) {
+  const CodeDefinition& definition = code.get_definition();
+  const std::string_view name =
+      is_symbol(definition.name) ? get_symbol_name(definition.name) : "lambda";
+  if (!is_symbol(definition.file) || definition.lines.empty()) return std::string(name);
+  return fmt::format("{} at {}:{}", name, get_symbol_name(definition.file),
+                     definition.lines[instruction_index]);
+}
 
 Sampler::Sampler(std::shared_ptr<Account> account, bool is_detailed)
     : account_(std::move(account)), start_cpu_time_(account_->get_cpu_time()) {
@@ -100,12 +100,12 @@ Profile Sampler::compute_profile() const {
   for (const auto& [code, samples] : samples_) {
     Duration procedure_time{};
     for (const auto& [instruction_index, time] : samples.times) {
-      profile.add_row(kLine, format_location(*code, instruction_index), {time});
+      profile.add_row(kLine, format_code_location(*code, instruction_index), {time});
       procedure_time += time;
     }
-    profile.add_row(kProcedure, format_location(*code, 0), {procedure_time});
+    profile.add_row(kProcedure, format_code_location(*code, 0), {procedure_time});
     for (const auto& [instruction_index, reason] : loops::list_scalar_loops(*code)) {
-      profile.add_row(kScalarLoop, format_location(*code, instruction_index) + ": it " + reason,
+      profile.add_row(kScalarLoop, format_code_location(*code, instruction_index) + ": it " + reason,
                       {procedure_time});
     }
   }

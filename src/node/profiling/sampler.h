@@ -11,6 +11,9 @@ class Account;
 class Code;
 class Machine;
 
+/// Such as "price at model.scm:12".
+std::string format_code_location(const Code& code, size_t instruction_index);
+
 /// Measures one account on this node while it exists. At each poll of a process, the CPU time that
 /// the account has used since the last goes to the innermost frame that has a source file.
 /// Thread-safe.

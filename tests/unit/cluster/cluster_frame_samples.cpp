@@ -392,6 +392,7 @@ void skip_attempt_range(ByteReader& reader) {
   const uint8_t range_flags = reader.read_byte();
   if ((range_flags & 2) != 0) skip_fields<NodeId>(reader);
   if ((range_flags & 4) != 0) skip_fields<Varint, NodeId, uint8_t>(reader);
+  skip_fields<Varint>(reader);
   for (size_t count = reader.read_count(); count > 0; --count) {
     const uint8_t flags = reader.read_byte();
     skip_fields<Varint>(reader);
@@ -416,23 +417,26 @@ void add_task_samples(FrameSamples& samples) {
   for (const auto type : {DispatcherFrame::kJoin, DispatcherFrame::kClaim,
                           DispatcherFrame::kPresent, DispatcherFrame::kAbsent})
     samples.add_frame(ServiceId::kTaskDispatcher, type, id);
+  const PhaseTimes phases{Duration(1), Duration(-2), Duration(3), Duration(4), Duration(5)};
+  TaskTimes times;
+  times.add_attempt(1, kNode, phases);
   const auto result =
-      make_tuple(id, static_cast<uint8_t>(ResultKind::kMisplaced), true, make_payload());
+      make_tuple(id, static_cast<uint8_t>(ResultKind::kMisplaced), true, phases, make_payload());
   samples.add_frame(ServiceId::kTaskDispatcher, DispatcherFrame::kResults,
                     TrailingList(std::vector{result}));
 
   const AttemptSet ids(AttemptId{kPid, 1});
   for (const auto type : {RelayFrame::kCancel, RelayFrame::kStarted, RelayFrame::kAdopt})
     samples.add_frame(ServiceId::kTaskRelay, type, TrailingList<AttemptSet>{ids, ids});
-  const auto batch = make_tuple(kPid, kNode, kSerial, kSerial, true, false, true, false, true,
+  const auto batch = make_tuple(kPid, kNode, kSerial, kSerial, kDuration, true, false, true, false, true,
                                 false, Bytes("context"), make_payload());
   const TrailingList<ScannedField<skip_attempt_range>> ranges{{concatenate_fields(
-      uint8_t{15}, kNode, Varint(2), kOtherNode, uint8_t{1}, Varint(1), uint8_t{15},
+      uint8_t{15}, kNode, Varint(2), kOtherNode, uint8_t{1}, Varint(3), Varint(1), uint8_t{15},
       Varint(kSerial), id, Bytes("dataset"), kHash, id, make_payload())}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kRun,
                     make_tuple(uint32_t{1}, batch, ranges));
   const TrailingList<AttemptReport> reports{
-      {.ids = ids, .values = {"value"}},
+      {.ids = ids, .values = {"value"}, .times = times},
       {.ids = ids, .kind = ResultKind::kUnplaced, .node = kNode, .failure = make_failure()}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kReports,
                     make_tuple(kFullLoad, true, uint32_t{1}, uint32_t{2}, reports));

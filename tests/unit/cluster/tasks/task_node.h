@@ -87,6 +87,7 @@ class TaskNode final : private TaskHost {
   Duration max_extra_time{};
   /// How long a new process waits for a worker.
   Duration start_delay{};
+  Duration wall_clock_offset = std::chrono::hours(1);
 
  private:
   struct Process;
@@ -105,6 +106,7 @@ class TaskNode final : private TaskHost {
     post_callback(std::move(callback));
   }
   Instant read_clock() override { return node.endpoint.get_now(); }
+  Duration read_wall_clock() override { return read_clock().time_since_epoch() + wall_clock_offset; }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
   void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
