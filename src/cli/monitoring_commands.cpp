@@ -60,9 +60,12 @@ void redraw_terminal(const std::string& text) {
 
 int run_top(const TopOptions& options) {
   const ClientSession session(options.client);
-  for (ClusterUsage current = fetch_cluster_usage(kSampleTimeout);;) {
+  const UsageQuery query{.timeout = kSampleTimeout,
+                         .lists_jobs = options.view == "job",
+                         .max_map_count = options.view == "map" ? SIZE_MAX : 0};
+  for (ClusterUsage current = fetch_cluster_usage(query);;) {
     std::this_thread::sleep_for(kSampleInterval);
-    const ClusterUsage previous = std::exchange(current, fetch_cluster_usage(kSampleTimeout));
+    const ClusterUsage previous = std::exchange(current, fetch_cluster_usage(query));
     const auto format_usage = options.is_json ? format_usage_json : format_usage_text;
     const std::string text = format_usage(previous, current, options.view);
     if (options.is_json || isatty(STDOUT_FILENO) == 0) {
@@ -176,10 +179,10 @@ int run_kill(KillOptions options) {
 void add_monitoring_commands(Command root) {
   const auto top_options = std::make_shared<TopOptions>();
   Command top = root.add_subcommand(
-      "top", "Show the cluster's CPU, memory, processes, message rates and hot cells");
+      "top", "Show the cluster's CPU, memory, processes, message rates, hot cells and slow maps");
   add_connection_options(top, top_options->client);
   top.add_option("--by", top_options->view, "What each row shows")
-      .set_choices({"node", "user", "job", "cell"});
+      .set_choices({"node", "user", "job", "cell", "map"});
   top.add_flag("--json", top_options->is_json, "Print one sample as JSON");
   top.set_action([top_options] { return run_top(*top_options); });
 

@@ -11,6 +11,7 @@ import urllib.request
 
 import pytest
 
+from browser import OPTIONS, open_page
 from harness import wait_until
 
 START_WORK = """
@@ -138,11 +139,52 @@ def test_prometheus_scrapes_the_metrics(alate, server, http_address):
 @require_program("chromium")
 def test_browser_renders_the_live_page(alate, server, http_address):
     page = subprocess.run(
-        ["chromium", "--headless", "--no-sandbox", "--no-proxy-server",
-         "--disable-background-networking", "--disable-dev-shm-usage",
-         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        ["chromium", *OPTIONS,
          f"--user-data-dir={alate.create_path('browser')}", "--virtual-time-budget=1500",
          "--dump-dom", f"http://{http_address}/"],
         capture_output=True, text=True, timeout=120, check=True).stdout
     assert '<td class="string">server</td>' in page
     assert "&lt;b&gt;nightly&lt;/b&gt;" in page
+
+
+@require_program("chromium")
+def test_live_page_keeps_the_history_of_a_failed_machine(alate, http_address):
+    cluster = alate.start_cluster(1, "--http", http_address)
+    for label in "bc":
+        cluster.add_machine(1, "--name-prefix", label, "--machine", label, "--threads", 2)
+    repl = cluster.start_repl()
+    long_name = "w" * 400
+    wait_until(lambda: repl.evaluate("(length (nodes))") == "3")
+    repl.evaluate(f"""
+        (define (run-job name thunk) (guard (error (#t #f)) (job-result (job-submit name thunk))))
+        (run-job 'broken (lambda () (error "no price")))
+        (for-each (lambda (index) (run-job index list)) (iota 25))
+        (define (price-trade index) (sleep 1.1))
+        (run-job '{long_name} (lambda () (parallel-map price-trade '(0))))""")
+    runner = repl.evaluate(f"(cdr (assq 'node (job-status '{long_name})))")
+    page_node = next(iter(cluster.get_nodes()))
+    failed_node = runner if runner != page_node else list(cluster.get_nodes())[-1]
+
+    with open_page(f"http://{http_address}/", alate.create_path("browser")) as page:
+        def read_rows(table):
+            return page.evaluate(f"""[...document.getElementById("{table}").rows].slice(1)
+                                     .map(row => [...row.cells].map(cell => cell.textContent))""")
+
+        wait_until(lambda: any("done" in row for row in read_rows("maps")), 60)
+        cluster.pause_node(failed_node)
+        wait_until(lambda: any("down" in row for row in read_rows("nodes")), 60)
+        jobs = read_rows("job_states")
+        assert [row[0] for row in jobs] == [long_name, *map(str, range(24, -1, -1)), "broken"]
+        assert all(re.fullmatch(r"\d{4}-\d\d-\d\d [\d:]{8}", time) for time in jobs[0][3:5])
+        for table in ("job_traces", "maps"):
+            [row] = read_rows(table)
+            assert long_name in row and any(field.startswith("price-trade") for field in row)
+        assert page.evaluate("""[...document.querySelectorAll("#job_states td")]
+                                .every(cell => cell.offsetWidth < 500)""")
+
+        for selector in ("#summary", "#job_states td", "body"):
+            page.evaluate(f"getSelection().selectAllChildren(document.querySelector('{selector}'))")
+            wait_until(lambda: "not refreshed" in page.evaluate("notice.textContent"))
+            page.evaluate("getSelection().empty()")
+            wait_until(lambda: "not refreshed" not in page.evaluate("notice.textContent"))
+        cluster.resume_node(failed_node)

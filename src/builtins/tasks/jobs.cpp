@@ -107,6 +107,48 @@ Value get_job_status(CallContext& call, Value name) {
              {"end-time", make_job_time(heap, job.end_time)}});
 }
 
+/// The entries from `map-count` to `slowest-tasks`, followed by `rest`.
+Value describe_phases(Heap& heap, const MapTrace& map, Value rest) {
+  const auto make_seconds = [&](Duration time) { return heap.make_float(Seconds(time).count()); };
+  ListBuilder slow_tasks(heap);
+  for (const auto& [index, node_name, run_time] : map.slow_tasks) {
+    slow_tasks.append_element(make_association_list(heap, {{"index", Value::from_fixnum(index)},
+                                                           {"node", intern_symbol(node_name)},
+                                                           {"seconds", make_seconds(run_time)}}));
+  }
+  std::vector<std::pair<std::string_view, Value>> entries{
+      {"map-count", Value::from_fixnum(map.map_count)},
+      {"task-count", Value::from_fixnum(map.task_count)},
+      {"elapsed", make_seconds(map.elapsed)}};
+  for (const auto& [name, phase] : kPhaseNames)
+    entries.emplace_back(name, make_seconds(map.phases.*phase));
+  entries.emplace_back("slowest-tasks", slow_tasks.finish_list());
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry)
+    rest = heap.make_pair(heap.make_pair(intern_symbol(entry->first), entry->second), rest);
+  return rest;
+}
+
+Value get_job_trace(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  const auto report = await_query<JobReport>(
+      [&](auto on_done) { get_job_protocol().get_client().get_status(written_name, on_done); });
+  if (!report) return call.suspend();
+  Heap& heap = call.get_heap();
+  MapTrace total{.map_count = 0};
+  ListBuilder maps(heap);
+  TaskTrace trace = TaskTrace::decode(report->record.trace);
+  trace.sort_by_depth();
+  for (const MapTrace& map : trace.maps) {
+    // The time of a nested map is part of that of its caller's task.
+    if (map.depth == trace.maps.front().depth) total.add_map(map);
+    maps.append_element(
+        describe_phases(heap, map,
+                        make_association_list(heap, {{"procedure", heap.make_string(map.procedure)},
+                                                     {"depth", Value::from_fixnum(map.depth)}})));
+  }
+  return describe_phases(heap, total, make_association_list(heap, {{"maps", maps.finish_list()}}));
+}
+
 /// The error for a job that has no result to return or raise.
 SchemeError make_job_error(const JobRecord& job, Value name) {
   if (job.state == JobState::kCancelled) return SchemeError("the job was cancelled:", {name});
@@ -187,6 +229,11 @@ constexpr Builtin kJobBuiltins[] = {
      "`node`, `run-count`, `tasks-completed`, `tasks-total`, `failure` (a string or #f), and "
      "`submit-time` and `end-time` (seconds since the epoch, or #f).",
      invoke_builtin<get_job_status>},
+    {"(job-trace name)",
+     "Returns an alist with the seconds that the tasks of the job's maps have spent `queued`, "
+     "`transferring`, `compiling`, `computing` and `returning`, its `slowest-tasks`, and under "
+     "`maps` such an alist for each map.",
+     invoke_builtin<get_job_trace>},
     {"(job-log name)", "Returns what the job and its tasks have written so far, as a string.",
      invoke_builtin<get_job_log>},
     {"(job-cancel! name)", "Kills the job and its tasks and processes, unless it has finished.",

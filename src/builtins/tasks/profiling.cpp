@@ -45,7 +45,7 @@ Value stop_measurement(CallContext& call, Value ref, size_t start_node_count, bo
   if (silent_count != 0)
     text += fmt::format("; {} did not report", format_count(silent_count, "node"));
   return call.get_heap().make_string(text + "\n" + report->profile.format_sections() +
- (is_trace ? report->profile.trace.format_maps() : ""));
+                                     (is_trace ? report->profile.trace.format_maps() : ""));
 }
 
 constexpr Builtin kProfilingBuiltins[] = {

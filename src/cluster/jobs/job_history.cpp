@@ -11,7 +11,8 @@ namespace {
 std::optional<JobRecord> decode_summary(ByteView bytes) {
   try {
     JobRecord record = JobRecord::decode(bytes);
-    record.inline_value = record.inline_log = std::nullopt;
+    record.inline_value.reset();
+    record.inline_log.reset();
     return record;
   } catch (const DecodeError&) {
     return std::nullopt;
@@ -60,7 +61,8 @@ void JobHistory::apply_ended_change(const CatalogChange& change) {
     ended_jobs_.erase(previous.mapped());
     failed_keys_.erase(previous.mapped());
   }
-  const auto file = change.value ? FileRecord::decode(*change.value, change.revision) : std::nullopt;
+  const auto file =
+      change.value ? FileRecord::decode(*change.value, change.revision) : std::nullopt;
   std::optional<JobRecord> record = file ? decode_summary(file->metadata) : std::nullopt;
   if (!record) return;
   const EndKey key{record->end_time, change.revision, change.key};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/jobs/job_client.h"
+#include "cluster/jobs/job_history.h"
 #include "cluster/jobs/job_runner.h"
 #include "cluster/storage/storage_service.h"
 
@@ -24,6 +25,10 @@ class JobProtocol {
   JobStore& get_store() { return store_; }
   JobRunner& get_runner() { return runner_; }
   JobClient& get_client() { return client_; }
+  /// The first call starts to follow the catalog.
+  JobHistory& obtain_history() {
+    return history_ ? *history_ : history_.emplace(services_.endpoint, services_.catalog);
+  }
 
  private:
   JobStore store_;
@@ -31,6 +36,7 @@ class JobProtocol {
   JobReferences references_{services_};
   JobRunner runner_;
   JobClient client_{services_, references_};
+  std::optional<JobHistory> history_;
 };
 
 }  // namespace alate

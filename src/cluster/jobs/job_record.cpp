@@ -44,10 +44,12 @@ Bytes JobRecord::encode() const {
     writer.write_byte(content->has_value());
     if (*content) writer.write_bytes(**content);
   }
-  if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime()) return bytes;
+  if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime() && trace.empty())
+    return bytes;
   writer.write_varint(retry_count);
   writer.write_varint(submit_time.count());
   writer.write_varint(end_time.count());
+  if (!trace.empty()) writer.write_bytes(trace);
   return bytes;
 }
 
@@ -69,7 +71,8 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .inline_log = read_optional_bytes(reader),
           .retry_count = read_trailing_varint(reader),
           .submit_time = JobTime(read_trailing_varint(reader)),
-          .end_time = JobTime(read_trailing_varint(reader))};
+          .end_time = JobTime(read_trailing_varint(reader)),
+          .trace = reader.is_at_end() ? Bytes() : Bytes(reader.read_bytes())};
 }
 
 JobRecord make_ended_record(JobRecord record, JobState state, JobTime now, std::string failure) {

@@ -69,6 +69,7 @@ struct JobRecord {
   uint64_t retry_count = 0;  ///< The number of runs that have ended with a node-down error.
   JobTime submit_time{};
   JobTime end_time{};
+  Bytes trace;  ///< An encoded TaskTrace. The catalog has it only once the job has ended.
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.

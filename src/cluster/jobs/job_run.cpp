@@ -210,6 +210,9 @@ JobRecord JobRun::get_status() const {
   JobRecord status = record_;
   status.inline_value = Bytes();
   status.progress = *progress_;
+  TaskTrace trace = trace_;
+  services_.host.add_running_maps(record_.name, trace);
+  status.trace = trace.encode();
   status.failure = phase_ == Phase::kRunning ? thunk_failure_ : space_failure_;
   return status;
 }

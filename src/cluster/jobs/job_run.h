@@ -12,6 +12,7 @@
 #include "cluster/jobs/job_references.h"
 #include "cluster/jobs/job_requests.h"
 #include "cluster/tasks/task_dispatcher.h"
+#include "cluster/traces/task_trace.h"
 
 namespace alate {
 
@@ -59,6 +60,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// The record of a running job, with its current progress and without its thunk.
   JobRecord get_status() const;
   const std::shared_ptr<TaskCounts>& get_progress() const { return progress_; }
+  /// The maps that have ended in this run.
+  TaskTrace& get_trace() { return trace_; }
   JobLog& get_log() { return log_; }
   JobFileCheck& get_file_check() { return file_check_; }
   bool is_executing() const { return group_ != nullptr; }
@@ -150,6 +153,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   TaskGroupPtr group_;
   std::vector<NodeId> initial_servers_;  // Those in `(nodes)` when the thunk started.
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
+  TaskTrace trace_;
   JobLog log_;
   JobFileCheck file_check_;
   std::map<TimerId, Responder<QueryRunRequest>> waiters_;

@@ -5,11 +5,6 @@
 #include "base/log.h"
 
 namespace alate {
-namespace {
-
-constexpr size_t kMaxEndedJobCount = 20;
-
-}  // namespace
 
 JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
                      JobReferences& references)
@@ -44,8 +39,9 @@ JobRun* JobRunner::find_executing_run(const std::string& name) const {
   return latest;
 }
 
-std::vector<JobRecord> JobRunner::list_recent_jobs() const {
-  std::vector<JobRecord> jobs(ended_jobs_.rbegin(), ended_jobs_.rend());
+std::vector<JobRecord> JobRunner::list_running_jobs() const {
+  std::vector<JobRecord> jobs;
+  jobs.reserve(runs_.size());
   for (const auto& [serial, run] : runs_) jobs.push_back(run->get_status());
   return jobs;
 }
@@ -122,16 +118,13 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
   return run;
 }
 
-void JobRunner::record_ended_job(JobRecord record) {
+void JobRunner::record_ended_job(const JobRecord& record) {
   if (record.state == JobState::kRunning || record.state == JobState::kDropped) return;
   services_.fence_if_stopped(record);
   if (!record.failure.empty()) {
     log_info("job_failed",
              {{"job", record.name}, {"user", record.user}, {"reason", record.failure}});
   }
-  record.inline_value = record.inline_log = std::nullopt;
-  ended_jobs_.push_back(std::move(record));
-  if (ended_jobs_.size() > kMaxEndedJobCount) ended_jobs_.pop_front();
 }
 
 void JobRunner::handle_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -26,8 +25,8 @@ class JobRunner final : public Service {
 
   /// The latest run of the job `name` whose thunk is executing here, or null.
   JobRun* find_executing_run(const std::string& name) const;
-  /// The jobs that run here, and the last ones that ended here, without their values and logs.
-  std::vector<JobRecord> list_recent_jobs() const;
+  /// Without their thunks.
+  std::vector<JobRecord> list_running_jobs() const;
   /// `visit` may end the run.
   void visit_runs(const std::function<void(JobRun&)>& visit);
   /// `listener` gets each new run before it starts.
@@ -52,7 +51,7 @@ class JobRunner final : public Service {
   std::optional<Failure> check_availability() const;
   Failure make_memory_failure(const std::string& user) const;
   std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);
-  void record_ended_job(JobRecord record);
+  void record_ended_job(const JobRecord& record);
 
   const JobServices& services_;
   TaskDispatcher& dispatcher_;
@@ -63,7 +62,6 @@ class JobRunner final : public Service {
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;
   uint64_t last_serial_ = 0;
   bool are_claims_withheld_ = false;
-  std::deque<JobRecord> ended_jobs_;
   std::function<void(JobRun&)> run_listener_;
 };
 

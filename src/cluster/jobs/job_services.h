@@ -13,6 +13,8 @@
 
 namespace alate {
 
+struct TaskTrace;
+
 /// What the job protocol needs to know about a value that a job has raised.
 struct RaisedValue {
   std::string description;  ///< One short line.
@@ -46,6 +48,8 @@ class JobHost {
   /// Reports whether the processes of the job `name` only wait for each other, without timeouts,
   /// and have not run since the previous call.
   virtual void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) = 0;
+  /// Adds the maps that the job `name` is waiting for on this node.
+  virtual void add_running_maps(const std::string& /*name*/, TaskTrace& /*trace*/) {}
   /// Whether `user` may start the processes of another job on this node.
   virtual bool can_start_job(const std::string& user) = 0;
   /// Reports why a file that the processes of `job_task` have left open here could not be flushed,

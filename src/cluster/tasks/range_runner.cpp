@@ -171,7 +171,8 @@ void RangeRunner::collect_results(const RunningRangePtr& range, bool may_add) {
                                          slot->phases);
       }
     } else {
-      results.direct_results.push_back({slot->serial, std::move(slot->payload), std::move(charge), slot->phases});
+      results.direct_results.push_back(
+          {slot->serial, std::move(slot->payload), std::move(charge), slot->phases});
     }
   }
   results.run_time /= std::ssize(slots);

@@ -65,8 +65,9 @@ Duration read_service(ByteReader& reader) {
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
   writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.code_key,
- batch.submit_time,                                 batch.is_pinned, batch.is_permitted, batch.is_sum,
-                                 batch.ends_with_caller, batch.is_idempotent, batch.is_coalesced));
+                                 batch.submit_time, batch.is_pinned, batch.is_permitted,
+                                 batch.is_sum, batch.ends_with_caller, batch.is_idempotent,
+                                 batch.is_coalesced));
   writer.write_bytes(batch.context);
   transfer.write_payload(writer, destination, batch.procedure);
 }
@@ -119,7 +120,8 @@ AttemptRange RangeCodec::read_range(ByteReader& reader,
     range.avoided_node = reader.read_fixed<NodeId>();
     range.hedge_reason = read_enum(reader, HedgeReason::kStraggler);
   }
-  range.queue_time = std::chrono::microseconds(std::min(reader.read_varint(), kMaxQueueMicroseconds));
+  range.queue_time =
+      std::chrono::microseconds(std::min(reader.read_varint(), kMaxQueueMicroseconds));
   const size_t element_count = reader.read_count();
   if (element_count == 0 || element_count > AttemptRange::kMaxSize)
     throw DecodeError("a range of attempts is empty or exceeds AttemptRange::kMaxSize");

@@ -24,7 +24,7 @@ RunningRange::RunningRange(AttemptRange range, Instant now, Duration wall_time)
       ids(range.list_ids()),
       arrival_time(now),
       transfer_time(wall_time - std::clamp(header.batch->submit_time, Duration(), 2 * wall_time) -
- header.queue_time),
+                    header.queue_time),
       slots_(range.elements.size()),
       pending_count_(slots_.size()) {
   const bool is_permitted = header.batch->is_permitted || !is_enabled(Safeguard::kClaim);

@@ -92,7 +92,7 @@ std::shared_ptr<AttemptBatch> TaskDispatcher::create_batch(TaskGroup& group, boo
                    .is_coalesced = is_coalesced,
                    .context = group.context,
                    .procedure = std::exchange(group.procedure, {}),
- .arrival_time = group.start_time});
+                   .arrival_time = group.start_time});
   batch->account = host_.open_account(*batch, 0);
   return batch;
 }
@@ -325,7 +325,8 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
     const bool has_survivors = reader.read_byte() != 0;
     const PhaseTimes phases = PhaseTimes::read(reader);
-    results.emplace_back(id, kind, has_survivors, phases, services_.transfer.read_payload(reader, source));
+    results.emplace_back(id, kind, has_survivors, phases,
+                         services_.transfer.read_payload(reader, source));
     if (kind < ResultKind::kAbandoned) append_attempts(ended_ids, AttemptSet(id));
   }
   for (const AttemptSet& ids : ended_ids) relay_.forget_attempts(ids);

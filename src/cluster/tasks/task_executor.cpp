@@ -58,8 +58,8 @@ void TaskExecutor::start_range(AttemptRange range) {
   reject_attempts(range);
   if (range.elements.empty()) return;
   range.batch->running_count += range.elements.size();
-  const auto running =
-      std::make_shared<RunningRange>(std::move(range), services_.endpoint.get_now(), host_.read_wall_clock());
+  const auto running = std::make_shared<RunningRange>(
+      std::move(range), services_.endpoint.get_now(), host_.read_wall_clock());
   boost::unordered_flat_map<const TaskDataset*, std::shared_ptr<const Payload>> values;
   for (RunningRange::Slot& slot : running->get_slots()) {
     if (slot.dataset == nullptr) continue;
@@ -209,7 +209,7 @@ void TaskExecutor::complete_attempts(RangeResults results) {
                        .charge = std::move(charge),
                        .is_relayed = true,
                        .is_interactive = is_interactive,
- .phases = phases});
+                       .phases = phases});
     }
     flush_results(results.ids.get_caller());
   }

@@ -76,7 +76,7 @@ struct TaskGroup {
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
   Payload procedure;
   std::string procedure_name;  ///< For traces.
-  uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
+  uint64_t lineage = 0;        ///< Must be the same when the caller itself is rerun.
   /// Equal for groups that apply the same code, whose tasks probably take a similar time. Zero if
   /// unknown.
   uint64_t code_key = 0;

@@ -12,8 +12,6 @@ SlowMapStore::SlowMapStore(Endpoint& endpoint, RequestService& requests, const S
     store_map(request.map, request.is_copy);
     respond();
   });
-  requests.register_method<ListSlowMapsRequest>(
-      [this](auto request, auto respond) { respond(list_maps(request.max_count)); });
 }
 
 void SlowMapStore::report_map(const SlowMap& map) {

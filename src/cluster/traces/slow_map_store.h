@@ -4,8 +4,8 @@
 #include <map>
 
 #include "cluster/frame_codec.h"
-#include "cluster/request_service.h"
 #include "cluster/membership/server_view.h"
+#include "cluster/request_service.h"
 #include "cluster/traces/task_trace.h"
 
 namespace alate {
@@ -36,12 +36,6 @@ struct StoreSlowMapRequest {
   bool is_copy = false;  ///< If not, the receiver passes it on to a second server.
 };
 
-struct ListSlowMapsRequest {
-  static constexpr std::string_view kMethod = "trace.list_maps";
-  using Reply = std::vector<SlowMap>;  ///< The most recently reported first.
-  uint64_t max_count = 0;
-};
-
 /// Keeps the slow maps of the last hour in the memory of two servers, on different machines if
 /// there are several. A report that is lost is not repeated.
 class SlowMapStore {
@@ -56,7 +50,7 @@ class SlowMapStore {
   SlowMapStore(Endpoint& endpoint, RequestService& requests, const ServerView& servers);
 
   void report_map(const SlowMap& map);
-  /// Those that this server keeps.
+  /// Those that this server keeps, the most recently reported first.
   std::vector<SlowMap> list_maps(size_t max_count);
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/format_count.h"
+#include "cluster/frame_codec.h"
 
 namespace alate {
 namespace {
@@ -14,11 +15,11 @@ constexpr std::string_view kOtherProcedures = "other procedures";
 double convert_to_milliseconds(Duration time) { return 1000 * Seconds(time).count(); }
 
 std::string format_map(const MapTrace& map) {
-  std::string text = fmt::format(
-      "; {} of {}{}: {}, {:.3f} ms\n",
-      map.map_count == 1 ? "Map" : format_count(map.map_count, "map"), map.procedure,
-      map.depth == 0 ? "" : fmt::format(" in tasks of depth {}", map.depth),
-      format_count(map.task_count, "task"), convert_to_milliseconds(map.elapsed));
+  std::string text =
+      fmt::format("; {} of {}{}: {}, {:.3f} ms\n",
+                  map.map_count == 1 ? "Map" : format_count(map.map_count, "map"), map.procedure,
+                  map.depth == 0 ? "" : fmt::format(" in tasks of depth {}", map.depth),
+                  format_count(map.task_count, "task"), convert_to_milliseconds(map.elapsed));
   if (map.attempt_count == 0) return text;
   for (const auto& [name, phase] : kPhaseNames) {
     const double total = convert_to_milliseconds(map.phases.*phase);
@@ -64,12 +65,24 @@ void TaskTrace::add_trace(const TaskTrace& other) {
   for (const MapTrace& map : other.maps) add_map(map);
 }
 
+void TaskTrace::sort_by_depth() { std::ranges::stable_sort(maps, {}, &MapTrace::depth); }
+
+Bytes TaskTrace::encode() const { return encode_frame(TrailingList(maps)); }
+
+TaskTrace TaskTrace::decode(ByteView bytes) {
+  try {
+    return {decode_frame<TrailingList<MapTrace>>(bytes)};
+  } catch (const DecodeError&) {
+    return {};
+  }
+}
+
 std::string TaskTrace::format_maps() const {
   if (maps.empty()) return "; No map has ended\n";
-  std::vector<MapTrace> sorted_maps = maps;
-  std::ranges::stable_sort(sorted_maps, {}, &MapTrace::depth);
+  TaskTrace sorted = *this;
+  sorted.sort_by_depth();
   std::string text;
-  for (const MapTrace& map : sorted_maps) text += format_map(map);
+  for (const MapTrace& map : sorted.maps) text += format_map(map);
   return text;
 }
 

@@ -50,8 +50,14 @@ struct TaskTrace {
 
   void add_map(const MapTrace& map);
   void add_trace(const TaskTrace& other);
+  void sort_by_depth();
   /// Comment lines, with the outer maps first.
   std::string format_maps() const;
+
+  /// For JobRecord::trace. The encoding of no maps is empty.
+  Bytes encode() const;
+  /// Returns no maps if `bytes` is malformed.
+  static TaskTrace decode(ByteView bytes);
 
   std::vector<MapTrace> maps;
 };

@@ -13,6 +13,7 @@
 #include "node/components/fence_component.h"
 #include "node/components/job_log_buffer.h"
 #include "node/components/task_component.h"
+#include "node/profiling/trace_component.h"
 #include "node/proxy/reference_component.h"
 #include "node/storage/storage_component.h"
 #include "objects/console_port.h"
@@ -131,6 +132,10 @@ bool JobComponent::has_job_state(const std::optional<JobUsers>& jobs) {
 
 void JobComponent::check_job_idleness(const std::string& name, std::function<void(bool)> on_done) {
   stall_detector_.check_idleness(name, std::move(on_done));
+}
+
+void JobComponent::add_running_maps(const std::string& name, TaskTrace& trace) {
+  get_trace_component().add_running_maps(name, trace);
 }
 
 bool JobComponent::can_start_job(const std::string& user) {

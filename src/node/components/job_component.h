@@ -29,6 +29,7 @@ class JobComponent final : private JobHost {
   void fence_job(const std::string& name) override;
   bool has_job_state(const std::optional<JobUsers>& jobs) override;
   void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) override;
+  void add_running_maps(const std::string& name, TaskTrace& trace) override;
   bool can_start_job(const std::string& user) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
 

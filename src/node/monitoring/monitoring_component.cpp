@@ -12,7 +12,8 @@ namespace {
 
 /// Bounds the load on the cluster, however many pages are open.
 constexpr std::chrono::milliseconds kMinSampleInterval{900};
-constexpr std::chrono::milliseconds kSampleTimeout{500};
+constexpr UsageQuery kPageQuery{
+    .timeout = std::chrono::milliseconds(500), .lists_jobs = true, .max_map_count = 100};
 /// An older sample is from an earlier viewer, and rates since then would not be current.
 constexpr std::chrono::seconds kMaxSampleInterval{3};
 
@@ -68,11 +69,11 @@ HttpResponse MonitoringComponent::handle_request(std::string_view path) {
 
 const std::string& MonitoringComponent::get_cluster_json() {
   if (Clock::now() - last_sample_time_ > kMaxSampleInterval) {
-    last_usage_ = fetch_cluster_usage(kSampleTimeout);
+    last_usage_ = fetch_cluster_usage({kPageQuery.timeout});
     std::this_thread::sleep_for(kMinSampleInterval / 3);
   }
   if (Clock::now() - last_sample_time_ >= kMinSampleInterval) {
-    ClusterUsage usage = fetch_cluster_usage(kSampleTimeout);
+    ClusterUsage usage = fetch_cluster_usage(kPageQuery);
     cluster_json_ = format_usage_json(last_usage_, usage, "");
     last_usage_ = std::move(usage);
     last_sample_time_ = Clock::now();

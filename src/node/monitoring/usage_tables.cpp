@@ -1,23 +1,25 @@
 #include "node/monitoring/usage_tables.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/ascii.h"
 #include "base/format_size.h"
+#include "node/monitoring/history_tables.h"
 
 namespace alate {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Rows = std::vector<Json>;
+using Rows = TableRows;
 
 /// Two reports of one server. They are the same if it is absent from the earlier sample.
 struct Interval {
   Interval(const ClusterUsage& previous, const ServerUsage& usage)
       : start(&*usage.report), end(start) {
-    for (const ServerUsage& earlier : previous) {
+    for (const ServerUsage& earlier : previous.servers) {
       if (earlier.server.id == usage.server.id && earlier.report) start = &*earlier.report;
     }
   }
@@ -60,7 +62,7 @@ const char* get_status(const ServerUsage& usage) {
 
 Rows list_node_rows(const ClusterUsage& previous, const ClusterUsage& current) {
   Rows rows;
-  for (const ServerUsage& usage : current) {
+  for (const ServerUsage& usage : current.servers) {
     Json& row = rows.emplace_back(Json{{"name", usage.server.name},
                                        {"machine", usage.server.machine},
                                        {"status", get_status(usage)}});
@@ -91,7 +93,7 @@ Rows list_account_rows(const ClusterUsage& previous, const ClusterUsage& current
     size_t process_count = 0;
   };
   std::map<std::pair<std::string, std::string>, Total> totals;
-  for (const ServerUsage& usage : current) {
+  for (const ServerUsage& usage : current.servers) {
     if (!usage.report) continue;
     const Interval interval(previous, usage);
     for (const AccountStats& end : interval.end->accounts) {
@@ -124,7 +126,7 @@ Rows list_account_rows(const ClusterUsage& previous, const ClusterUsage& current
 
 Rows list_cell_rows(const ClusterUsage& previous, const ClusterUsage& current) {
   Rows rows;
-  for (const ServerUsage& usage : current) {
+  for (const ServerUsage& usage : current.servers) {
     if (!usage.report) continue;
     const Interval interval(previous, usage);
     for (const CellActivity& end : interval.end->cells) {
@@ -141,37 +143,9 @@ Rows list_cell_rows(const ClusterUsage& previous, const ClusterUsage& current) {
   return sort_descending(std::move(rows), "operations_per_second");
 }
 
-/// The running jobs, then the recently ended ones.
-Rows list_job_state_rows(const ClusterUsage& current) {
-  const auto get_rank = [](const JobRecord& job) {
-    return std::pair(job.state != JobState::kRunning, job.run_number);
-  };
-  std::map<std::string, const JobRecord*> latest_records;
-  for (const ServerUsage& usage : current) {
-    if (!usage.report) continue;
-    for (const JobRecord& job : usage.report->jobs) {
-      const JobRecord*& latest = latest_records[job.name];
-      if (latest == nullptr || get_rank(job) > get_rank(*latest)) latest = &job;
-    }
-  }
-  Rows rows;
-  for (const auto& [name, job] : latest_records) {
-    rows.push_back({{"job", name},
-                    {"user", job->user},
-                    {"state", get_job_state_name(job->state)},
-                    {"node", job->runner_name},
-                    {"run_count", job->run_number},
-                    {"tasks_completed", job->progress.completed},
-                    {"tasks_total", job->progress.total},
-                    {"failure", job->failure}});
-  }
-  std::stable_partition(rows.begin(), rows.end(),
-                        [](const Json& row) { return row["state"] == "running"; });
-  return rows;
-}
-
 Rows list_rows(const ClusterUsage& previous, const ClusterUsage& current, const std::string& view) {
   if (view == "node") return list_node_rows(previous, current);
+  if (view == "map") return list_slow_map_rows(current);
   if (view == "cell") return list_cell_rows(previous, current);
   return list_account_rows(previous, current, view == "job");
 }
@@ -188,9 +162,11 @@ std::string format_heading(std::string column) {
 }
 
 std::string format_field(const Json& row, const std::string& column) {
-  if (!row.contains(column)) return "-";
+  if (!row.contains(column) || row[column].is_null()) return "-";
   const Json& field = row[column];
   if (column.find("_bytes") != std::string::npos) return format_size(field);
+  if (column.ends_with("_time"))
+    return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(field.get<double>())));
   if (!field.is_string()) return field.dump();
   // Names come from other users, and must not control the terminal.
   std::string text = field;
@@ -223,10 +199,14 @@ std::string format_rows(const Rows& rows) {
 std::string format_usage_json(const ClusterUsage& previous, const ClusterUsage& current,
                               const std::string& view) {
   Json tables;
-  for (const std::string name : {"node", "user", "job", "cell"}) {
+  for (const std::string name : {"node", "user", "job", "cell", "map"}) {
     if (view.empty() || view == name) tables[name + "s"] = list_rows(previous, current, name);
   }
-  if (view.empty() || view == "job") tables["job_states"] = list_job_state_rows(current);
+  if (view.empty() || view == "job") {
+    tables["job_states"] = list_job_state_rows(current);
+    tables["job_traces"] = list_job_trace_rows(current);
+    tables["are_jobs_complete"] = current.are_jobs_complete;
+  }
   return tables.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -236,6 +216,7 @@ std::string format_usage_text(const ClusterUsage& previous, const ClusterUsage& 
   std::string text = rows.empty() ? fmt::format("No {} is active.\n", view) : format_rows(rows);
   if (const Rows states = view == "job" ? list_job_state_rows(current) : Rows(); !states.empty())
     text += '\n' + format_rows(states);
+  if (!current.are_jobs_complete) text += "The catalog cannot be read, so jobs may be missing.\n";
   return text;
 }
 

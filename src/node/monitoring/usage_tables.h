@@ -5,7 +5,7 @@
 #include "node/monitoring/usage_report.h"
 
 // The tables of `alate top` and the live page. Rates are over the interval between two samples, and
-// `view` is node, user, job or cell.
+// `view` is node, user, job, cell or map.
 
 namespace alate {
 

@@ -105,7 +105,8 @@ Profile Sampler::compute_profile() const {
     }
     profile.add_row(kProcedure, format_code_location(*code, 0), {procedure_time});
     for (const auto& [instruction_index, reason] : loops::list_scalar_loops(*code)) {
-      profile.add_row(kScalarLoop, format_code_location(*code, instruction_index) + ": it " + reason,
+      profile.add_row(kScalarLoop,
+                      format_code_location(*code, instruction_index) + ": it " + reason,
                       {procedure_time});
     }
   }

@@ -28,6 +28,7 @@ class TraceComponent {
   void watch_map(const TaskGroupPtr& group, const OwnerPtr& caller);
   /// Adds the unfinished maps that the job `name` has called here outside its tasks.
   void add_running_maps(const std::string& name, TaskTrace& trace) const;
+  SlowMapStore& get_slow_maps() { return slow_maps_; }
 
  private:
   struct RunningMap {

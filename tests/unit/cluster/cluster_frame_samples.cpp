@@ -428,8 +428,8 @@ void add_task_samples(FrameSamples& samples) {
   const AttemptSet ids(AttemptId{kPid, 1});
   for (const auto type : {RelayFrame::kCancel, RelayFrame::kStarted, RelayFrame::kAdopt})
     samples.add_frame(ServiceId::kTaskRelay, type, TrailingList<AttemptSet>{ids, ids});
-  const auto batch = make_tuple(kPid, kNode, kSerial, kSerial, kDuration, true, false, true, false, true,
-                                false, Bytes("context"), make_payload());
+  const auto batch = make_tuple(kPid, kNode, kSerial, kSerial, kDuration, true, false, true, false,
+                                true, false, Bytes("context"), make_payload());
   const TrailingList<ScannedField<skip_attempt_range>> ranges{{concatenate_fields(
       uint8_t{15}, kNode, Varint(2), kOtherNode, uint8_t{1}, Varint(3), Varint(1), uint8_t{15},
       Varint(kSerial), id, Bytes("dataset"), kHash, id, make_payload())}};

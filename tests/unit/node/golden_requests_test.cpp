@@ -8,6 +8,7 @@
 #include "node/components/statistics_component.h"
 #include "node/monitoring/usage_report.h"
 #include "node/profiling/profile_component.h"
+#include "node/profiling/trace_component.h"
 #include "node/proxy/console_relay.h"
 #include "node/proxy/growth_guard.h"
 #include "unit/frame_samples.h"
@@ -42,12 +43,24 @@ void add_monitoring_samples(FrameSamples& samples) {
                              .memory_bytes = 3,
                              .messages_sent = 4,
                              .cpu_time = Duration(5)};
-  samples.add_request(UsageRequest(),
+  const TaskTrace trace{{{.procedure = "price",
+                          .depth = 1,
+                          .map_count = 2,
+                          .task_count = 3,
+                          .attempt_count = 4,
+                          .elapsed = Duration(5),
+                          .phases = {.queued = Duration(6), .returning = Duration(7)},
+                          .slow_tasks = {{8, "node", Duration(9)}}}}};
+  const SlowMap slow_map{kPid, "user", "job", Duration(1), SlowMap::State::kUnknown, trace.maps[0]};
+  samples.add_request(StoreSlowMapRequest{slow_map, true});
+  samples.add_request(AddJobTraceRequest{"job", trace});
+  samples.add_request(UsageRequest{1},
                       {.time_seconds = 0.5,
                        .statistics = {{"name", 1.5}},
                        .accounts = {account},
                        .cells = {{.serial = 1, .name = "cell", .operation_count = 2}},
-                       .jobs = {{.name = "job"}}});
+                       .jobs = {{.name = "job", .trace = trace.encode()}},
+                       .slow_maps = {slow_map}});
 
   const OwnerId owner{.client = 1,
                       .user = "user",
@@ -59,7 +72,7 @@ void add_monitoring_samples(FrameSamples& samples) {
                       .enclosing_tasks = {kOtherPid}};
   samples.add_request(StartProfileRequest{
       .measurement = kOtherPid, .pid = kPid, .is_detailed = true, .owner = owner});
-  Profile profile{.cpu_time = Duration(1)};
+  Profile profile{.cpu_time = Duration(1), .trace = trace};
   profile.add_row(Profile::Section::kScalarLoop, "label", {.time = Duration(2), .count = 3});
   samples.add_request(StopProfileRequest{kOtherPid}, profile);
   samples.add_request(RenewProfileRequest{kPid}, true);

@@ -106,7 +106,9 @@ class TaskNode final : private TaskHost {
     post_callback(std::move(callback));
   }
   Instant read_clock() override { return node.endpoint.get_now(); }
-  Duration read_wall_clock() override { return read_clock().time_since_epoch() + wall_clock_offset; }
+  Duration read_wall_clock() override {
+    return read_clock().time_since_epoch() + wall_clock_offset;
+  }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
   void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
