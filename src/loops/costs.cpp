@@ -26,6 +26,7 @@ double get_scalar_cost(Operation operation) {
     case kExp:
     case kLog:
     case kRandomWord:
+    case kCallFormula:
       return 4;
     case kPow:
     case kCall:
@@ -43,6 +44,7 @@ double get_vector_cost(Operation operation, int vector_width) {
       return 0.4;
     case kStoreOwned:
     case kCallCached:
+    case kCallFormula:
       return 1;
     case kMultiply:
     case kFloatToInteger:

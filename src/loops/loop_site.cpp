@@ -38,6 +38,7 @@
 #include <chrono>
 
 #include "base/resource_usage.h"
+#include "loops/compiled_formula.h"
 #include "loops/compiled_loop.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/scalar_trial.h"
@@ -255,30 +256,76 @@ Progress LoopSite::run_batches(Machine& machine) {
 
 CompiledLoop::Batch LoopSite::run_matching_variant(Machine& machine, const CompiledLoop*& variant) {
   CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
-  const auto try_variant = [&](size_t index) {
-    const CompiledLoop* candidate = variants_[index].load(std::memory_order_acquire);
-    if (candidate == nullptr) return false;
-    batch = run_variant(machine, *candidate);
+  const auto try_variant = [&](const CompiledLoop& candidate) {
+    if (candidate.get_profile().calls_formulas && is_specialization_due_.load(kRelaxed))
+      specialize_variant(machine, candidate);
+    CompiledFormula::last_called = nullptr;
+    batch = run_variant(machine, candidate);
     if (batch.outcome == Outcome::kMismatch) return false;
-    variant = candidate;
+    variant = &candidate;
     if (const int64_t time = sample_count_.load(kRelaxed);
         variant->last_use_time.load(kRelaxed) != time)
       variant->last_use_time.store(time, kRelaxed);
+    if (const CompiledFormula* formula = CompiledFormula::last_called)
+      record_generic_batch(*formula, batch);
     return true;
   };
   const size_t first_index = last_matched_index_.load(kRelaxed);
-  if (try_variant(first_index)) {
-    // A newer variant may have the missing path.
-    if (first_index != 0 && batch.outcome == Outcome::kFailed)
-      last_matched_index_.store(0, kRelaxed);
+  const CompiledLoop* first =
+      first_index < kMaxVariantCount ? variants_[first_index].load() : nullptr;
+  if (first != nullptr && try_variant(*first)) {
+    // A newer variant may have the missing path, or a specialized one the formula.
+    if ((first_index != 0 && batch.outcome == Outcome::kFailed) ||
+        (first->get_profile().calls_formulas &&
+         CompiledFormula::last_called != unspecialized_formula_.load(kRelaxed)))
+      last_matched_index_.store(kMaxVariantCount, kRelaxed);
     return batch;
   }
-  for (size_t index = 0; index < kMaxVariantCount; ++index) {
-    if (index == first_index || !try_variant(index)) continue;
-    last_matched_index_.store(index, kRelaxed);
-    break;
+  for (const bool is_generic : {false, true}) {
+    for (size_t index = 0; index < kMaxVariantCount; ++index) {
+      const CompiledLoop* candidate = variants_[index].load(std::memory_order_acquire);
+      if (candidate == nullptr) break;
+      if (candidate == first || candidate->get_profile().calls_formulas != is_generic ||
+          !try_variant(*candidate))
+        continue;
+      if (is_generic) unspecialized_formula_.store(CompiledFormula::last_called, kRelaxed);
+      last_matched_index_.store(index, kRelaxed);
+      return batch;
+    }
   }
   return batch;
+}
+
+void LoopSite::record_generic_batch(const CompiledFormula& formula,
+                                    const CompiledLoop::Batch& batch) {
+  // By the cost model. A call of a formula adds about a quarter to that time.
+  constexpr int64_t kRunTimePerCompilationTime = 3;
+  if (batch.iteration_count == 0 ||
+      add_approximately(formula.run_time, static_cast<int64_t>(batch.scalar_time - batch.gain)) <
+          kRunTimePerCompilationTime * last_compilation_time_.load(kRelaxed))
+    return;
+  formula.run_time.store(0, kRelaxed);
+  is_specialization_due_.store(true, kRelaxed);
+}
+
+void LoopSite::specialize_variant(Machine& machine, const CompiledLoop& generic_variant) {
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || is_compiling_) return;
+  is_specialization_due_.store(false, kRelaxed);
+  if (may_abbreviate_) budget_.renew_grant();
+  Profile profile;
+  const std::optional<ProfileResult> result =
+      budget_.run_profile(kMaxProfiledInstructionCount, [&](int64_t limit) {
+        profile = generic_variant.get_profile();
+        profile.calls_formulas = false;
+        return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile,
+                                 {.allows_new_callees = false,
+                                  .accepts_redefinitions = true,
+                                  .may_abbreviate = may_abbreviate_});
+      });
+  if (result && result->is_complete)
+    submit_profile(machine, lock, std::move(profile), nullptr, /*is_paid=*/true,
+                   /*is_synchronous=*/false);
 }
 
 CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& variant) {
@@ -390,7 +437,11 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
     is_volatile = adaptation == Adaptation::kSubmitted &&
                   (is_due || result.has_redefinition || result.has_new_literals) &&
                   has_large_gain(base->get_lowered_loop().costs);
-    if (result.has_redefinition) base = nullptr;  // Others may still use the old definition.
+    if (result.has_redefinition) {
+      base = nullptr;  // Others may still use the old definition.
+      profile.calls_formulas =
+          std::ranges::any_of(profile.scopes, &Profile::Scope::is_redefined_formula);
+    }
     if (adaptation == Adaptation::kNone && failed_variant == nullptr) {
       base = nullptr;
       adaptation = extend_profile(machine, nullptr, false, profile, result);
@@ -410,20 +461,25 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
   else
     ++compilation_count_;
   if (adaptation != Adaptation::kSubmitted) return adaptation;
+  submit_profile(machine, lock, std::move(profile), base, is_due && is_volatile,
+                 is_due && last_compilation_time_ <= kMaxSynchronousTime);
+  return adaptation;
+}
+
+void LoopSite::submit_profile(Machine& machine, std::unique_lock<std::mutex>& lock, Profile profile,
+                              const CompiledLoop* base, bool is_paid, bool is_synchronous) {
   is_compiling_ = true;
   lock.unlock();
-  const bool is_synchronous = is_due && last_compilation_time_ <= kMaxSynchronousTime;
   if (is_synchronous) machine.request_poll();
   submit_compilation(Stack::get_code(machine.get_stack().frame),
                      {std::move(profile),
                       [this](Profile copy) -> const NodeObject& {
                         return CompiledLoop::create(std::move(copy), head_);
                       },
-                      [=, this](CompilationResult outcome) {
-                        finish_compilation(std::move(outcome), base, is_due && is_volatile);
+                      [=, this](CompilationResult result) {
+                        finish_compilation(std::move(result), base, is_paid);
                       },
                       this, is_synchronous});
-  return adaptation;
 }
 
 LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLoop* base,
@@ -458,10 +514,12 @@ LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLo
   return Adaptation::kNone;
 }
 
-void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* base, bool is_due) {
+void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* base,
+                                  bool is_paid) {
   std::unique_lock lock(mutex_);
   if (const auto* variant = static_cast<const CompiledLoop*>(result.object)) {
     if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
+    if (variant->get_profile().calls_formulas) log_decision("calls redefined formulas");
     log_decision(fmt::format("compiled in {} us", result.nanoseconds / 1000));
     obstacle_.clear();
     last_compilation_time_ = result.nanoseconds;
@@ -477,7 +535,7 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
       remove_variant(*std::ranges::min_element(
           variants_, {}, [](const auto& slot) { return slot.load()->last_use_time.load(); }));
     }
-    last_matched_index_.store(0, kRelaxed);
+    last_matched_index_.store(kMaxVariantCount, kRelaxed);
     for (auto& slot : variants_) {
       variant->mark();  // The collector may have passed the slot that it moves to.
       variant = slot.exchange(variant);
@@ -486,7 +544,7 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
   } else {
     reject_profile(std::move(result.obstacle));
   }
-  if (!is_due || result.object == nullptr) charge_attempt(result.nanoseconds);
+  if (!is_paid || result.object == nullptr) charge_attempt(result.nanoseconds);
   is_compiling_ = false;
   lock.unlock();
   notify_if_armed();

@@ -18,6 +18,8 @@ class Machine;
 
 namespace alate::loops {
 
+class CompiledFormula;
+
 inline constexpr std::chrono::nanoseconds kSampleInterval(50'000);
 
 /// What a thread has done since its previous sample, in nanoseconds.
@@ -40,6 +42,8 @@ void forget_unserved_loops();
 /// A profitable loop whose callees have been redefined is *volatile*: each user may have a
 /// definition of their own. An iteration that no variant serves then costs it no credit. It is
 /// compiled again once such iterations have run for a good part of the time that this takes.
+/// If the redefined callee is a formula (compiled_formula.h), that variant is *generic*: it serves
+/// all later definitions, until one has run long enough to repay a variant of its own.
 class LoopSite {
  public:
   LoopSite(const Code& code, int head);
@@ -97,8 +101,14 @@ class LoopSite {
   /// Sets `profile` to that of `base`, if any, extended by the next iteration. Throws Unsupported.
   Adaptation extend_profile(Machine& machine, const CompiledLoop* base, bool is_mismatch,
                             Profile& profile, ProfileResult& result);
+  void record_generic_batch(const CompiledFormula& formula, const CompiledLoop::Batch& batch);
+  /// Submits a variant that inlines the formulas that `generic_variant` would call now.
+  void specialize_variant(Machine& machine, const CompiledLoop& generic_variant);
+  /// Releases `lock`.
+  void submit_profile(Machine& machine, std::unique_lock<std::mutex>& lock, Profile profile,
+                      const CompiledLoop* base, bool is_paid, bool is_synchronous);
   /// `base` is the variant that the result supersedes, if any. It may have been deleted.
-  void finish_compilation(CompilationResult result, const CompiledLoop* base, bool is_due);
+  void finish_compilation(CompilationResult result, const CompiledLoop* base, bool is_paid);
   void confirm_variant(const CompiledLoop* variant);
   void remove_variant(const CompiledLoop* variant);
   void reject_profile(std::string obstacle);
@@ -131,7 +141,11 @@ class LoopSite {
   std::atomic<int64_t> debt_ = 0;
   /// The newest is first.
   std::array<std::atomic<const CompiledLoop*>, kMaxVariantCount> variants_ = {};
-  std::atomic<size_t> last_matched_index_ = 0;
+  /// The variant to try first, or kMaxVariantCount.
+  std::atomic<size_t> last_matched_index_ = kMaxVariantCount;
+  /// The latest formula for which only a generic variant has matched. It is only compared.
+  std::atomic<const CompiledFormula*> unspecialized_formula_ = nullptr;
+  std::atomic<bool> is_specialization_due_ = false;
   /// The newest variant, until it has matched a frame. It is only compared.
   std::atomic<const CompiledLoop*> unconfirmed_variant_ = nullptr;
   ProfileBudget budget_;

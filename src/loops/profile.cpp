@@ -6,6 +6,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "data/arithmetic.h"
+#include "loops/compiled_formula.h"
 #include "loops/fallback/evaluator.h"
 #include "loops/fallback/object_search.h"
 #include "loops/fallback/pure_instructions.h"
@@ -348,7 +349,7 @@ class Profiler {
         site.callees.size() == 1 && is_redefinition(site.callees[0], *code) &&
         std::ranges::count(redefinitions_, site.callees[0].scope_index,
                            &Redefinition::scope_index) == 0)
-      return replace_callee(site.callees[0], *code);
+      return replace_callee(site.callees[0], ClosureRef(procedure));
     constexpr size_t kMaxCalleeCount = 8;
     constexpr const char* kReason = "calls too many different procedures from one call site";
     require(options_.allows_new_callees || site.callees.empty(), kReason);
@@ -370,8 +371,11 @@ class Profiler {
     result_.has_grown = result_.has_new_literals = true;
   }
 
-  int replace_callee(Profile::Callee& callee, const Code& code) {
+  int replace_callee(Profile::Callee& callee, ClosureRef procedure) {
+    const Code& code = procedure.get_code();
     const int scope_index = add_scope(code);
+    profile_.scopes[scope_index].is_redefined_formula =
+        CompiledFormula::obtain(procedure, code.get_definition().required_count) != nullptr;
     profile_.scopes[scope_index].has_variable_literals =
         profile_.scopes[callee.scope_index].has_variable_literals;
     redefinitions_.push_back({callee.code, scope_index, 1});
@@ -510,6 +514,12 @@ class Profiler {
       return get_parameter_value(call_, ParameterRef(callee));
     }
     require(callee.is_closure());
+    if (profile_.is_formula_call(site) &&
+        std::ranges::all_of(arguments, [](Value argument) { return is_float(argument); })) {
+      if (const CompiledFormula* formula = CompiledFormula::obtain(callee, arguments.size()))
+        return heap_.make_float(
+            formula->evaluate(get_float(arguments.front()), get_float(arguments.back())));
+    }
     const ClosureRef closure(callee);
     const ClosureRef clause = select_clause(closure, arguments.size());
     const Code& code = clause.get_code();

@@ -77,6 +77,7 @@ struct Profile {
     /// It stands for all depths of a recursion, in which one kCall calls the running closure at
     /// most once per frame. The passes of instruction 0 count the depth.
     bool folds_recursion = false;
+    bool is_redefined_formula = false;  ///< See compiled_formula.h.
   };
 
   struct Position {
@@ -90,6 +91,11 @@ struct Profile {
   const Site& get_site(Position position) const {
     return scopes[position.scope_index].sites[position.instruction_index];
   }
+  bool is_formula_call(const Site& site) const {
+    return calls_formulas && !site.is_opaque && site.callees.size() == 1 &&
+           site.callees[0].scope_index >= 0 &&
+           scopes[site.callees[0].scope_index].is_redefined_formula;
+  }
   /// For the node collector.
   void mark_code() const;
   size_t get_memory_size() const;
@@ -100,6 +106,7 @@ struct Profile {
   bool reads_shared_cell = false;
   bool has_opaque_stores = false;  ///< By a built-in procedure that has no intrinsic.
   bool is_inherited = false;       ///< Partly recorded before a redefinition.
+  bool calls_formulas = false;     ///< It stands for every definition of its redefined formulas.
 };
 
 /// A call whose scope now stands for a new definition of its callee.

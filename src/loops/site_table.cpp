@@ -5,6 +5,7 @@
 #include <chrono>
 #include <list>
 
+#include "loops/compiled_formula.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/scalar_trial.h"
 #include "loops/settings.h"
@@ -61,16 +62,21 @@ class LoopSites final : public CodeAttachment {
     get_table().entries.erase(entry_);
   }
 
-  static Sites& ensure_sites(const Code& code) {
+  static Sites& ensure_sites(const Code& code) { return *ensure_attachment(code).sites_; }
+
+  static LoopSites& ensure_attachment(const Code& code) {
     CodeAttachment* attachment = code.get_attachment(Code::AttachmentKind::kLoops);
     if (attachment == nullptr)
       attachment = &code.attach(Code::AttachmentKind::kLoops, std::make_unique<LoopSites>(code));
-    return *static_cast<LoopSites*>(attachment)->sites_;
+    return *static_cast<LoopSites*>(attachment);
   }
 
   void trace() const override {
     for (const LoopSite& site : *sites_) site.mark_variants();
+    if (const CompiledFormula* compiled = formula.load()) compiled->mark();
   }
+
+  std::atomic<const CompiledFormula*> formula = nullptr;
 
  private:
   using Entries = std::multimap<StructureKey, const LoopSites*>;
@@ -97,6 +103,10 @@ LoopSite* find_site(const Code& code, int head) {
   Sites& sites = LoopSites::ensure_sites(code);
   const auto site = std::ranges::find(sites, head, &LoopSite::get_head);
   return site == sites.end() ? nullptr : &*site;
+}
+
+std::atomic<const CompiledFormula*>& get_formula_slot(const Code& code) {
+  return LoopSites::ensure_attachment(code).formula;
 }
 
 void sample_loops(Machine& machine) {

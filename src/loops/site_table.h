@@ -10,6 +10,10 @@ namespace alate::loops {
 /// lives at least as long as `code`.
 LoopSite* find_site(const Code& code, int head);
 
+class CompiledFormula;
+/// The cache of CompiledFormula::obtain.
+std::atomic<const CompiledFormula*>& get_formula_slot(const Code& code);
+
 /// Records which loops the running process is in. Call it at polls.
 void sample_loops(Machine& machine);
 

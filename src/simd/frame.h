@@ -11,6 +11,10 @@ namespace alate::simd {
 inline constexpr int kChunkLaneCount = 8;
 inline constexpr int kMaxUniformCount = 16384;
 inline constexpr int kMaxVaryingSlotCount = 512;
+inline constexpr int kPlanWordCount = kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount;
+inline constexpr size_t kMaxFormulaSize = 96;
+/// No power of two, so that the first lanes of the slots are in different cache sets.
+inline constexpr int kFormulaSlotSize = kMaxLaneCount + 2 * kChunkLaneCount;
 
 constexpr int64_t pad_lane_count(int64_t lane_count) {
   return (lane_count + kChunkLaneCount - 1) & -kChunkLaneCount;
@@ -56,8 +60,8 @@ struct Frame {
   /// repeat the last lane, so that only consecutive accesses and effects have to exclude them.
   int64_t lane_count = 0;
   /// One word for each uniform value, and then a slot of Plan::lane_count words for each varying
-  /// value that is live.
-  alignas(64) uint64_t words[kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount];
+  /// value that is live. The constants and slots of the running Formula follow.
+  alignas(64) uint64_t words[kPlanWordCount + (1 + kMaxFormulaSize) * kFormulaSlotSize];
   /// For each slot, a register that machine code has spilled.
   uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
   /// A register whose lanes machine code processes one at a time.

@@ -26,7 +26,7 @@ constexpr std::string_view kOpcodeNames[] = {
     "exp", "log", "sin", "cos", "tan", "asin", "acos", "atan", "normal_cdf", "normal_quantile",
     "pow", "atan2", "random_word",
     "check", "load", "load_consecutive", "load_descending", "load_private", "store_private",
-    "store_owned", "call", "call_cached",
+    "store_owned", "call", "call_cached", "call_formula",
     "store", "store_consecutive", "store_descending", "reduce",
     "body", "if", "end_if", "loop", "phi", "end_loop", "while", "any"};
 // clang-format on

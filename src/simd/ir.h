@@ -111,6 +111,9 @@ enum class Opcode : uint8_t {
   /// As kCall, if the result depends only on the operands, of which the varying ones keep their
   /// values throughout the iteration. The results for recent uniform operands are reused.
   kCallCached,
+  /// As kCall of Formula::evaluate_lane, for a uniform c. The result in masked lanes is
+  /// unspecified.
+  kCallFormula,
 
   // Effects. Each processes its lanes in the order of their iterations.
   kStore,             ///< Stores c at a + 8 * b + immediate; b may be kNoValue

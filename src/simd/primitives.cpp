@@ -5,6 +5,7 @@
 #include "simd/arithmetic.h"
 #include "simd/chunks.h"
 #include "simd/division.h"
+#include "simd/formula.h"
 #include "simd/math_calls.h"
 #include "simd/random_words.h"
 
@@ -56,6 +57,7 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
     case kLoadPrivate: return invocation.private_memory[a * immediate + lane];
     case kStorePrivate: return invocation.private_memory[a * immediate + lane] = b;
     case kCallCached:
+    case kCallFormula:
     case kCall: return reinterpret_cast<Callback>(immediate)(invocation.context, a, b, c);
     case kStoreOwned:
     case kStore: return get_word(a, b, immediate) = c;
@@ -242,6 +244,8 @@ Primitive select_variant(const Step& step) {
     return select_division_primitive(step);
   } else if constexpr (kOpcode == kCallCached) {
     return run_cached_call;
+  } else if constexpr (kOpcode == kCallFormula) {
+    return Formula::run_call;
   } else if constexpr (kOpcode == kRandomWord) {
     return select_random_primitive(step.instruction_set);
   } else if constexpr (is_arithmetic(kOpcode)) {

@@ -1,6 +1,7 @@
 """Compares vectorized loops with the interpreter, and checks which loops are vectorized."""
 
 import os
+import random
 import re
 
 import pytest
@@ -533,8 +534,8 @@ BOOK = """
 
 def test_redefinition_inherits_the_paths_of_other_procedures(alate):
     bodies = ["x", "(* x x)", "(+ x x)", "(abs x)", "(* x (* x x))", "(+ x (* x x))"]
-    source = BOOK + "".join(
-        f"""(define (adjust x) {body})
+    source = DEFINITIONS + BOOK + "".join(
+        f"""(define (adjust x) (* (f64vector-ref ys 0) {body}))
             (for-each (lambda (position) (show (make-vector 40 position))) '(1.5 -2.5 bond))"""
         for body in bodies)
     result = assert_same_as_interpreter(alate, source)
@@ -550,3 +551,60 @@ def test_abbreviated_profile_may_omit_a_path(alate, rare_index):
         f"(define (adjust x) {body}) (show book) (show book)"
         for body in ["x", "(* x x)", "(if (< x 0.1) x (* 0.5 x))", "(* 0.25 x)", "(* 0.75 x)"])
     assert run_source(alate, source, {}).stdout == run_source(alate, source, INTERPRETER).stdout
+
+
+def generate_formula(rng, variables, depth):
+    """Returns an expression. One in ten or so uses something that a formula may not."""
+    def generate():
+        return generate_formula(rng, variables, depth - 1)
+
+    if depth == 0:
+        constants = ["0.5", "-0.0", "1e-200", "2", "+nan.0", "weight", "0", "1/3"]
+        return rng.choice(variables) if rng.random() < 0.7 else rng.choice(constants)
+    kind = rng.randrange(10)
+    if kind < 3:
+        return f"({rng.choice(['+', '-', '*', '/', 'min', 'max'])} {generate()} {generate()})"
+    if kind < 6:
+        function = rng.choice("- abs square sqrt exp log sin atan floor round helper".split())
+        return f"({function} (+ {rng.choice(variables)} {generate()}))"
+    if kind < 9:
+        test = f"({rng.choice(['<', '>=', '='])} {generate()} {generate()})"
+        if kind == 8:
+            test = f"({rng.choice(['and', 'or'])} {test} (positive? {generate()}))"
+        return f"(if {test} {generate()} {generate()})"
+    name = f"v{depth}"
+    return f"(let (({name} {generate()})) {generate_formula(rng, [*variables, name], depth - 1)})"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_redefined_formulas_agree_with_the_interpreter(alate, seed):
+    rng = random.Random(seed)
+    source = """
+        (define (kernel level)
+          (vector-tabulate (lambda (index)
+                             (let ((x (* 0.125 (- index 20))))
+                               (if (= index 7) (adjust level level) (adjust x level))))
+                           43))
+        (define (show) (write (guard (error (#t 'error)) (kernel 1.5))) (newline))"""
+    for index in range(60):
+        source += f"""
+            (define weight {index}.25)
+            (define (helper x) {rng.choice(["(* x weight)", "(if (< x 1.0) x (- x))"])})
+            (define (adjust x y) (+ x {generate_formula(rng, ["x", "y"], 3)}))
+            (show)
+            (define weight -{index}.5)
+            (show)"""
+    expected = run_source(alate, source, INTERPRETER).stdout
+    for mode in [EAGER, {**EAGER, "ALATE_LOOP_ISA": "avx2", "ALATE_COLLECTOR": "stress"},
+                 {**EAGER, "ALATE_LOOP_EXECUTOR": "interpreter"}]:
+        result = run_source(alate, source, mode)
+        assert result.stdout == expected
+        assert "calls redefined formulas" in result.stderr
+
+
+def test_generic_variant_serves_further_formulas(alate):
+    source = BOOK + "".join(
+        f"""(define (adjust x) {"(+ 0.5 " * depth}x{")" * depth}) (show (make-vector 2 1.5))"""
+        for depth in range(20))
+    result = assert_same_as_interpreter(alate, source)
+    assert len(re.findall(r"loop in revalue .*: vectorized", result.stderr)) == 2

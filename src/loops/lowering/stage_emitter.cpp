@@ -1,3 +1,4 @@
+#include "loops/compiled_formula.h"
 #include "loops/lowering/exports.h"
 
 namespace alate::loops {
@@ -366,6 +367,7 @@ class StageEmitter {
                                              node.opcode == kStoreOwned || a == Graph::kFalseNode);
       if (selects_lanes || !is_reached) instruction.mask = get_mask_value(mask);
       if (should_cache_call(id)) instruction.opcode = kCallCached;
+      if (CompiledFormula::is_call(node) && is_varying(id)) instruction.opcode = kCallFormula;
       if (node.opcode == kCheck && !is_varying(a)) checked_conditions_.emplace(a, node.predicate);
     }
     values_[id] = program_.append(instruction);

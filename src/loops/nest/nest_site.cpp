@@ -189,7 +189,8 @@ std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const Comp
                                                     bool is_vectorized) {
   if (is_compiled()) return std::nullopt;
   // Only inner loops that store can be faster in their own order.
-  if (is_vectorized && !variant->get_lowered_loop().private_word_count)
+  if (is_vectorized &&
+      (!variant->get_lowered_loop().private_word_count || variant->get_profile().calls_formulas))
     throw Unsupported{"is faster in batches"};
   if (is_vectorized) return variant->get_profile();
   if (!budget_.request_profile(kMaxIterationLength)) {

@@ -1,5 +1,6 @@
 #include "loops/translation/path_translator.h"
 
+#include "loops/compiled_formula.h"
 #include "loops/intrinsics/intrinsics.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/step_budget.h"
@@ -49,6 +50,24 @@ bool is_viable(const Frame& frame, int index, int branch_count = 6) {
         if (!can_fall_through(instruction.get_opcode())) return false;
     }
   }
+}
+
+/// Returns nothing if the callee of `site` must be inlined.
+std::optional<Term> try_call_formula(const Profile& profile, const Profile::Site& site,
+                                     Graph& graph, std::span<const Term> operands) {
+  const auto is_float = [](const Term& term) {
+    return term.is_float() ||
+           (term.is_tagged() && term.types != 0 && (term.types & ~kFloatTypes) == 0);
+  };
+  if (!profile.is_formula_call(site) || operands.size() < 2 ||
+      operands.size() > 1 + CompiledFormula::kMaxArgumentCount || !operands[0].is_tagged() ||
+      !graph.is_invariant(operands[0].get_node()) ||
+      !std::ranges::all_of(operands.subspan(1), is_float))
+    return std::nullopt;
+  std::vector<NodeId> arguments;
+  for (const Term& operand : operands.subspan(1))
+    arguments.push_back(convert_to_float_node(graph, operand));
+  return CompiledFormula::add_call(graph, operands[0].get_node(), arguments);
 }
 
 Edges make_edge(int target, State state) {
@@ -283,6 +302,8 @@ Term PathTranslator::select_procedure(const State& state, const Term& procedure,
 
 Term PathTranslator::call_procedure(const Profile::Site& site, State& state,
                                     const std::vector<Term>& operands) {
+  if (const std::optional<Term> result = try_call_formula(profile_, site, graph_, operands))
+    return *result;
   return model_.translate_call(site, [&] {
     return site.is_opaque || model_.is_fallback_site(&site)
                ? model_.call_procedure(site, state, operands)
