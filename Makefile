@@ -15,7 +15,7 @@ BASE ?= main
 LOCK = mkdir -p $(BUILD) && flock --close $(BUILD)
 
 .PHONY: all configure build-tests check test test-unit test-integration test-cases test-address \
-  test-dataframes test-thread demo reference known-issues package wheel lint lint-changed clean
+  test-dataframes test-quantlib test-thread demo reference known-issues package wheel lint lint-changed clean
 
 .NOTPARALLEL:
 
@@ -59,6 +59,14 @@ test-dataframes: all
 	ALATE=$(abspath $(BUILD))/alate $(BUILD)/conda/bin/pytest -q -o 'pythonpath=python tools/testbed' \
 	  --junitxml=$(REPORT_DIRECTORY)/dataframes.xml -k 'not client' \
 	  tests/dataframes tests/integration/test_python.py
+
+# Debian's QuantLib needs an older Boost than Alate does, so both are unpacked, not installed.
+test-quantlib: all
+	@scripts/install_packages.sh test
+	mkdir -p $(BUILD)/quantlib && cd $(BUILD)/quantlib && { test -d usr/include/ql || \
+	  $(CURDIR)/scripts/unpack_packages.sh libboost1.74-dev libquantlib0-dev libquantlib0v5; }
+	ALATE=$(abspath $(BUILD))/alate QUANTLIB=$(abspath $(BUILD))/quantlib/usr /usr/bin/python3 \
+	  -m pytest -q --junitxml=$(REPORT_DIRECTORY)/quantlib.xml tests/quantlib
 
 test-cases: all
 	@scripts/install_packages.sh test

@@ -10,7 +10,7 @@ install(FILES packaging/alate.service DESTINATION lib/systemd/system)
 set(licence_directory ${CMAKE_INSTALL_DOCDIR}/licenses)
 foreach(package libasmjit-dev libboost1.81-dev libbsd-dev libcli11-dev libedit-dev libfmt-dev
     libgmp-dev libmd-dev libncurses-dev libnghttp2-dev librandom123-dev libssl-dev libstdc++6
-    libeigen3-dev libjemalloc-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
+    libeigen3-dev libffi-dev libjemalloc-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
   install(FILES /usr/share/doc/${package}/copyright OPTIONAL
     DESTINATION ${licence_directory} RENAME ${package})
 endforeach()

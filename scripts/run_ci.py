@@ -65,6 +65,7 @@ PHASES = [
             create_sanitizer_stage("thread", "build")])],
     [Queue([Stage("test", "make --keep-going test"),
             Stage("dataframes", "make test-dataframes"),
+            Stage("quantlib", "make test-quantlib"),
             create_sanitizer_stage("thread", "unit")]),
      Queue([Stage("cases", "make test-cases CASE_FLAGS=--skip-exclusive")]),
      Queue([create_sanitizer_stage("address", "build"), Stage("fuzz", "scripts/fuzz.sh")],

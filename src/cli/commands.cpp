@@ -1,5 +1,7 @@
 #include "cli/commands.h"
 
+#include "helper/helper_main.h"
+
 namespace alate {
 
 void add_all_commands(Command root) {
@@ -9,6 +11,7 @@ void add_all_commands(Command root) {
   add_drain_commands(root);
   add_decommission_command(root);
   add_monitoring_commands(root);
+  root.add_subcommand("helper", "").set_action([]() -> int { run_helper(); });
 }
 
 }  // namespace alate

@@ -14,6 +14,7 @@ endfunction()
 add_fuzzer(reader compiler)
 add_fuzzer(csv codec)
 add_fuzzer(python codec)
+add_fuzzer(table helper)
 add_fuzzer(value codec)
 add_fuzzer(verifier vm)
 add_fuzzer(frame cluster ../unit/cluster/simulated_network.cpp

@@ -77,6 +77,9 @@ def test_installed_python_package_runs_the_risk_example(alate, install_package):
     value_at_risk = re.search(r"99% value at risk +(\S+)", run_python("risk/main.py"))[1]
     scheme_output = run_python("-m", "alate", "run", "--threads=2", "risk/main.scm")
     assert value_at_risk == re.search(r"99% value at risk +(\S+)", scheme_output)[1]
+    alate.environment["PATH"] += ":/usr/bin"  # For g++.
+    report = run_python(REPOSITORY_ROOT / "examples/desk_day/main.py")
+    assert report.split() == ["ticker", "value_at_risk", "ACME", "1806.24", "BOLT", "567.56"]
     version = run_python("-c", "import alate; print(alate.__version__)").strip()
     assert version in run_python("-m", "alate", "--version").split()
     assert (site_directory / "alate/py.typed").exists()

@@ -1,0 +1,138 @@
+#include "helper/sql/sql_requests.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <set>
+
+#include "base/ascii.h"
+#include "helper/memory_file.h"
+#include "helper/sql/result_writer.h"
+
+namespace alate {
+namespace {
+
+template <Database::Trust kTrust>
+Database& prepare_database(ByteReader& request) {
+  static Database database(kTrust);
+  database.set_thread_count(request.read_varint());
+  database.tables.clear();
+  return database;
+}
+
+std::string quote_identifier(std::string_view name) {
+  return fmt::format("\"{}\"", boost::replace_all_copy(std::string(name), "\"", "\"\""));
+}
+
+/// SQL ignores the case of ASCII letters in a name.
+template <typename Entry>
+void check_distinct_names(const std::vector<Entry>& entries, std::string_view noun) {
+  std::set<std::string> names;
+  for (const Entry& entry : entries) {
+    std::string name = entry.name;
+    std::ranges::transform(name, name.begin(), [](char byte) { return downcase_ascii(byte); });
+    if (name.empty() || name.find('\0') != std::string::npos)
+      throw HelperError(fmt::format("the name of a {} is empty or has a null character", noun));
+    if (!names.insert(name).second)
+      throw HelperError(fmt::format("two {}s are named {}, if case is ignored", noun, name));
+  }
+}
+
+const TableView& add_table(Database& database, std::string name, ByteReader& request) {
+  const TableView& table =
+      database.tables.emplace_back(NamedTable{std::move(name), read_table(request)}).view;
+  if (table.headers.empty()) throw HelperError("a table needs at least one column");
+  check_distinct_names(table.headers, "column");
+  return table;
+}
+
+QueryResult run_file_query(Database& database, const std::string& query,
+                           const FileDescriptor& file) {
+  try {
+    return database.run_query(query);
+  } catch (const HelperError& error) {
+    const std::string message = error.what();
+    throw HelperError(
+        replace_descriptor_path(message.substr(0, message.find("\n\nLINE ")), file, "input"));
+  }
+}
+
+void answer_query(ByteReader& request, HelperChannel& channel) {
+  Database& database = prepare_database<Database::Trust::kUserQueries>(request);
+  const std::string query(request.read_bytes());
+  const TableView parameters = read_table(request);
+  for (size_t count = request.read_count(); count > 0; --count)
+    add_table(database, std::string(request.read_bytes()), request);
+  check_distinct_names(database.tables, "table");
+  write_query_result(database.run_query(query, parameters), channel,
+                     "Cast it, as in CAST(column AS VARCHAR).");
+}
+
+/// DuckDB would take a path for a pattern or a URL.
+FileDescriptor open_source_file(ByteReader& request) {
+  const std::string path(request.read_bytes());
+  if (path.empty()) return create_memory_file(request.read_bytes());
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status = {};
+  if (!file.is_open() || ::fstat(file.get(), &status) != 0) throw HelperError(::strerror(errno));
+  if (!S_ISREG(status.st_mode))
+    throw HelperError("expected a regular file; for a directory, append /*.parquet");
+  return file;
+}
+
+void answer_parquet_read(ByteReader& request, HelperChannel& channel) {
+  Database& database = prepare_database<Database::Trust::kOwnQueries>(request);
+  const FileDescriptor file = open_source_file(request);
+  std::vector<std::string> columns;
+  for (size_t count = request.read_count(); count > 0; --count)
+    columns.push_back(fmt::format("input.{0} AS {0}", quote_identifier(request.read_bytes())));
+  if (columns.empty()) columns.emplace_back("*");
+  const std::string query = fmt::format("SELECT {} FROM read_parquet('{}') AS input",
+                                        fmt::join(columns, ", "), get_descriptor_path(file));
+  write_query_result(run_file_query(database, query, file), channel,
+                     "Omit it from column-names, or cast it to a string when the file is written.");
+}
+
+/// With a `type`, a column that has only #f is null, not false.
+std::string format_typed_column(const ColumnHeader& header, ByteView type) {
+  std::string name = quote_identifier(header.name);
+  if (type.empty()) return name;
+  if (header.type != ColumnType::kBoolean)
+    return fmt::format("CAST({0} AS {1}) AS {0}", name, type);
+  return fmt::format(
+      "CAST(CASE WHEN {0} THEN error('a column with #t takes no type') END AS {1}) AS {0}", name,
+      type);
+}
+
+void answer_parquet_encoding(ByteReader& request, HelperChannel& channel) {
+  Database& database = prepare_database<Database::Trust::kOwnQueries>(request);
+  std::vector<std::string> columns;
+  for (const ColumnHeader& header : add_table(database, "source", request).headers) {
+    columns.push_back(format_typed_column(header, request.read_bytes()));
+  }
+  const FileDescriptor file = create_memory_file();
+  run_file_query(
+      database,
+      fmt::format("COPY (SELECT {} FROM source) TO '{}' (FORMAT parquet, USE_TMP_FILE 0)",
+                  fmt::join(columns, ", "), get_descriptor_path(file)),
+      file);
+  for (off_t size = ::lseek(file.get(), 0, SEEK_END), offset = 0; offset < size;) {
+    const size_t block_size = std::min<size_t>(size - offset, size_t{1} << 20);
+    if (::pread(file.get(), channel.extend(block_size), block_size, offset) !=
+        static_cast<ssize_t>(block_size))
+      throw HelperError("cannot read the encoded file");
+    offset += static_cast<off_t>(block_size);
+  }
+}
+
+}  // namespace
+
+void answer_sql_request(HelperOperation operation, ByteReader& request, HelperChannel& channel) {
+  if (operation == HelperOperation::kRunQuery) return answer_query(request, channel);
+  if (operation == HelperOperation::kReadParquet) return answer_parquet_read(request, channel);
+  answer_parquet_encoding(request, channel);
+}
+
+}  // namespace alate

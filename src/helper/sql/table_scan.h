@@ -1,0 +1,17 @@
+#pragma once
+
+#include "helper/sql/duckdb_api.h"
+#include "helper/sql/table_format.h"
+
+namespace alate {
+
+struct NamedTable {
+  std::string name;
+  TableView view;
+};
+
+/// Makes the queries of `database` read an unknown table from `tables`, which must outlive it.
+void register_table_scan(duckdb::Handle database, duckdb::Handle connection,
+                         std::vector<NamedTable>& tables);
+
+}  // namespace alate

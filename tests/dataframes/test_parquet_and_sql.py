@@ -1,0 +1,109 @@
+"""Parquet files and queries against pyarrow and Polars. `make test-dataframes` runs this."""
+
+import datetime
+import os
+from decimal import Decimal
+from fractions import Fraction
+
+import numpy
+import pandas
+import polars
+import pyarrow
+import pyarrow.parquet
+import pytest
+from polars.testing import assert_frame_equal
+
+import alate
+
+TIME = datetime.datetime(2027, 1, 8, 9, 30, 0, 250000)
+ARRAYS_AND_EXPECTED = {
+    "int8": (pyarrow.array([-128, None], pyarrow.int8()), -128),
+    "int64": (pyarrow.array([2**63 - 1, None]), 2**63 - 1),
+    "uint64": (pyarrow.array([2**64 - 1, None], pyarrow.uint64()), 2**64 - 1),
+    "float32": (pyarrow.array([0.5, None], pyarrow.float32()), 0.5),
+    "float64": (pyarrow.array([0.1, None]), 0.1),
+    "text": (pyarrow.array(["Zürich " * 5, None]), "Zürich " * 5),
+    "category": (pyarrow.array(["a", None]).dictionary_encode(), "a"),
+    "flag": (pyarrow.array([True, False]), True),
+    "null": (pyarrow.nulls(2), False),
+    "cents": (pyarrow.array([Decimal("-1.10"), None], pyarrow.decimal128(4, 2)), Fraction(-11, 10)),
+    "wide": (pyarrow.array([Decimal("1e-20"), None], pyarrow.decimal128(38, 20)),
+             Fraction(1, 10**20)),
+    "day": (pyarrow.array([TIME.date(), None]), "2027-01-08"),
+    **{unit: (pyarrow.array([TIME, None], pyarrow.timestamp(unit)), "2027-01-08 09:30:00.25")
+       for unit in ("ms", "us", "ns")},
+    "zoned": (pyarrow.array([TIME, None], pyarrow.timestamp("us", "Asia/Tokyo")),
+              "2027-01-08T09:30:00.25+00:00"),
+    "zoned_ns": (pyarrow.array([1_000_000_001, None], pyarrow.timestamp("ns", "UTC")),
+                 "1970-01-01T00:00:01.000000001+00:00"),
+}
+
+
+@pytest.fixture(scope="module")
+def session():
+    with alate.start(threads=4, executable=os.environ["ALATE"]) as lone_session:
+        lone_session.evaluate("""
+            (define (read-rows path) (table->rows (read-parquet path)))
+            (define (query-pair query left right) (sql query `((a . ,left) (b . ,right))))""")
+        yield lone_session
+
+
+def write_with_pyarrow(table, path, compression):
+    pyarrow.parquet.write_table(table, path, compression=compression)
+
+
+def write_with_polars(table, path, compression):
+    compression = compression.replace("none", "uncompressed")
+    polars.from_arrow(table).write_parquet(path, compression=compression)
+
+
+@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "brotli", "lz4", "zstd"])
+@pytest.mark.parametrize("write_file", [write_with_pyarrow, write_with_polars])
+def test_files_keep_their_values(session, tmp_path, write_file, compression):
+    path = tmp_path / "input.parquet"
+    write_file(pyarrow.table({name: array for name, (array, _) in ARRAYS_AND_EXPECTED.items()}),
+               path, compression)
+    assert session.call("read-rows", str(path)) == [
+        [expected for _, expected in ARRAYS_AND_EXPECTED.values()],
+        [False] * len(ARRAYS_AND_EXPECTED)]
+
+
+@pytest.mark.parametrize("read_rows", [lambda path: pyarrow.parquet.read_table(path).to_pylist(),
+                                       lambda path: polars.read_parquet(path).to_dicts()])
+def test_others_read_the_files(session, tmp_path, read_rows):
+    path = tmp_path / "output.parquet"
+    session.evaluate(f"""
+        (write-parquet (make-table '((count 1 #f) (price 0.1 #f) (name "é" #f) (flag #t #f)
+                                     (amount -11/10 #f) (day "2027-01-08" #f)
+                                     (time "2027-01-08 09:30:00.25" #f) (missing #f #f)))
+                       "{path}" '((day . date) (time . timestamp) (missing . float)))""")
+    first = {"count": 1, "price": 0.1, "name": "é", "flag": True, "amount": Decimal("-1.1"),
+             "day": TIME.date(), "time": TIME, "missing": None}
+    assert read_rows(path) == [first, {**dict.fromkeys(first), "flag": False}]
+
+
+@pytest.mark.parametrize("array", [pyarrow.array([[1]]), pyarrow.array([b"x"]),
+                                   pyarrow.array([None, True]), pyarrow.array([TIME.time()])])
+def test_unsupported_column_is_named_and_can_be_omitted(session, tmp_path, array):
+    path = tmp_path / "input.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"legs": array, "id": range(len(array))}), path)
+    with pytest.raises(alate.Error, match=r"column legs .*cast"):
+        session.call("read-rows", str(path))
+    assert list(session.call("read-parquet", str(path), [alate.Symbol("id")])) == ["id"]
+
+
+def test_as_of_join_and_window_match_polars(session):
+    generator = numpy.random.default_rng(1)
+    trades, quotes = (polars.DataFrame({
+        "time": numpy.sort(generator.choice(10**7, count, replace=False)),
+        "ticker": generator.choice(["A", "B", "C"], count),
+        name: generator.normal(size=count)}) for name, count in (("size", 5000), ("bid", 300_000)))
+    actual: pandas.DataFrame = session.call("query-pair", """
+        SELECT a.*, bid,
+               sum(size) OVER (PARTITION BY a.ticker ORDER BY a.time ROWS 4 PRECEDING) total
+        FROM a ASOF LEFT JOIN b ON a.ticker = b.ticker AND a.time >= b.time ORDER BY a.time""",
+                                            trades, quotes)
+    joined = trades.join_asof(quotes, on="time", by="ticker", check_sortedness=False)
+    expected = joined.with_columns(
+        total=polars.col("size").rolling_sum(5, min_samples=1).over("ticker"))
+    assert_frame_equal(polars.from_pandas(actual), expected)
