@@ -72,3 +72,27 @@ CPU seconds, three runs each on the loaded machine.
 | 5 million local `call` | 2.44, 2.76, 2.13 | 2.45, 2.32, 2.00 |
 
 A watch costs two atomic operations on its share. Memory is charged 16 watches at a time, so the node's counter is rarely written.
+
+## The `exit` messages of a flood of links
+
+`test_random_floods_never_harm_another_client` failed in the owner's CI: the count of watches never became 4. It failed in 2 of 500 runs of seed 3 here, and once with seed 1.
+
+My guesses from the code were a leaked link (the client's exit is announced only once) and a monitor lost in a migration. Both were wrong. The REPL's stderr, which the test did not show, said
+that a target had exited, and a bystander had the reason `memory-limit`. Grids of a large heap beside 50,000 links did not reproduce it, because the target keeps up with the exits when it has a core.
+Nine copies on four cores did, in 1 of 90 runs, with a trace in `enforce_memory_quota`: the flooder had filled the node (24 MB in use), so the owner's share was its minimum of 512 KB,
+and the target had 573 KB of unexamined `exit` messages with 44,463 links to go.
+
+So the rule had a hole. A link was the flooder's cost, but its `exit` message was the target's, and flow control cannot stop a sender that has exited. No full node is needed either:
+a client that links and exits in a loop could end any process that traps exits and is slow to call `recv`.
+
+| Option | Verdict |
+| --- | --- |
+| A `BacklogAllowance` for these messages | Nothing would stop the loop, so the node would fill and the target would still end. |
+| Release the link's charge when the mailbox is empty | A busy server's mailbox never is, so its clients would get false refusals. |
+| Count per batch of taken messages | It needs a test in every `recv`. |
+| A record before the message, with the payer and the size | Chosen. It takes the path of the other special messages, so `recv` has no new test. The payer's further watches are refused by the existing rule. |
+
+A message with an atomic reason and its record take 128 bytes, less than the link did. A larger reason could multiply that, so it becomes `memory-limit` once such messages take 80% of the payer's share.
+Links within one share are unchanged. A migration drops the records, and the destination admits the messages as part of the target.
+
+The regression test needs no race: its target does not call `recv` until 27 MB of reasons have arrived.

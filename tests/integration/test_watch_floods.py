@@ -138,3 +138,32 @@ def test_watches_that_do_not_fit_after_a_migration_raise_in_the_watcher(scenario
           (spawn (lambda () (migrate! (caddr targets) 'n0)))
           (recv (message message) (after 30 'accepted)))""") == "refused"
     assert owner.evaluate("(list (call (caddr targets) 1) (node-of (caddr targets)))") == "(1 n0)"
+
+
+def test_exit_messages_of_links_do_not_end_a_target_that_receives_them_late(scenario):
+    """The reasons take 27 MB in all. The flooder pays for them until the target examines them."""
+    _, owner, connect = scenario
+    owner.evaluate("""
+        (define is-released (await (async 'n1 (lambda () (box #f)))))
+        (define parent (self))
+        (define (serve-after-release)
+          (trap-exits! #t)
+          (send parent 'started)
+          (do () ((unbox is-released)) (sleep 0.1))
+          (serve-calls))
+        (define late-target (spawn 'n1 serve-after-release))
+        (recv)
+        (register! 'late-target late-target)""")
+    flooder = connect("flooder")
+    flooder.evaluate(f"""
+        (define target (whereis 'late-target '{owner.evaluate("(current-node)")}))
+        (define (link-and-exit) (link target) (process-exit (make-vector 100 0)))
+        (do ((index 0 (+ index 1))) ((= index 30000)) (spawn-monitor link-and-exit) (recv))""")
+    watch_target = "(for-each monitor (make-list 10000 target))"
+    assert flooder.evaluate(f"""
+        (guard (raised ((limit-error? raised) 'refused))
+          {watch_target}
+          (sleep 30))""") == "refused"
+    assert owner.evaluate("(set-box! is-released #t) (call late-target 1)") == "1"
+    assert flooder.evaluate(f"{watch_target} (call target 1)") == "1"
+    assert (owner.get_errors(), flooder.get_errors()) == ("", "")

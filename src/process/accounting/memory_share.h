@@ -93,7 +93,14 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   size_t get_watch_count() const { return watch_count_; }
   bool can_hold_watches(size_t added_count) const {
     const size_t count = get_watch_count() + added_count;
-    return count < kWatchesPerCharge || count * kWatchBytes <= get_base_limit() / 2;
+    const size_t byte_count = count * kWatchBytes + get_notice_bytes();
+    return byte_count < kWatchesPerCharge * kWatchBytes || byte_count <= get_base_limit() / 2;
+  }
+  /// See Mailbox::push_list. OwnerTable keeps this share while there are any.
+  size_t get_notice_bytes() const { return notice_bytes_; }
+  void charge_notice(int64_t byte_count) {
+    charge_memory(byte_count);
+    notice_bytes_ += byte_count;  // After a release, nothing else may keep this share.
   }
   void charge_watch() {
     if (++watch_count_ % kWatchesPerCharge == 0) charge_memory(kWatchesPerCharge * kWatchBytes);
@@ -164,6 +171,7 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   const PayerId payer_;
   const PayerName name_;
   std::atomic<size_t> watch_count_ = 0;
+  std::atomic<int64_t> notice_bytes_ = 0;
   std::atomic<int64_t> used_bytes_ = 0;
   std::atomic<int64_t> retained_bytes_ = 0;
   std::atomic<int64_t> unverified_bytes_ = 0;

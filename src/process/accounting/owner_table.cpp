@@ -78,7 +78,7 @@ OwnerTable::ShareList OwnerTable::prune_shares(const std::function<bool(NodeId)>
   std::erase_if(payers_, [&](const auto& entry) {
     const NodeId client = entry.first.first;
     const MemorySharePtr& share = shares_[entry.second];
-    if (share.use_count() == 1 && share->get_watch_count() == 0 &&
+    if (share.use_count() == 1 && share->get_watch_count() == 0 && share->get_notice_bytes() == 0 &&
         (share->get_retained_bytes() + share->get_unverified_bytes() < kNegligibleRetainedBytes ||
          (client != kNoNode && has_exited(client)))) {
       shares_.erase(entry.second);

@@ -183,7 +183,12 @@ void apply_mailbox_state(Runtime& runtime, const Signal& signal) {
   }
 }
 
-bool has_room_for_exit_reason(const Process& receiver, const Message& reason) {
+bool has_room_for_exit_reason(const Process& receiver, const Message& reason,
+                              const MemoryShare* payer) {
+  if (payer != nullptr) {
+    return reason.get_size() == sizeof(Message) ||
+           payer->get_notice_bytes() + reason.get_size() < kMaxSpawnPressure * payer->get_limit();
+  }
   if (reason.get_size() <= kMaxSmallReasonBytes) return true;
   const MemoryShare& share = receiver.get_account().get_share();
   const size_t limit = share.get_limit();

@@ -46,8 +46,9 @@ void update_shared_backlog(Process& receiver, std::unique_ptr<SharedBacklog> bac
 void apply_mailbox_state(Runtime& runtime, const Signal& signal);
 
 /// Called under the lock of `receiver`. Returns false if `reason` is large, and the mailbox is
-/// about to exhaust the share of `receiver`.
-bool has_room_for_exit_reason(const Process& receiver, const Message& reason);
+/// about to exhaust the share of `receiver`. If `payer` is not null, its share decides instead.
+bool has_room_for_exit_reason(const Process& receiver, const Message& reason,
+                              const MemoryShare* payer);
 
 /// Applies kThrottle, kStopFlood or kMailboxFlooded to the locked process `sender`.
 void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal);

@@ -2,10 +2,20 @@
 
 #include "codec/flat_graph.h"
 #include "codec/wire/encoded_messages.h"
+#include "process/accounting/memory_share.h"
 #include "value/error.h"
 
 namespace alate {
 namespace {
+
+/// The Message::kind of a NoticeCharge. No visitor sees it, so a migration leaves it behind.
+constexpr uint8_t kChargeKind = 4;
+
+/// Precedes a list for which `payer` is charged.
+struct NoticeCharge {
+  MemoryShare* payer;
+  int64_t list_bytes;
+};
 
 size_t count_list_elements(const FlatGraph& list) {
   size_t count = 0;
@@ -38,19 +48,39 @@ MessagePtr make_atom_list(std::span<const Value> prefix, Value last) {
 
 }  // namespace
 
-void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
-  if (last->is_small() && last->get_size() == sizeof(Message))
-    return push_message(make_atom_list(prefix, last->place_small_value(nullptr, 0)));
+void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last, MemoryShare* payer) {
+  if (last->is_small() && last->get_size() == sizeof(Message)) {
+    last = make_atom_list(prefix, last->place_small_value(nullptr, 0));
+    prefix = {};
+  }
+  const size_t previous_bytes = incoming_bytes_;
+  if (payer != nullptr) {
+    const NoticeCharge charge{
+        payer, static_cast<int64_t>(prefix.size() * sizeof(Message) + last->get_size())};
+    MessagePtr record = Message::create_raw(kChargeKind, view_as_bytes(&charge), {});
+    payer->charge_notice(charge.list_bytes + static_cast<int64_t>(record->get_size()));
+    push_message(std::move(record));
+  }
   for (const Value element : prefix) {
     MessagePtr message = make_message(element);
     message->kind = kListPrefix;
     push_message(std::move(message));
   }
   push_message(std::move(last));
+  if (payer != nullptr) incoming_bytes_ = previous_bytes;
+}
+
+void Mailbox::pop_charge() {
+  const auto charge = ByteReader(taken_->get_raw_bytes()).read_fixed<NoticeCharge>();
+  const int64_t byte_count = charge.list_bytes + static_cast<int64_t>(taken_->get_size());
+  set_taken_bytes(get_taken_bytes() + byte_count);
+  pop_taken();
+  charge.payer->charge_notice(-byte_count);
 }
 
 Value Mailbox::unpack_special(Heap& heap) {
-  static_assert(kBatch != kEncodedMessagesKind);
+  static_assert(kBatch != kEncodedMessagesKind && kChargeKind != kEncodedMessagesKind);
+  if (taken_->kind == kChargeKind) pop_charge();
   if (taken_->kind == kBatch) {
     const Value entry = examine_batch(heap);
     remove_entry(heap, kFalse, entry);
@@ -153,11 +183,16 @@ void Mailbox::set_entries(Value entries, size_t examined_bytes) {
 }
 
 void Mailbox::visit_messages(const Message* first, const Visitor& visit) {
-  for (const Message* message = first; message != nullptr; message = message->next) visit(*message);
+  for (const Message* message = first; message != nullptr; message = message->next) {
+    if (message->kind != kChargeKind) visit(*message);
+  }
 }
 
 void Mailbox::clear() {
-  while (has_taken()) pop_taken();
+  while (has_taken()) {
+    if (taken_->kind == kChargeKind) pop_charge();
+    pop_taken();
+  }
   first_entry_ = kNull;
   examined_count_ = 0;
   set_examined_bytes(0);

@@ -9,6 +9,8 @@
 
 namespace alate {
 
+class MemoryShare;
+
 /// A process's messages, in three consecutive parts. From newest to oldest:
 ///
 /// 1. Incoming: pushed by senders, under the process lock.
@@ -29,7 +31,8 @@ class Mailbox {
     incoming_.store(message.release(), std::memory_order_relaxed);
   }
   /// Pushes one message: the list of `prefix`, which has no heap objects, and then `last`.
-  void push_list(std::span<const Value> prefix, MessagePtr last);
+  /// Until it is examined, `payer` is charged for it, and the sizes of this mailbox exclude it.
+  void push_list(std::span<const Value> prefix, MessagePtr last, MemoryShare* payer = nullptr);
   /// Pushes each element of the nonempty list in `batch` as a message.
   void push_batch(MessagePtr batch) {
     batch->kind = kBatch;
@@ -147,6 +150,8 @@ class Mailbox {
     initialize_car(entry, unpack_taken(heap));
     return entry;
   }
+  /// Releases the payer of the next message, whose size then counts as taken.
+  void pop_charge();
   Value unpack_special(Heap& heap);
   /// These two are for a message that is no batch.
   Value unpack_oldest(Heap& heap) const;

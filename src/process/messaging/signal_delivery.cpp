@@ -22,11 +22,13 @@ MessagePtr get_reason(const Signal& signal, MessagePtr payload) {
 }
 
 /// The sender has exited, so flow control cannot stop it. It gets the reason that it would have had
-/// if it had sent `reason` to a full mailbox.
-void push_exit_notice(Process& process, std::span<const Value> prefix, MessagePtr reason) {
-  if (!has_room_for_exit_reason(process, *reason))
+/// if it had sent `reason` to a full mailbox. `payer` is that of a link from another share, or
+/// null.
+void push_exit_notice(Process& process, std::span<const Value> prefix, MessagePtr reason,
+                      MemoryShare* payer = nullptr) {
+  if (!has_room_for_exit_reason(process, *reason, payer))
     reason = make_message(get_process_symbols().memory_limit);
-  process.mailbox.push_list(prefix, std::move(reason));
+  process.mailbox.push_list(prefix, std::move(reason), payer);
 }
 
 /// A node-down `down` or `exit` message has told the process what a loss would.
@@ -71,12 +73,17 @@ bool is_repeated_scope_kill(const Process& process, const Signal& signal) {
 }
 
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
-  if (!process.remove_watch(signal.sender)) return;
+  const Watch* link = process.watches.find_watch(signal.sender);
+  if (link == nullptr) return;
+  MemorySharePtr other_payer;
+  if (link->payer != nullptr && link->payer != &process.get_account().get_share())
+    other_payer = link->payer->shared_from_this();
+  process.remove_watch(signal.sender);
   remove_reported_losses(process, signal, signal.sender);
   MessagePtr reason = get_reason(signal, std::move(payload));
   if (process.flags.traps_exits) {
     const Value prefix[] = {get_process_symbols().exit, signal.sender};
-    push_exit_notice(process, prefix, std::move(reason));
+    push_exit_notice(process, prefix, std::move(reason), other_payer.get());
   } else if (!reason->is_atom(get_process_symbols().normal) &&
              !is_repeated_scope_kill(process, signal)) {
     runtime.request_exit(process, ExitKind::kExited, std::move(reason));

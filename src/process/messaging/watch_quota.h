@@ -6,7 +6,8 @@
 //
 // Invariants:
 // 1. Such ends take at most half of a share. A further one is refused, and so exists at neither
-// end.
+//    end. If the target is in another share, the `exit` message of a link counts like the link,
+//    until the target has examined it.
 // 2. After a refusal, the watcher exits or gets a limit error. One error covers every link and
 //    monitor that the watcher has made before it is raised, and none that it makes afterwards.
 
