@@ -31,7 +31,7 @@ The first 4,900 loops missed the wrong answer of ab0c14fc, because few fed a val
 | 4 | A client exits with 1 and "a reply may have been lost" if a partition loses the acknowledgement of a task's `send/ack`, although the map has reported the failure. | Yes | Open |
 | 5 | Directly after a map has raised a task's limit error, the client's next small maps raise it too. They work 2 s later. | Yes | Open |
 | 6 | In Python, a column of only NaN returns as `False`, and shared sublists are expanded (20 levels take 11 s). | No package | The first is now documented |
-| 7 | `check_catalog_delays` lacks the documented exception for a client that woke within 30 s. Seed 91003 (`--duration 120 --nodes-per-machine 2`) pauses the catalog 24 s after a client, and four operations wait 6.6-6.8 s and succeed. | The exception is | Open. The checker is unchanged, and the seed was not rerun. |
+| 7 | `check_catalog_delays` lacks the documented exception for a client that woke within 30 s. Seed 91003 (`--duration 120 --nodes-per-machine 2`) pauses the catalog 24 s after a client, and four operations wait 6.6-6.8 s and succeed. | The exception is | The checker now has the exception, for a fault of the catalog or a disk only: a silent server ends the wait. |
 
 ## Not checked
 

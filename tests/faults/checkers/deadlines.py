@@ -5,7 +5,7 @@ import math
 from checkers.reachability import (CATALOG_OPERATIONS, JOB_RESULT_OPERATIONS, OUTAGE_KINDS,
                                    RECOVERY_TIMEOUT, REPORT_TIMEOUT, denies_quorum,
                                    find_blocking_faults, find_fatal_faults)
-from history import WATCH_OPERATIONS
+from history import STORAGE_FAULT_KINDS, WATCH_OPERATIONS
 
 # How long an operation may take while everything that it needs is reachable.
 OPERATION_TIMEOUT = 10
@@ -34,6 +34,15 @@ def find_deadline(history, operation, start):
     return deadline
 
 
+def extend_deadline_after_wake(history, operation, first_wake_time, deadline):
+    """An operation on its own client may wait longer if that has woken since `first_wake_time`."""
+    own_client = history.get_own_client(operation.actor)
+    if operation.node != own_client:
+        return deadline
+    return max([deadline, *(sleep.end + WAKE_TIMEOUT + REPORT_TIMEOUT for sleep in
+                            history.find_faults(first_wake_time, deadline, ["pause"], own_client))])
+
+
 def is_relayed(history, fault):
     """Whether `fault` cuts a client off from one machine, so that another relays its traffic."""
     return fault.kind == "partial-partition" and any(
@@ -45,10 +54,8 @@ def find_report_deadline(history, operation, fault):
     start = max(operation.start, fault.active_start)
     deadline = find_deadline(history, operation, start)
     own_client = history.get_own_client(operation.actor)
-    if operation.node == own_client and operation.name not in WATCH_OPERATIONS:
-        deadline = max([deadline, *(sleep.end + WAKE_TIMEOUT + REPORT_TIMEOUT for sleep in
-                                    history.find_faults(fault.start, deadline, ["pause"],
-                                                        own_client))])
+    if operation.name not in WATCH_OPERATIONS:
+        deadline = extend_deadline_after_wake(history, operation, fault.start, deadline)
     # A process that is migrating sees the report when it resumes.
     deadline = max([deadline, *(migration.end + 1 for migration in
                                 history.migrations_by_target.get(operation.actor.name, ())
@@ -100,6 +107,10 @@ def check_catalog_delays(history):
         latest_deadline = find_deadline(history, operation, operation.start)
         for fault in find_blocking_faults(history, operation):
             deadline = find_deadline(history, operation, max(operation.start, fault.active_start))
+            # A server that falls silent after the wake ends the wait. A failed catalog does not.
+            lookback = WAKE_TIMEOUT if fault.kind in STORAGE_FAULT_KINDS else 0
+            deadline = extend_deadline_after_wake(history, operation, fault.start - lookback,
+                                                  deadline)
             latest_deadline = max(latest_deadline, deadline)
             if deadline < min(end, fault.active_end) and denies_quorum(history, [fault],
                                                                        operation.node, all):
