@@ -37,3 +37,17 @@ Ten copies on four shared cores reproduced it, with the times of both signals re
 
 So the report was true. `pause_node` and `resume_node` each looked the pid up with one `alate cluster status` per machine, and four of those ran between the
 signals. Under AddressSanitizer each takes 0.25 s on a quiet core, and over a second on a busy one. The harness now keeps the pid. The test itself is unchanged.
+
+## After two refused submissions
+
+Each was refused for one test of 6,800. The second was [a bug in who pays for a link](watches.md#the-exit-messages-of-a-flood-of-links). Its report said only that a predicate was false, so
+`wait_until` now prints what the predicate's calls returned, and a failed test prints each REPL's stderr and the nodes' logs.
+
+These were found by reading the harness, and were not seen to fail:
+
+| Hazard | Change |
+| --- | --- |
+| `kill(SIGSTOP)` returns before the process stops: its other threads run until the one that takes the signal is scheduled. Only `pause_node` waited. | `testbed.send_signal` waits, for the cases, the fault injector and the integration tests. The etcd tests use `waitid`. |
+| `pause_node` raised if a thread exited while it read `/proc` | Such a thread is omitted. |
+| The benchmark driver's own cluster took random ports in the blocks that other tests had locked and not yet bound | One `PortAllocator` |
+| `test_a_user_gains_no_cpu_by_submitting_more_jobs` counted the steps of 30 jobs over a longer interval than those of the one, by the duration of 30 calls | One interval for all, and the same bound |

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import random
 import signal
 import subprocess
 import sys
@@ -13,17 +12,9 @@ from pathlib import Path
 import delay_relay
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/testbed"))
-from testbed import COMMAND_TIMEOUT, NodeGroup, create_secret_file, is_port_free  # noqa: E402
+from testbed import COMMAND_TIMEOUT, NodeGroup, PortAllocator, create_secret_file  # noqa: E402
 
 READY_MESSAGE = "event=node_ready"
-
-
-def find_free_ports(count: int) -> int:
-    """Returns the first of `count` consecutive free loopback ports below the ephemeral range."""
-    while True:
-        base_port = random.randrange(10000, 32000 - count)
-        if all(map(is_port_free, range(base_port, base_port + count))):
-            return base_port
 
 
 def build_pinned_command(executable: str, cores: list[int]) -> list[str]:
@@ -48,6 +39,8 @@ class LocalCluster:
         self.host = delay_relay.RELAY_HOST if round_trip_seconds else delay_relay.SERVER_HOST
         self.host_cores = sorted(os.sched_getaffinity(0), reverse=True)
         self.cleanup = ExitStack()
+        self.ports = PortAllocator()
+        self.cleanup.callback(self.ports.close)
         self.alate = alate
         self.directory = directory
         self.machines: list[NodeGroup] = []
@@ -73,7 +66,7 @@ class LocalCluster:
         """Starts one `alate node` per machine. All share `core_count` cores, or all if it is 0."""
         cores = self.host_cores[:core_count or None]
         for index in range(node_count):
-            port = find_free_ports(1)
+            port = self.ports.allocate_ports()
             self.start_relay(range(port, port + 1))
             address = f"{self.host}:{port}"
             log_path = self.directory / f"m{index}.log"
@@ -96,7 +89,7 @@ class LocalCluster:
         for index in range(machine_count):
             cores = list(itertools.islice(host_cores, cores_per_machine))
             count = len(range(index, node_count, machine_count))
-            base_port = find_free_ports(count + 2)
+            base_port = self.ports.allocate_ports(count + 2)
             self.start_relay(range(base_port, base_port + count))
             machine = NodeGroup(build_pinned_command(self.alate, cores),
                                 self.directory / f"m{index}")

@@ -3,13 +3,17 @@
 import dataclasses
 import itertools
 import json
-import os
 import random
 import signal
+import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
+from pathlib import Path
 
 from history import FAULT_FILE_NAME, Fault
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/testbed"))
+from testbed import send_signal  # noqa: E402
 
 # Below, near and above the 3.5 s after which a channel fails.
 OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
@@ -28,19 +32,13 @@ def list_router_pids(machine):
     return [pids["router"]] if "router" in pids else []
 
 
-def signal_processes(pids, signal_number):
-    for pid in pids:
-        with suppress(ProcessLookupError):  # The nodes replace a router that is stopped.
-            os.kill(pid, signal_number)
-
-
 @contextmanager
 def pause_processes(pids, node_names):
-    signal_processes(pids, signal.SIGSTOP)
+    send_signal(pids, signal.SIGSTOP)
     try:
         yield node_names, None
     finally:
-        signal_processes(pids, signal.SIGCONT)
+        send_signal(pids, signal.SIGCONT)
 
 
 def pause_etcd_members(machines):
@@ -79,7 +77,7 @@ class FaultInjector:
     @contextmanager
     def kill_node(self):
         machine, name = self._draw_node()
-        signal_processes([machine.get_pids()[name]], signal.SIGKILL)
+        send_signal([machine.get_pids()[name]], signal.SIGKILL)
         yield [name], None
         machine.restart_node(name)
 
@@ -92,7 +90,7 @@ class FaultInjector:
     @contextmanager
     def kill_machine(self):
         machine = self._draw_machine()
-        signal_processes(machine.get_pids().values(), signal.SIGKILL)
+        send_signal(machine.get_pids().values(), signal.SIGKILL)
         yield machine.node_names, None
         machine.close()
         self._cluster.start_machine(machine)
@@ -122,7 +120,7 @@ class FaultInjector:
     def kill_router(self):
         machine = self._draw_machine()
         machine.expected_router_start_count += 1
-        signal_processes(list_router_pids(machine), signal.SIGKILL)
+        send_signal(list_router_pids(machine), signal.SIGKILL)
         yield [], None
 
     def pause_router(self):
@@ -142,7 +140,7 @@ class FaultInjector:
             machine.disk.select_fault = lambda operation, inode: "hang"
         roots = [machine.disk.copy_durable_state(self._random.random() < 0.5)
                  for machine in machines]
-        signal_processes(pids, signal.SIGKILL)
+        send_signal(pids, signal.SIGKILL)
         for machine in machines:
             machine.disk.clear_faults()
         yield list_node_names(machines), None
@@ -189,7 +187,7 @@ class FaultInjector:
         kill_time = time.time()
         self._record_fault("drain", "drain-node", [name], None, active_start, kill_time, kill_time)
         self._start_time = kill_time
-        signal_processes([machine.get_pids()[name]], signal.SIGKILL)
+        send_signal([machine.get_pids()[name]], signal.SIGKILL)
         yield [name], None
         machine.restart_node(name)
 

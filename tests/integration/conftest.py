@@ -1,6 +1,7 @@
 """Fixtures for tests on real processes. $ALATE selects the executable (default: build/alate)."""
 
 import os
+import shutil
 from contextlib import closing
 
 import pytest
@@ -13,9 +14,12 @@ def pytest_collection_modifyitems(items):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport():
-    """In CI, the release build must run every test."""
+def pytest_runtest_makereport(item):
+    """Adds diagnostics to a failure. In CI, the release build must run every test."""
     report = (yield).get_result()
+    if report.failed and report.when == "call" and "alate" in item.funcargs:
+        item.has_failed = True
+        report.sections.append(("Diagnostics", item.funcargs["alate"].format_diagnostics()))
     if (os.environ.get("CI") and not IS_SANITIZED and report.skipped
             and not hasattr(report, "wasxfail")):
         report.outcome = "failed"
@@ -23,10 +27,12 @@ def pytest_runtest_makereport():
 
 
 @pytest.fixture
-def alate(tmp_path_factory):
+def alate(request, tmp_path_factory):
     """An isolated harness.Alate. Use its start_cluster() for a test that injects faults."""
     with closing(Alate(tmp_path_factory.mktemp("alate"))) as runner:
         yield runner
+    if not hasattr(request.node, "has_failed"):
+        shutil.rmtree(runner.directory, ignore_errors=True)
 
 
 @pytest.fixture

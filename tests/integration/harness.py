@@ -1,35 +1,49 @@
 """Drives real `alate` processes. The fixtures in conftest.py create these objects."""
 
-import fcntl
 import os
 import queue
-import random
 import select
 import shutil
 import signal
 import subprocess
-import tempfile
+import sys
 import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
-from testbed import NodeGroup, create_secret_file, is_port_free
+from testbed import NodeGroup, PortAllocator, create_secret_file, send_signal
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 EXECUTABLE = str(Path(os.environ.get("ALATE", REPOSITORY_ROOT / "build/alate")).resolve())
 IS_SANITIZED = any(name in Path(EXECUTABLE).read_bytes() for name in (b"libasan", b"libtsan"))
 DEFAULT_TIMEOUT = 120
-PORT_BLOCK_SIZE = 200
-PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.
+
+
+def call_and_record_results(function):
+    """Returns the result of `function`, and a line with the result of each call that it makes."""
+    lines = []
+
+    def record_result(frame, event, value):
+        if event == "return" and frame.f_back.f_code is getattr(function, "__code__", None):
+            lines.append(f"{frame.f_code.co_name} returned {value!r:.1000}")
+
+    sys.setprofile(record_result)
+    try:
+        return function(), lines
+    finally:
+        sys.setprofile(None)
 
 
 def wait_until(predicate, timeout=30, interval=0.05):
     """Returns the first true result of `predicate`; fails after `timeout` seconds."""
     deadline = time.monotonic() + timeout
-    while not (result := predicate()):
-        assert time.monotonic() < deadline, f"the predicate was false for {timeout} s"
+    while time.monotonic() < deadline:
+        if result := predicate():
+            return result
         time.sleep(interval)
+    result, lines = call_and_record_results(predicate)
+    assert result, "\n".join([f"the predicate was false for {timeout} s", *lines[-10:]])
     return result
 
 
@@ -42,6 +56,18 @@ def is_process_running(pid):
         return False
     with open(descriptor, "rb", buffering=0) as exit_event:
         return not select.select([exit_event], [], [], 0)[0]
+
+
+def pause_process(process):
+    """Stops the Popen `process`, and returns once none of its threads can run."""
+    send_signal([process.pid], signal.SIGSTOP)
+
+
+def kill_processes(pids):
+    """Kills `pids` so that none sees the end of another, and waits until they have exited."""
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        send_signal(pids, signal_number)
+    wait_until(lambda: not any(map(is_process_running, pids)))
 
 
 class Repl:
@@ -124,7 +150,9 @@ class ClientRunner:
         return self.run_client("run", path, *options, **keywords)
 
     def start_repl(self, *options):
-        return Repl(self.alate.start_process("repl", *self.client_options, *options))
+        repl = Repl(self.alate.start_process("repl", *self.client_options, *options))
+        self.alate.repls.append(repl)
+        return repl
 
 
 class Server(ClientRunner):
@@ -168,7 +196,7 @@ class Cluster(ClientRunner):
         return self.machines[machine_index].get_status()["router"]["os_pid"]
 
     def signal_node(self, name, signal_number):
-        os.kill(self.get_nodes()[name]["os_pid"], signal_number)
+        send_signal([self.get_nodes()[name]["os_pid"]], signal_number)
 
     def kill_node(self, name):
         pid = self.get_nodes()[name]["os_pid"]
@@ -177,11 +205,8 @@ class Cluster(ClientRunner):
 
     def pause_node(self, name):
         """Returns once every thread has stopped, which on a busy machine is not at once."""
-        pid = self._paused_pids[name] = self.get_nodes()[name]["os_pid"]
-        os.kill(pid, signal.SIGSTOP)
-        threads = Path(f"/proc/{pid}/task")
-        wait_until(lambda: all(") T " in path.read_text() for path in threads.glob("*/stat")),
-                   interval=0.002)
+        self._paused_pids[name] = self.get_nodes()[name]["os_pid"]
+        send_signal([self._paused_pids[name]], signal.SIGSTOP)
 
     def resume_node(self, name):
         """Undoes pause_node(). It starts no `cluster status`, which would prolong the pause."""
@@ -210,11 +235,11 @@ class Alate(ClientRunner):
         self.environment = {key: value for key, value in os.environ.items()
                             if not key.startswith("XDG_")}
         self.environment.update(HOME=str(directory), ALATE_SECRET_FILE=str(self.secret_path))
+        self.repls = []
         self._path_count = 0
         self._processes = []
         self._clusters = []
-        self._port_locks = []
-        self._free_ports = range(0)
+        self._ports = PortAllocator()
 
     def create_path(self, suffix):
         self._path_count += 1
@@ -222,26 +247,7 @@ class Alate(ClientRunner):
 
     def allocate_ports(self, count=1):
         """Returns the first of `count` consecutive free ports that no concurrent test uses."""
-        assert count <= PORT_BLOCK_SIZE
-        while True:
-            ports, self._free_ports = self._free_ports[:count], self._free_ports[count:]
-            if len(ports) < count:
-                self._lock_port_block()
-            elif all(map(is_port_free, ports)):
-                return ports[0]
-
-    def _lock_port_block(self):
-        first_port = random.SystemRandom().choice(PORT_BLOCKS)
-        lock_directory = Path(tempfile.gettempdir()) / f"alate-test-ports-{os.getuid()}"
-        lock_directory.mkdir(exist_ok=True)
-        lock = (lock_directory / str(first_port)).open("w")
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            lock.close()
-            return
-        self._port_locks.append(lock)
-        self._free_ports = range(first_port, first_port + PORT_BLOCK_SIZE)
+        return self._ports.allocate_ports(count)
 
     def run_command(self, *arguments, check=True, input="", timeout=DEFAULT_TIMEOUT):
         """Runs `alate ARGUMENTS` in the repository root. With `check`, it must exit with 0."""
@@ -285,6 +291,14 @@ class Alate(ClientRunner):
             cluster.add_machine(node_count, "--threads", thread_count, *naming, *options)
         return cluster
 
+    def format_diagnostics(self):
+        """Returns the start of each REPL's stderr and the end of each node's log."""
+        errors = [f"stderr of REPL {index}:\n{repl.get_errors()[:1500]}"
+                  for index, repl in enumerate(self.repls) if repl.get_errors()]
+        paths = sorted([*self.directory.glob("*.log"), *self.directory.glob("*/*.log")])
+        logs = [f"{path}:\n{path.read_text(errors='replace')[-1500:]}" for path in paths]
+        return "\n".join(errors[:10] + logs[:10])
+
     def close(self):
         """Stops every process, and fails if a server's log has a sanitizer or assertion report."""
         for process in self._processes:
@@ -292,8 +306,7 @@ class Alate(ClientRunner):
             process.wait()
         for cluster in self._clusters:
             cluster.stop()
-        for lock in self._port_locks:
-            lock.close()
+        self._ports.close()
         for path in list(self.directory.rglob("data/etcd")):  # Each preallocates 128 MB.
             shutil.rmtree(path, ignore_errors=True)
         for path in self.directory.rglob("*.log"):

@@ -3,14 +3,13 @@
 import json
 import os
 import shutil
-import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE, is_process_running, wait_until
+from harness import EXECUTABLE, is_process_running, kill_processes, wait_until
 from testbed import NodeGroup
 
 # The first value is stored in its catalog record, and the second in files.
@@ -78,11 +77,7 @@ class Machines:
         self.alate.run_command("drain", f"{label}0", "--connect", self.get_addresses(label))
 
     def kill_machines(self, labels):
-        pids = [pid for label in labels for pid in self.groups[label].get_pids().values()]
-        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-            for pid in pids:
-                os.kill(pid, signal_number)
-        wait_until(lambda: not any(map(is_process_running, pids)))
+        kill_processes([pid for label in labels for pid in self.groups[label].get_pids().values()])
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import pause_process, wait_until
 
 # A spawn whose node has not yet fetched its code fails with node-down if the client sleeps.
 SPAWN_AND_WAIT = """
@@ -15,7 +15,7 @@ SPAWN_AND_WAIT = """
 
 
 def suspend_client(repl):
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     time.sleep(6)
     repl.process.send_signal(signal.SIGCONT)
 
@@ -73,12 +73,12 @@ def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send
 def test_spawn_that_has_not_started_outlasts_a_sleep(cluster):
     repl = cluster.start_repl()
     repl.evaluate(f"(define parent (self)) {SPAWN_AND_WAIT} (spawn-and-wait 'n1 list)")
-    cluster.signal_node("n1", signal.SIGSTOP)
+    cluster.pause_node("n1")
     repl.evaluate("""
         (let ((prices (make-f64vector 1000000 1.5)))
           (spawn 'n1 (lambda () (send parent (f64vector-length prices)))))""")
-    repl.process.send_signal(signal.SIGSTOP)
-    cluster.signal_node("n1", signal.SIGCONT)
+    pause_process(repl.process)
+    cluster.resume_node("n1")
     suspend_client(repl)
     assert repl.evaluate("(recv (length length) (after 5 'timeout))") == "1000000"
 
@@ -90,7 +90,7 @@ def test_recv_raises_if_the_sending_node_crashes_in_a_sleep(cluster):
         (spawn 'n1 (lambda () (monitor parent) (send parent 'ready) (recv) (send parent 'late)
                      (register! 'has-sent (spawn-daemon 'n1 (lambda () (recv))))))
         (recv)""")
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     wait_until(lambda: cluster.evaluate("(pid? (whereis 'has-sent 'n1))") == "#t")
     cluster.signal_node("n1", signal.SIGKILL)
     wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
@@ -108,7 +108,7 @@ def test_recv_raises_if_the_sending_node_is_drained_in_a_sleep(cluster):
         (spawn 'n1 (lambda () (monitor parent) (send parent 'ready) (recv) (send parent 'late)
                      (register! 'has-sent (spawn-daemon 'n1 (lambda () (recv))))))
         (recv)""")
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     wait_until(lambda: cluster.evaluate("(pid? (whereis 'has-sent 'n1))") == "#t")
     cluster.signal_node("n1", signal.SIGTERM)
     wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
@@ -124,7 +124,7 @@ def test_crash_in_a_sleep_is_reported_only_to_monitors(cluster):
         (define unrelated (spawn (current-node) (lambda () (reply (cadr (recv)) 'alive))))
         (spawn-monitor 'n1 (lambda () (send parent 'ready) (recv)))
         (recv)""")
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     cluster.signal_node("n1", signal.SIGKILL)
     suspend_client(repl)
     assert repl.evaluate("(recv (('down _ _ reason) reason))") == "node-down"
@@ -145,7 +145,7 @@ def test_nodes_raises_while_no_server_is_reachable(alate):
     repl = server.start_repl()
     list_nodes = "(guard (raised ((node-down-error? raised) 'unreachable)) (nodes))"
     assert repl.evaluate(list_nodes) == "(server)"
-    server.process.send_signal(signal.SIGSTOP)
+    pause_process(server.process)
     wait_until(lambda: repl.evaluate(list_nodes) == "unreachable")
     server.process.send_signal(signal.SIGCONT)
     wait_until(lambda: repl.evaluate(list_nodes) == "(server)")

@@ -1,12 +1,11 @@
 """Jobs on real clusters: restarts, lost machines, lost quorums and drains."""
 
 import json
-import os
 import signal
 
 import pytest
 
-from harness import is_process_running, wait_until
+from harness import kill_processes, wait_until
 
 DEFINITIONS = """
     (define (get-field name field) (cdr (assq field (job-status name))))
@@ -28,10 +27,7 @@ def start_repl(cluster):
 
 def kill_machines(cluster, machine_indexes):
     pids = [pid for index in machine_indexes for pid in cluster.machines[index].get_pids().values()]
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            os.kill(pid, signal_number)
-    wait_until(lambda: not any(map(is_process_running, pids)))
+    kill_processes(pids)
 
 
 def submit_gated_job(repl, name, gate_path, first_step="#f"):

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from harness import wait_until
+from harness import pause_process, wait_until
 
 # Each process adds 1 until it fails or is told to stop, and checks that its reads and additions
 # agree with real time. It reports the results of its additions and the outcome of its failure.
@@ -158,7 +158,7 @@ def test_console_output_is_buffered_while_the_client_is_paused(cluster):
                  (reply from 'done))))
         (define writer (spawn 'n1 (lambda () (register! 'writer (self)) (write-lines))))
         (let wait () (unless (whereis 'writer 'n1) (wait)))""")
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     assert cluster.evaluate("(call (whereis 'writer 'n1) 100)") == "done"
     repl.process.send_signal(signal.SIGCONT)
     assert [repl.read_line() for _ in range(100)] == list(map(str, range(100)))

@@ -44,28 +44,31 @@ def suspend_thread(thread_id):
 
 def test_a_user_gains_no_cpu_by_submitting_more_jobs(alate):
     server = alate.start_node("server", thread_count=1)
-    # Each job counts its steps, so the ratio does not depend on the speed of the machine.
+    # The steps of all jobs are counted in one interval, so no speed or delay affects the ratio.
     definitions = """
         (define parent (self))
-        (define (count-steps)
+        (define (record-steps)
           (send parent (self))
           (recv)
-          (let loop ((step-count 0))
+          (let loop ((times '()))
             (fold + 0 (iota 1000))
-            (recv (('call from _) (reply from step-count)) (after 0 #f))
-            (loop (+ step-count 1))))
+            (recv (('call from (start end))
+                   (reply from (count (lambda (time) (<= start time end)) times)))
+                  (after 0 #f))
+            (loop (cons (current-second) times))))
         (define (start-jobs names)
-          (let ((pids (map (lambda (name) (job-submit name count-steps) (recv)) names)))
+          (let ((pids (map (lambda (name) (job-submit name record-steps) (recv)) names)))
             (for-each (lambda (pid) (send pid 'start)) pids)
             pids))
-        (define (sum-steps pids) (fold + 0 (map (lambda (pid) (call pid 'count)) pids)))"""
+        (define (sum-steps interval) (fold + 0 (map (lambda (pid) (call pid interval)) pids)))"""
     many = server.start_repl("--user", "many")
     single = server.start_repl("--user", "single")
-    many.evaluate(f"{definitions} (define pids (start-jobs (iota 30)))")
-    single.evaluate(f"{definitions} (define pids (start-jobs '(single)))")
-    initial_counts = [int(repl.evaluate("(sum-steps pids)")) for repl in (many, single)]
-    single_count = int(single.evaluate("(sleep 2) (sum-steps pids)")) - initial_counts[1]
-    many_count = int(many.evaluate("(sum-steps pids)")) - initial_counts[0]
+    many.evaluate(f"{definitions} (define pids (start-jobs (iota 30))) (sum-steps '(0 0))")
+    single.evaluate(f"{definitions} (define pids (start-jobs '(single))) (sum-steps '(0 0))")
+    interval = single.evaluate(
+        "(let ((start (current-second))) (sleep 2) (list start (current-second)))")
+    many_count, single_count = (int(repl.evaluate(f"(sum-steps '{interval})"))
+                                for repl in (many, single))
     assert single_count > many_count / 6
 
 

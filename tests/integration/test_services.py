@@ -3,7 +3,7 @@
 import re
 import signal
 
-from harness import wait_until
+from harness import pause_process, wait_until
 
 SERVE_THUNKS = """
 (define (serve-thunks) (recv (('call from thunk) (reply from (thunk)) (serve-thunks))))
@@ -84,7 +84,7 @@ def test_drain_moves_the_cells_of_a_daemon(cluster):
 
 def test_client_that_sleeps_through_a_drain_follows_a_moved_cell(cluster):
     repl = start_repl(cluster, "(define total (call (start-server 'n1) (lambda () (box 42))))")
-    repl.process.send_signal(signal.SIGSTOP)
+    pause_process(repl.process)
     cluster.run_client("drain", "n1")
     cluster.restart_node("n1")
     repl.process.send_signal(signal.SIGCONT)

@@ -1,13 +1,23 @@
 """Starts temporary clusters on this host, for the tests and the benchmarks."""
 
+import contextlib
+import fcntl
 import json
+import os
+import random
 import secrets
+import signal
 import socket
 import subprocess
+import tempfile
+import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 COMMAND_TIMEOUT = 180
+PORT_BLOCK_SIZE = 200
+PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.
 
 
 def create_secret_file(directory: Path) -> Path:
@@ -25,6 +35,67 @@ def is_port_free(port: int) -> bool:
         except OSError:
             return False
     return True
+
+
+class PortAllocator:
+    """Takes ports from blocks that no other allocator uses until close()."""
+
+    def __init__(self) -> None:
+        self._locks = contextlib.ExitStack()
+        self._free_ports = range(0)
+
+    def allocate_ports(self, count: int = 1) -> int:
+        """Returns the first of `count` consecutive free ports."""
+        if count > PORT_BLOCK_SIZE:
+            raise ValueError(f"count must be at most {PORT_BLOCK_SIZE}, but is {count}")
+        while True:
+            ports, self._free_ports = self._free_ports[:count], self._free_ports[count:]
+            if len(ports) < count:
+                self._lock_port_block()
+            elif all(map(is_port_free, ports)):
+                return ports[0]
+
+    def _lock_port_block(self) -> None:
+        first_port = random.SystemRandom().choice(PORT_BLOCKS)
+        lock_directory = Path(tempfile.gettempdir()) / f"alate-test-ports-{os.getuid()}"
+        lock_directory.mkdir(exist_ok=True)
+        lock = (lock_directory / str(first_port)).open("w")
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            lock.close()
+            return
+        self._locks.enter_context(lock)
+        self._free_ports = range(first_port, first_port + PORT_BLOCK_SIZE)
+
+    def close(self) -> None:
+        self._locks.close()
+
+
+def _read_thread_states(pid: int) -> set[str]:
+    """Returns the state letters of the threads of `pid`, omitting those that exit meanwhile."""
+    states = set()
+    with contextlib.suppress(OSError):
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError, IndexError):
+                text = Path(f"/proc/{pid}/task/{thread_id}/stat").read_text()
+                states.add(text.rpartition(")")[2].split()[0])
+    return states
+
+
+def send_signal(pids: Iterable[int], signal_number: int) -> None:
+    """Ignores processes that have exited. After SIGSTOP, waits until no thread can run: the others
+    continue until the thread that takes the signal has been scheduled."""
+    pids = list(pids)
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+    deadline = time.monotonic() + COMMAND_TIMEOUT
+    for pid in pids if signal_number == signal.SIGSTOP else []:
+        while not _read_thread_states(pid).isdisjoint("RS"):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"process {pid} did not stop within {COMMAND_TIMEOUT} s")
+            time.sleep(0.001)
 
 
 class NodeGroup:

@@ -217,8 +217,7 @@ TEST_F(EtcdCatalogTest, TransactionsAcrossAPausedLeaderApplyOnceAndReportTheTrut
   };
   await_steps();
   const char leader = find_leader('d');
-  const pid_t leader_pid = get_machine(leader).get_etcd_pid();
-  ::kill(leader_pid, SIGSTOP);
+  const pid_t leader_pid = get_machine(leader).pause_etcd();
   wait_until([&] { return find_leader('d') != leader; });
   await_steps();
   ::kill(leader_pid, SIGCONT);

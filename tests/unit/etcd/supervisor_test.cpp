@@ -141,8 +141,7 @@ TEST_F(SupervisorTest, EtcdStartsInTheTermOfARepairedLog) {
 TEST_F(SupervisorTest, OnlyVoterTakesTheEntriesThatOnlyItsLearnerHas) {
   start_machines("ab");
   const fs::path log_path = get_data_path('a') / "etcd";
-  const pid_t etcd_pid = get_machine('a').get_etcd_pid();
-  ::kill(etcd_pid, SIGSTOP);
+  const pid_t etcd_pid = get_machine('a').pause_etcd();
   fs::copy(log_path, fs::path(log_path) += ".old", fs::copy_options::recursive);
   ::kill(etcd_pid, SIGCONT);
   ASSERT_TRUE(commit_transaction('a', {{{"name"}}, {{"name", "confirmed"}}, true}).is_committed);
@@ -162,8 +161,7 @@ TEST_F(SupervisorTest, SecondDiskIsRequiredUntilItsMachineIsStopped) {
   const auto commit_key = [&](const std::string& key) {
     return commit_transaction('a', {.writes = {{key, "value"}}, .needs_second_disk = true});
   };
-  const pid_t etcd_pid = get_machine('b').get_etcd_pid();
-  ::kill(etcd_pid, SIGSTOP);
+  const pid_t etcd_pid = get_machine('b').pause_etcd();
   EXPECT_EQ(commit_key("refused").failure.value().kind, CatalogFailure::Kind::kNotApplied);
   EXPECT_TRUE(bind_key('a', "unguarded"));
   ::kill(etcd_pid, SIGCONT);

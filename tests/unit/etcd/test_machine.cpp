@@ -1,6 +1,7 @@
 #include "unit/etcd/test_machine.h"
 
 #include <netinet/in.h>
+#include <sys/wait.h>
 
 #include "base/check.h"
 #include "etcd/etcd_process.h"
@@ -67,6 +68,13 @@ pid_t TestMachine::get_etcd_pid() const {
   ALATE_CHECK(::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
               peer.pid > 0);
   return peer.pid;
+}
+
+pid_t TestMachine::pause_etcd() const {
+  const pid_t pid = get_etcd_pid();
+  siginfo_t info{};
+  ALATE_CHECK(::kill(pid, SIGSTOP) == 0 && ::waitid(P_PID, pid, &info, WSTOPPED | WNOWAIT) == 0);
+  return pid;
 }
 
 TestMachines::TestMachines()

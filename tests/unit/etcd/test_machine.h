@@ -29,6 +29,8 @@ class TestMachine final : private LocalNodes, private RemoteCatalog::Link {
   Catalog& get_catalog() { return catalog_; }
   const CatalogStatus& get_status() const { return status_; }
   pid_t get_etcd_pid() const;
+  /// Returns the pid of etcd, once each of its threads has stopped.
+  pid_t pause_etcd() const;
 
  private:
   void deliver_frame(const RoutedFrame&) override {}
