@@ -40,6 +40,13 @@
             (car step)
             (loop (f64vector-append results (f64vector (evaluate-function step)))))))))
 
+;;; Returns `y` with the same bits, given that `offset` is zero. `gradient` sees `slope` * `offset`.
+(define-syntax %add-zero-term
+  (syntax-rules ()
+    ((_ y offset slope)
+     (let ((term (* offset slope)))
+       (if (= term 0.0) (- y (- 0.0 term)) y)))))
+
 ;;; Returns the value at the float `x` of a result of %pack-curve. The search takes the same steps
 ;;; for each `x`, so the lanes of a vectorized caller stay together.
 (define (%evaluate-curve curve x cubic?)
@@ -59,7 +66,8 @@
                  (right-y (f64vector-ref curve (+ index size 1)))
                  (width (- (f64vector-ref curve (+ index 1)) left-x))
                  (offset (- x left-x))
-                 (linear-y (+ (* (/ (- right-y left-y) width) offset) left-y))
+                 (slope (/ (- right-y left-y) width))
+                 (linear-y (+ (* slope offset) left-y))
                  (y (if cubic?
                         (- linear-y
                            (* (/ (* offset (- width offset)) (* 6.0 width))
@@ -67,8 +75,18 @@
                                     (f64vector-ref curve (+ index size size)))
                                  (* (+ width offset) (f64vector-ref curve (+ index size size 1))))))
                         linear-y)))
-            (cond ((= x left-x) left-y)
-                  ((= x last-x) right-y)
+            (define-syntax evaluate-at-knot
+              (syntax-rules ()
+                ((_ knot-x knot-y left-weight right-weight)
+                 (%add-zero-term
+                  knot-y (- x knot-x)
+                  (if cubic?
+                      (+ slope
+                         (* width (+ (* left-weight (f64vector-ref curve (+ index size size)))
+                                     (* right-weight (f64vector-ref curve (+ index size size 1))))))
+                      slope)))))
+            (cond ((= x left-x) (evaluate-at-knot left-x left-y (/ -1.0 3.0) (/ -1.0 6.0)))
+                  ((= x last-x) (evaluate-at-knot last-x right-y (/ 1.0 6.0) (/ 1.0 3.0)))
                   ((and (finite? y) (finite? width)) y)
                   (else (error (%format "interpolate: a float overflows at ~a" (list x))))))))))
 

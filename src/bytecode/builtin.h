@@ -27,12 +27,19 @@ enum class BuiltinEffect : uint8_t {
   kWritesElement,  ///< The second argument is the index.
 };
 
-/// A BuiltinTopic derives this from the BuiltinEffect.
+/// Returns the result, or kSignal after recording a request in `call`. The caller has checked
+/// `count`.
+using BuiltinFunction = Value (*)(CallContext& call, const Value* arguments, size_t count) noexcept;
+
+/// A BuiltinTopic derives the flags from the BuiltinEffect.
 struct BuiltinTraits {
   bool is_computation = false;  ///< It acts only on its arguments.
   /// A process may call it before its cached reads are confirmed. One that writes a shared cell
   /// tests CallContext::is_speculating itself.
   bool allows_speculation = false;
+  /// If not null, it replaces `function` inside `gradient`; see builtins/gradient/rules.h.
+  Value (*derivative_rule)(CallContext& call, const Value* arguments, size_t count,
+                           BuiltinFunction function) noexcept = nullptr;
 };
 
 /// How the VM calls a procedure that is written in C++. vm/invoke_builtin.h derives one from a
@@ -40,9 +47,7 @@ struct BuiltinTraits {
 struct BuiltinEntry {
   static constexpr uint32_t kUnlimited = UINT32_MAX;
 
-  /// Returns the result, or kSignal after recording a request in `call`. The caller has checked
-  /// `count`.
-  Value (*function)(CallContext& call, const Value* arguments, size_t count) noexcept;
+  BuiltinFunction function;
   uint32_t min_argument_count;
   uint32_t max_argument_count;
   /// If false, `function` cannot inspect the stack, so native code need not store its frames.

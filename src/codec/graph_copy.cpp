@@ -12,6 +12,7 @@
 #include "data/arithmetic.h"
 #include "objects/private_port.h"
 #include "objects/private_weak_table.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -213,7 +214,7 @@ inline Value GraphCopy::copy_private_object(Value object) {
   if (Marker::matches(first_word)) return Value::from_bits(Marker::get_number(first_word));
   const ObjectType type = Header(first_word).get_type();
   if (!value.is_pair() && (type == ObjectType::kClosure || type == ObjectType::kEnvironment ||
-                           is_private_bound_type(type))) {
+                           is_private_bound_type(type) || is_differentiated_type(type))) {
     return copy_special_object(value);
   }
   return copy_private_object(value);
@@ -225,10 +226,15 @@ Value GraphCopy::keep_object(Value object) {
   return Marker::create(kept_objects.size() - 1);
 }
 
-/// Copies a closure, an environment or a private node-bound value.
+/// Copies a closure, an environment, a private node-bound value or a differentiated value.
 [[gnu::noinline]] Value GraphCopy::copy_special_object(Value object) {
   if (keeps_local_state_) return copy_local_object(object);
   if (object.is_closure()) return copy_closure(object);
+  if (is_differentiated(object)) {
+    throw SchemeError(
+        "a differentiated number cannot be sent, frozen, captured by a task, stored in a shared "
+        "cell or passed to a memoized procedure until its gradient has returned");
+  }
   if (EnvironmentRef::matches(object)) return copy_environment(object);
   if (shared_cells_ != nullptr) return shared_cells_->at(object);
   if (policy_.keeps_private_state) return keep_object(object);

@@ -67,7 +67,7 @@ bool SmallGraph::try_copy_value(Value value) {
     if (!word.is_pair()) {
       const Header header(first_word);
       const ObjectType type = header.get_type();
-      if (is_private_bound_type(type)) return false;
+      if (is_private_bound_type(type) || is_differentiated_type(type)) return false;
       if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) {
         words[index] = find_snapshot(word, get_snapshot_epoch());
         if (!words[index].is_false()) continue;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "data/bignum.h"
+#include "data/differentiated_arithmetic.h"
 #include "data/fraction.h"
 #include "value/error.h"
 
@@ -199,14 +200,17 @@ Value convert_to_exact(Heap& heap, Value number) {
 }
 
 Value add_numbers(Heap& heap, Value left, Value right) {
+  if (needs_derivative(heap, left, right)) return add_differentiated(heap, left, right);
   return add_or_subtract<std::plus<>, mpz_add, mpq_add>(heap, left, right);
 }
 
 Value subtract_numbers(Heap& heap, Value left, Value right) {
+  if (needs_derivative(heap, left, right)) return subtract_differentiated(heap, left, right);
   return add_or_subtract<std::minus<>, mpz_sub, mpq_sub>(heap, left, right);
 }
 
 Value multiply_numbers(Heap& heap, Value left, Value right) {
+  if (needs_derivative(heap, left, right)) return multiply_differentiated(heap, left, right);
   if (is_float(left) || is_float(right)) {
     return combine_inexactly<std::multiplies<>, mpq_mul>(heap, left, right);
   }
@@ -229,6 +233,7 @@ Value multiply_numbers(Heap& heap, Value left, Value right) {
 
 Value divide_numbers(Heap& heap, Value left, Value right) {
   if (right == Value::from_fixnum(0)) throw_division_by_zero();
+  if (needs_derivative(heap, left, right)) return divide_differentiated(heap, left, right);
   if (is_float(left) || is_float(right)) {
     return combine_inexactly<std::divides<>, mpq_div>(heap, left, right);
   }
@@ -239,10 +244,13 @@ Value divide_numbers(Heap& heap, Value left, Value right) {
 
 Value negate_number(Heap& heap, Value number) {
   if (is_float(number)) return heap.make_float(-get_float(number));
+  if (needs_derivative(heap, number, number)) return negate_differentiated(heap, number);
   return subtract_numbers(heap, Value::from_fixnum(0), number);
 }
 
 Value select_minimum(Heap& heap, Value left, Value right) {
+  if (needs_derivative(heap, left, right))
+    return select_differentiated(heap, select_minimum, left, right);
   if (!is_float(left) && !is_float(right)) {
     return std::is_lt(compare_numbers(right, left)) ? right : left;
   }
@@ -252,6 +260,8 @@ Value select_minimum(Heap& heap, Value left, Value right) {
 }
 
 Value select_maximum(Heap& heap, Value left, Value right) {
+  if (needs_derivative(heap, left, right))
+    return select_differentiated(heap, select_maximum, left, right);
   if (!is_float(left) && !is_float(right)) {
     return std::is_gt(compare_numbers(right, left)) ? right : left;
   }

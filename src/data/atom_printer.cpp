@@ -8,6 +8,7 @@
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
 #include "data/unicode.h"
+#include "heap/differentiated.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
@@ -154,6 +155,13 @@ std::string describe_opaque_value(Value value) {
       return "weak-table";
     case ObjectType::kRng:
       return "rng";
+    case ObjectType::kDifferentiatedFloat: {
+      std::string text = "differentiated ";
+      append_float(text, get_differentiated_float(value).number.value);
+      return text;
+    }
+    case ObjectType::kDifferentiatedVector:
+      return fmt::format("differentiated f64vector length: {}", get_element_words(value).size());
     default:
       return "internal-object";
   }

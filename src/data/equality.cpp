@@ -6,6 +6,7 @@
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "bytecode/procedure_stub.h"
+#include "data/differentiated_arithmetic.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
 #include "value/call_limits.h"
@@ -40,6 +41,17 @@ constexpr int kMaxShortListLength = 8;
 bool have_same_shape(Value left, Value right) {
   return get_header(left).remove_flags(Header::kStorageFlags) ==
          get_header(right).remove_flags(Header::kStorageFlags);
+}
+
+/// The result for two values of different types. Throws if they might be equal outside `gradient`.
+bool reject_mismatch(Value left, Value right) {
+  const auto has_floats = [](Value value) {
+    return is_float(value) || F64VectorRef::matches(value) || is_differentiated(value);
+  };
+  if ((is_differentiated(left) && has_floats(right)) ||
+      (is_differentiated(right) && has_floats(left))) [[unlikely]]
+    throw_differentiated_comparison_error();
+  return false;
 }
 
 /// Whether the predicate of one record type accepts the records of the other.
@@ -79,7 +91,7 @@ class GraphComparison {
   bool defer_comparison(Value left, Value right) {
     if (left == right) return true;
     if (left.get_tag() != right.get_tag() || !left.is_pointer())
-      return skip_empty_environment(left) == skip_empty_environment(right);
+      return skip_empty_environment(left) == skip_empty_environment(right) || reject_mismatch(left, right);
     pending_.emplace_back(left, right);
     return true;
   }
@@ -104,7 +116,8 @@ class GraphComparison {
       }
     }
     if (left == right) return true;
-    return left.get_tag() == right.get_tag() && left.is_pointer() && compare_objects(left, right);
+    if (left.get_tag() != right.get_tag() || !left.is_pointer()) return reject_mismatch(left, right);
+    return compare_objects(left, right);
   }
 
   bool compare_objects(Value left, Value right) {
@@ -113,7 +126,7 @@ class GraphComparison {
       right = skip_stub(right);
       if (left == right) return true;
     }
-    if (!have_same_shape(left, right)) return false;
+    if (!have_same_shape(left, right) || is_differentiated(left)) return reject_mismatch(left, right);
     const Header header = get_header(left);
     const ObjectType type = header.get_type();
     if (type == ObjectType::kCode) {
@@ -266,14 +279,14 @@ class GraphComparison {
 [[gnu::always_inline]] inline bool compare_structure(Value left, Value right, size_t& work) {
   for (int index = 0; index < kMaxShortListLength && left.is_pair() && right.is_pair(); ++index) {
     if (get_car(left) != get_car(right)) {
-      if (get_car(left).is_pointer()) break;
+      if (get_car(left).is_pointer() || is_differentiated(get_car(right))) break;
       return false;
     }
     left = get_cdr(left);
     right = get_cdr(right);
   }
   if (left == right) return true;
-  if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
+  if (left.get_tag() != right.get_tag() || !left.is_pointer()) return reject_mismatch(left, right);
   if (StringRef::matches(left)) {
     work = get_raw_bytes(left).size() / 32;
     return StringRef::matches(right) && get_raw_bytes(left) == get_raw_bytes(right);

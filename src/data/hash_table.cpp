@@ -73,7 +73,8 @@ HashTableRef HashTableRef::copy_table(Heap& heap) const {
 [[gnu::always_inline]] inline bool HashTableRef::is_hashed_by_address(Value key) const {
   if (!key.is_pointer() || is_symbol(key)) return false;
   if (get_equivalence() == KeyEquivalence::kEqv) {
-    return !is_number(key) && !ParameterRef::matches(key);
+    return !is_number(key) && !ParameterRef::matches(key) &&
+           !has_type(key, ObjectType::kDifferentiatedFloat);
   }
   return key.is_object() && is_compared_by_identity(get_header(key));
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "bytecode/procedure_stub.h"
+#include "data/differentiated_arithmetic.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
 #include "value/call_limits.h"
@@ -60,6 +61,7 @@ uint64_t hash_slots(Value object, size_t first_slot, int& budget) {
 }
 
 uint64_t hash_raw_object(Value object) {
+  if (is_differentiated(object)) throw_differentiated_hash_error();
   const bool has_nan = visit_float_vector(object, false, [](auto floats) {
     return std::ranges::any_of(floats.get_elements(),
                                [](auto number) { return std::isnan(number); });

@@ -50,6 +50,7 @@ class Heap {
     /// A store to an old object is remembered if its content is less than this far past
     /// `nursery_begin`, modulo 2^64. SIZE_MAX exactly while the process has a ReferrerIndex.
     size_t remembered_range;
+    Tape* tape;  ///< Null unless the attached process is inside `gradient`.
   };
 
 #if defined(__SANITIZE_THREAD__)
@@ -228,6 +229,13 @@ class Heap {
   }
   const SegmentUse* find_segment_use() const { return old_->segment_use_.get(); }
 
+  // For `gradient`; see differentiated.h.
+
+  /// Makes `tape` that of the attached process, which must have none.
+  void install_tape(std::shared_ptr<Tape> tape);
+  /// Replaces each differentiated value with its plain value, and frees the tape. Collects.
+  void remove_tape(RootScanner& roots);
+
   // For the VM.
 
   /// The nursery must be empty.
@@ -236,6 +244,7 @@ class Heap {
   void resume_segment_use(RootScanner& roots) {
     if (old_->segment_use_) [[unlikely]] {
       if (old_->segment_use_->referrer_index) registers.remembered_range = SIZE_MAX;
+      registers.tape = old_->segment_use_->tape.get();
       activate_overlay(roots);
     }
   }
@@ -312,6 +321,7 @@ class Heap {
   void attach_scratch() {
     old_ = &scratch_;
     registers.remembered_range = kNurseryReservation;
+    registers.tape = nullptr;
   }
   bool has_referrer_index() const { return registers.remembered_range == SIZE_MAX; }
   size_t get_nursery_size() const {

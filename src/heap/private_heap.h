@@ -27,6 +27,7 @@ class PrivateHeap {
 
   /// In bytes, including garbage and unused capacity.
   size_t get_size() const { return size_; }
+  size_t get_tape_size() const { return segment_use_ ? segment_use_->tape_size : 0; }
 
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage.
   template <typename Visitor>

@@ -13,8 +13,14 @@
 
 namespace alate {
 
-/// What one process records about copy-on-write segments. Most processes never have one.
+class Tape;
+
+/// What one process records about copy-on-write segments, and the tape of its `gradient`. Most
+/// processes never have one.
 struct SegmentUse {
+  size_t tape_size = 0;  ///< In bytes.
+  std::shared_ptr<Tape> tape;
+
   /// A superset of the copy-on-write segments that the process refers to. src/codec adds to it, and
   /// a major collection makes it exact. An element may have been freed, so only compare it.
   boost::container::flat_set<const NodeObject*> held_segments;

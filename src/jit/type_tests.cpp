@@ -97,7 +97,23 @@ bool compile_eq(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+bool compile_f64vector_predicate(Compiler& compiler, const Operation& operation) {
+  const Type type = compiler.state[operation[0]].type;
+  if (type == Type::kUnknown || type == Type::kOther) {
+    emit_object_test(compiler.code, compiler.state.load_gpr(operation[0]),
+                     ObjectType::kDifferentiatedVector);
+    compiler.generalize_if(Condition::kZ);
+  }
+  return compile_type_predicate<Type::kF64Vector>(compiler, operation);
+}
+
 bool compile_equivalence(Compiler& compiler, const Operation& operation) {
+  for (const size_t index : {0, 1}) {
+    if (!compiler.state[operation[index]].constant.is_immediate_float()) continue;
+    // Only a differentiated float can equal it without being identical.
+    const Type type = specialize_type(compiler, operation[1 - index]);
+    return type != Type::kUnknown && type != Type::kOther && compile_eq(compiler, operation);
+  }
   return (has_only_identity(compiler.state[operation[1]].type) ||
           has_only_identity(specialize_type(compiler, operation[0]))) &&
          compile_eq(compiler, operation);
@@ -125,7 +141,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"vector?", 1, compile_type_predicate<kVector>},
     {"string?", 1, compile_type_predicate<kString>},
     {"bytevector?", 1, compile_type_predicate<kBytevector>},
-    {"f64vector?", 1, compile_type_predicate<kF64Vector>},
+    {"f64vector?", 1, compile_f64vector_predicate},
     {"promise?", 1, compile_type_predicate<kPromise>},
     {"%unshared-variable?", 1, compile_type_predicate<kVariable>},
     {"%shared-cell?", 1, compile_type_set_predicate<0>},

@@ -1,6 +1,6 @@
 #include "objects/combination.h"
 
-#include "data/arithmetic.h"
+#include "data/differentiated_arithmetic.h"
 #include "value/error.h"
 
 namespace alate {
@@ -29,7 +29,7 @@ Value Combination::evaluate(Heap& heap, Value content, std::span<const Value> op
       (op == Operator::kCons && operands.size() != 1)) {
     throw SchemeError("wrong number of operands in an atomic assignment");
   }
-  if (op != Operator::kCons) check_number(content);
+  if (op != Operator::kCons) check_operand(content);
   if (operands.empty()) return op == Operator::kSubtract ? negate_number(heap, content) : content;
   const auto get_operand = [&](size_t index) {
     return index == position ? content : operands[index - (index > position)];

@@ -232,6 +232,8 @@ bool is_unobserved(const Process& process) {
 }  // namespace
 
 void exit_process(Worker& worker, ExitKind kind, Value value) {
+  if (worker.get_heap().registers.tape != nullptr) [[unlikely]]
+    value = worker.get_machine().end_gradient(value);
   if (kind != ExitKind::kReturned && try_recover_process(worker, remove_carrier(value)))
     return worker.detach_process(worker.get_process(), true);
   Runtime& runtime = worker.get_runtime();

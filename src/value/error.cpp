@@ -2,9 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "value/header.h"
+
 namespace alate {
 
 void throw_type_error(std::string_view expected_type_name, Value actual) {
+  if (is_differentiated(actual)) {
+    throw SchemeError(fmt::format("expected {}, and has no derivative rule for the differentiated "
+                                  "value",
+                                  expected_type_name),
+                      {actual});
+  }
   throw SchemeError(fmt::format("expected {}, but got", expected_type_name), {actual});
 }
 

@@ -39,6 +39,8 @@ enum class ObjectType : uint8_t {
   kF32Vector,
   kF64Vector,
   kRng,
+  kDifferentiatedFloat,   ///< See heap/differentiated.h, as for the next. Neither leaves its heap.
+  kDifferentiatedVector,  ///< An f64vector that has held a differentiated float
 
   // The header is a member of a NodeObject, and the length is zero.
   kSymbol = 0x80,
@@ -112,6 +114,13 @@ inline Header get_header(Value object) { return Header(*object.get_address()); }
 /// Not for ObjectType::kClosure: use Value::is_closure.
 inline bool has_type(Value value, ObjectType type) {
   return value.is_object() && get_header(value).get_type() == type;
+}
+
+constexpr bool is_differentiated_type(ObjectType type) {
+  return type == ObjectType::kDifferentiatedFloat || type == ObjectType::kDifferentiatedVector;
+}
+inline bool is_differentiated(Value value) {
+  return value.is_object() && is_differentiated_type(get_header(value).get_type());
 }
 
 inline bool is_private_bound_value(Value value) {

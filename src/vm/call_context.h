@@ -41,6 +41,8 @@ class CallContext {
     kCollectAndRetry,
     kCollectAndReturn,
     kCopySegment,
+    kDifferentiateVector,
+    kEndGradient,
     kFinish,
     kFail,
   };
@@ -69,6 +71,15 @@ class CallContext {
                                          CollectionKind kind = CollectionKind::kMinor) {
     collection_kind_ = kind;
     return make_request(Request::kCollectAndReturn, result);
+  }
+  /// Gives the private f64vector `vector` the type ObjectType::kDifferentiatedVector, then executes
+  /// this call again. Compiled code assumes that no type changes, so only the VM may do that.
+  [[nodiscard]] Value differentiate_and_retry(Value vector) {
+    return make_request(Request::kDifferentiateVector, vector);
+  }
+  /// Calls Machine::end_gradient, then completes this call with `result`.
+  [[nodiscard]] Value end_gradient_and_return(Value result) {
+    return make_request(Request::kEndGradient, result);
   }
   /// Ends Machine::run with kFinished or kFailed, without unwinding. `raise` in lib/ reaches fail
   /// when there is no handler.

@@ -33,7 +33,11 @@ class Fiber {
   }
 
   /// In bytes, excluding sizeof(Fiber).
-  size_t get_memory_size() const { return heap_.get_size() + capacity_ * sizeof(Value); }
+  size_t get_memory_size() const {
+    return heap_.get_size() + heap_.get_tape_size() + capacity_ * sizeof(Value);
+  }
+  /// Whether the process is inside `gradient`, so that its state cannot leave the node.
+  bool has_tape() const { return heap_.get_tape_size() != 0; }
 
   void prefetch_frames() const { prefetch_bytes(words_, 3 * kCacheLineSize); }
 

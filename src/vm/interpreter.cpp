@@ -235,6 +235,7 @@ HandleGreaterOrEqual:
   COMPLETE_TEST(try_compare(R_B, R_C, std::greater_equal()));
 
 HandleIsEqv:
+  REQUIRE(heap_.registers.tape == nullptr);  // A differentiated float may equal an immediate one.
   REQUIRE(R_B == R_C || !R_B.is_object() || !R_C.is_object() || is_node_object(R_C));
 HandleIsEq:
   COMPLETE_TEST(Value::from_boolean(R_B == R_C));

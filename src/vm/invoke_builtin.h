@@ -133,6 +133,8 @@ struct Adapter {
     constexpr std::index_sequence_for<Parameters...> kIndexes;
     if (call.is_speculating && !traits.allows_speculation) [[unlikely]]
       return call.confirm_and_retry();
+    if (call.get_heap().registers.tape != nullptr && traits.derivative_rule != nullptr) [[unlikely]]
+      return traits.derivative_rule(call, arguments, count, invoke);
     try {
       if constexpr (std::is_void_v<Result>) {
         apply(call, arguments, count, kIndexes);

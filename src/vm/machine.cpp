@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "bytecode/named_procedure.h"
 #include "heap/condition.h"
+#include "heap/differentiated.h"
 #include "heap/unlimited_allocation.h"
 
 namespace alate {
@@ -148,6 +149,14 @@ void Machine::inject_raise(Value object) {
   ALATE_CHECK(raise_procedure.has_value());
   const UnlimitedAllocation unlimited(heap_);
   replace_frame(stack_, heap_, *raise_procedure, heap_.make_pair(object, kNull));
+}
+
+Value Machine::end_gradient(Value value) {
+  const UnlimitedAllocation unlimited(heap_);
+  operand_ = value;
+  stack_.spill_callers(heap_);  // Native code then resumes them with no knowledge of types.
+  heap_.remove_tape(*this);
+  return std::exchange(operand_, kFalse);
 }
 
 Value Machine::export_state() {
@@ -378,6 +387,14 @@ Machine::Step Machine::handle_request() {
     case Request::kCopySegment:
       heap_.make_segment_writable(*written_segment_, *this);
       break;
+    case Request::kDifferentiateVector: {
+      const UnlimitedAllocation unlimited(heap_);
+      stack_.spill_callers(heap_);  // As in end_gradient.
+      differentiate_vector(heap_, F64VectorRef(std::exchange(operand_, kFalse)));
+      return Step::kInterpret;
+    }
+    case Request::kEndGradient:
+      return complete_instruction(end_gradient(operand_));
     case Request::kCollectAndReturn:
       collect(collection_kind_);
       request_poll();

@@ -91,6 +91,9 @@ class Machine final : public CallContext, private RootScanner {
     heap_.make_segment_writable(segment, *this);
   }
 
+  /// Only between runs. Calls Heap::remove_tape, and returns the new form of the root `value`.
+  Value end_gradient(Value value);
+
   /// Returns the frames and dynamic registers as one Value, for migration.
   Value export_state();
   /// Continues from a copy of export_state() in this heap. Throws SchemeError if it is malformed.

@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "builtins/data/comparison.h"
+#include "data/differentiated_arithmetic.h"
 #include "data/errors.h"
 #include "data/integers.h"
 #include "data/number_text.h"
@@ -15,7 +16,7 @@ constexpr Value kOne = Value::from_fixnum(1);
 
 template <auto kOperation>
 Value fold_operands(Heap& heap, Value first, RestArguments rest) {
-  if (rest.empty()) check_number(first);
+  if (rest.empty()) check_operand(first);
   for (const Value operand : rest) first = kOperation(heap, first, operand);
   return first;
 }

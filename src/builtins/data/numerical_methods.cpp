@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "builtins/data/nested_arrays.h"
+#include "builtins/data/spline.h"
 
 namespace alate {
 namespace {
@@ -98,23 +99,6 @@ Value advance_root_search(Heap& heap, double lower, double upper, double toleran
   return heap.make_list({heap.make_float(best.argument)});
 }
 
-/// Returns the second derivatives of the natural cubic spline, by the Thomas algorithm.
-std::vector<double> compute_curvatures(std::span<const double> xs, std::span<const double> ys) {
-  std::vector<double> curvatures(xs.size()), factors(xs.size());
-  for (size_t index = 1; index + 1 < xs.size(); ++index) {
-    const double left_width = xs[index] - xs[index - 1], right_width = xs[index + 1] - xs[index];
-    const double slope_change =
-        (ys[index + 1] - ys[index]) / right_width - (ys[index] - ys[index - 1]) / left_width;
-    const double pivot = 2 * (left_width + right_width) - left_width * factors[index - 1];
-    factors[index] = right_width / pivot;
-    curvatures[index] = (6 * slope_change - left_width * curvatures[index - 1]) / pivot;
-  }
-  for (size_t index = xs.size() - 2; index > 0; --index) {
-    curvatures[index] -= factors[index] * curvatures[index + 1];
-  }
-  return curvatures;
-}
-
 size_t get_sequence_length(Value sequence) {
   if (F64VectorRef::matches(sequence)) return F64VectorRef(sequence).get_length();
   if (VectorRef::matches(sequence)) return VectorRef(sequence).get_length();
@@ -156,7 +140,7 @@ F64VectorRef pack_curve(Heap& heap, Value knots, Value values, bool is_cubic) {
                 unsorted - xs.begin() + 1, unsorted[0]);
   }
   if (is_cubic) {
-    std::ranges::copy(compute_curvatures(xs, ys), numbers.last(size).begin());
+    std::ranges::copy(compute_curvatures<double>(xs, ys), numbers.last(size).begin());
   } else {
     std::ranges::fill(numbers.last(size), 0.0);
   }

@@ -7,6 +7,7 @@
 
 #include "builtins/data/array_operations.h"
 #include "codec/flat_graph.h"
+#include "data/differentiated_arithmetic.h"
 #include "math/quicksort.h"
 
 namespace alate {
@@ -102,7 +103,7 @@ size_t count_nans(Value root) {
                 std::back_inserter(values));
   }
   return std::ranges::count_if(
-      values, [](Value value) { return is_float(value) && std::isnan(get_float(value)); });
+      values, [](Value value) { return (is_float(value) || is_differentiated_float(value)) && std::isnan(convert_to_tape_number(value).value); });
 }
 
 /// Identifies the last watch that started on this thread. Each thread has its own range of numbers.

@@ -113,6 +113,8 @@ Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef>
   const Value pid = second ? convert_argument<PidRef>(first).get_value() : get_current_pid();
   const Value name = second ? *second : convert_argument<NodeNameRef>(first);
   const NodeId destination = get_node().find_node(get_symbol_name(name));
+  if (pid == get_current_pid() && call.get_heap().registers.tape != nullptr)
+    throw SchemeError("a process cannot migrate itself inside gradient");
   if (!has_started_request()) {
     if (destination == kNoNode) throw_unreachable_node(name);
     if (!acquire_signal_permission(call, pid)) return call.suspend();

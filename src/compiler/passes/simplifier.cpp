@@ -21,6 +21,12 @@ bool is_atomic_literal(const Expression* expression) {
          (expression->kind == kLiteral && expression->datum->is_identifier());
 }
 
+/// Whether `eqv?` is `eq?` for `expression`. Inside `gradient`, an object can equal a float.
+bool is_identity_literal(const Expression* expression) {
+  return is_atomic_literal(expression) &&
+         !(expression->is_immediate() && expression->datum->value.is_immediate_float());
+}
+
 /// Returns whether a copy of `expression` may replace each reference to a variable bound to it.
 bool is_substitutable(const Expression& expression) {
   return is_atomic_literal(&expression) || expression.kind == kBuiltin ||
@@ -256,7 +262,7 @@ class Simplifier {
         result = builder.make_builtin_call("cons", {arguments[index], result});
       }
     } else if ((name == "eqv?" || name == "equal?") && arguments.size() == 2 &&
-               std::ranges::any_of(arguments, is_atomic_literal)) {
+               std::ranges::any_of(arguments, is_identity_literal)) {
       result = builder.make_builtin_call("eq?", {arguments[0], arguments[1]});
     }
     return result;

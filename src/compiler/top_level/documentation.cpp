@@ -40,6 +40,7 @@ constexpr std::pair<std::string_view, std::string_view> kLibraryTopics[] = {
     {"syntax", "Syntax"},
     {"tables/matrix", "Linear algebra"},
     {"tables/numerical_methods", "Numerical methods"},
+    {"gradient", "Numerical methods"},
     {"tables/data_files", "Ports and files"},
     {"tables/", "Tables"},
     {"tasks", "Tasks"},

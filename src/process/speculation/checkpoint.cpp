@@ -36,7 +36,10 @@ std::optional<Checkpoint> Checkpoint::capture_process(Machine& machine, const Ma
 
 void Checkpoint::restore_process(Machine& machine, Mailbox& mailbox) const {
   Heap& heap = machine.get_heap();
+  // The checkpoint has the same tape, whose later edges are harmless.
+  std::shared_ptr<Tape> tape = heap.registers.tape ? heap.find_segment_use()->tape : nullptr;
   machine.clear_fiber();
+  if (tape) heap.install_tape(std::move(tape));
   if (!held_segments_.empty() || !receipt_ids_.empty() || !capture_.get_value().is_false()) {
     SegmentUse& use = heap.get_segment_use();
     use.held_segments = held_segments_;

@@ -25,7 +25,7 @@ MapThrottle::Member* find_any_throttle_member(const Process& process) {
 bool can_pause(const Process& process) {
   return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
          !process.flags.must_exit && !process.is_in_critical_section() &&
-         !process.flags.defers_migration &&
+         !process.flags.defers_migration && !process.fiber.has_tape() &&
          (!process.request || process.request->mobility != Request::Mobility::kFixed);
 }
 
