@@ -1,4 +1,4 @@
-;; One-day historical and Monte Carlo value at risk. Run it from the repository root:
+;; Greeks, and one-day historical and Monte Carlo value at risk. Run it from the repository root:
 ;;
 ;;   alate run --nodes 4 examples/risk/main.scm [-- PRICES.csv PORTFOLIO.csv]
 ;;
@@ -9,6 +9,7 @@
 (include "pricing.scm")
 (include "market.scm")
 (include "simulation.scm")
+(include "greeks.scm")
 (include "sample_data.scm")
 
 (define books
@@ -32,5 +33,6 @@
 
 (display (format "~a positions in ~a underlyings, on the nodes ~a~%"
                  (length (append-map book-positions books)) (length books) (nodes)))
+(report-greeks books)
 (report-risk "Historical simulation" (lambda () (simulate-historical-pnl books)))
 (report-risk "Monte Carlo simulation" (lambda () (simulate-monte-carlo-pnl books 10000 42)))

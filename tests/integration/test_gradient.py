@@ -21,7 +21,7 @@ EXCLUDED_SECTIONS = {"Datasets", "Evaluation", "Input", "Jobs", "Links and monit
 # The identity of floats is unspecified, `format` marks a differentiated number, a circular list has
 # no end, and `gradient` does not nest.
 EXCLUDED_NAMES = {"eq?", "memq", "assq", "format", "circular-list", "gradient"}
-DIFFERENTIABLE_SECTIONS = {"Linear algebra", "Mapping", "Numerical methods", "Sorting"}
+DIFFERENTIABLE_SECTIONS = {"Linear algebra", "Numerical methods", "Sorting"}
 
 
 def parse_numbers(output):
