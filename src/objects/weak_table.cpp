@@ -66,6 +66,7 @@ Bytes encode_creator(Value pid) {
 bool has_cluster_identity(Value key) {
   if (!key.is_object()) return !key.is_pointer() || is_named_procedure(key);
   const ObjectType type = get_header(key).get_type();
+  if (type == ObjectType::kDifferentiatedFloat) throw_type_error("a key that can be hashed", key);
   return is_node_object(key) || is_private_bound_type(type) || type == ObjectType::kFloat ||
          type == ObjectType::kBignum || type == ObjectType::kRatio ||
          type == ObjectType::kParameter;

@@ -17,7 +17,10 @@
 namespace alate {
 namespace {
 
-std::string get_cell_text(Value cell) { return format_value(cell, {.is_display = true}); }
+std::string get_cell_text(Value cell) {
+  if (is_differentiated(cell)) throw_type_error("a plain value", cell);
+  return format_value(cell, {.is_display = true});
+}
 
 bool needs_quotes(std::string_view text) {
   return may_need_quotes(text) ||

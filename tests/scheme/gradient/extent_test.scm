@@ -23,6 +23,8 @@
 (check-refusal x "hash" (hash x))
 (check-refusal x "hash" (hash-table-set! (make-hash-table) (list 'key x) 1))
 (check-error-message (gradient (lambda (x) (hash-table-set! (make-hash-table eqv?) x 1)) 2.0) "hash")
+(check-error-message (gradient (lambda (x) (weak-table-set! (make-weak-table) x 1)) 2.0) "hash")
+(check-refusal x "derivative" (write-csv (make-table `((price ,x))) (open-output-string)))
 (check-refusal x "memoize" ((memoize values) x))
 (check-refusal x "equal?" (equal? x 2.0))
 (check-refusal x "equal?" (equal? (list x) (list x)))
