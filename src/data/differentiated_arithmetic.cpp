@@ -64,9 +64,9 @@ bool contains_differentiated(Value root) {
     pending.pop_back();
     if (is_differentiated(value)) return true;
     if (!value.is_pair() && !VectorRef::matches(value) && !RecordRef::matches(value)) continue;
-    const std::span<const Value> slots =
-        value.is_pair() ? std::span<const Value>(value.get_address(), 2)
-                        : VectorRef(value).get_slots();
+    const std::span<const Value> slots = value.is_pair()
+                                             ? std::span<const Value>(value.get_address(), 2)
+                                             : VectorRef(value).get_slots();
     if (count + slots.size() > kUncheckedCount && !visited.insert(value).second) continue;
     check_cancellation();
     std::ranges::copy_if(slots, std::back_inserter(pending), &Value::is_pointer);

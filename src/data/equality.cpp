@@ -91,7 +91,8 @@ class GraphComparison {
   bool defer_comparison(Value left, Value right) {
     if (left == right) return true;
     if (left.get_tag() != right.get_tag() || !left.is_pointer())
-      return skip_empty_environment(left) == skip_empty_environment(right) || reject_mismatch(left, right);
+      return skip_empty_environment(left) == skip_empty_environment(right) ||
+             reject_mismatch(left, right);
     pending_.emplace_back(left, right);
     return true;
   }
@@ -116,7 +117,8 @@ class GraphComparison {
       }
     }
     if (left == right) return true;
-    if (left.get_tag() != right.get_tag() || !left.is_pointer()) return reject_mismatch(left, right);
+    if (left.get_tag() != right.get_tag() || !left.is_pointer())
+      return reject_mismatch(left, right);
     return compare_objects(left, right);
   }
 
@@ -126,7 +128,8 @@ class GraphComparison {
       right = skip_stub(right);
       if (left == right) return true;
     }
-    if (!have_same_shape(left, right) || is_differentiated(left)) return reject_mismatch(left, right);
+    if (!have_same_shape(left, right) || is_differentiated(left))
+      return reject_mismatch(left, right);
     const Header header = get_header(left);
     const ObjectType type = header.get_type();
     if (type == ObjectType::kCode) {

@@ -44,8 +44,8 @@ inline Value make_differentiated_float(Heap& heap, TapeNumber number, uint64_t e
   return object;
 }
 
-// A differentiated vector has the layout of an f64vector. An element is a double, or else a NaN with
-// kElementTag in its high bits and the address of a stored TapeNumber in the others.
+// A differentiated vector has the layout of an f64vector. An element is a double, or else a NaN
+// with kElementTag in its high bits and the address of a stored TapeNumber in the others.
 
 inline constexpr int kElementTagShift = 48;
 inline constexpr uint64_t kElementTag = 0x7FF5;

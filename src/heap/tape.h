@@ -27,8 +27,8 @@ struct TapeEdge {
   uint32_t source;
 };
 
-/// The chain rule's product. A zero factor wins over an infinite or NaN one, so that a value with no
-/// influence on the result cannot make a derivative NaN.
+/// The chain rule's product. A zero factor wins over an infinite or NaN one, so that a value with
+/// no influence on the result cannot make a derivative NaN.
 inline double multiply_derivatives(double adjoint, double partial) {
   const double product = adjoint * partial;
   if (product == product) [[likely]]

@@ -30,7 +30,8 @@ int64_t hash_folded_string(Heap& heap, StringRef string, OptionalBound bound) {
 }
 
 int64_t hash_identity(Value value, OptionalBound bound) {
-  const bool is_immutable = !value.is_pointer() || is_symbol(value) || is_number(value) || has_type(value, ObjectType::kDifferentiatedFloat);
+  const bool is_immutable = !value.is_pointer() || is_symbol(value) || is_number(value) ||
+                            has_type(value, ObjectType::kDifferentiatedFloat);
   return hash_with_bound(is_immutable ? value : Value::from_fixnum(value.get_tag()), bound);
 }
 

@@ -102,8 +102,10 @@ size_t count_nans(Value root) {
     std::copy_n(slots.begin(), std::min(slots.size(), kMaxValueCount - values.size()),
                 std::back_inserter(values));
   }
-  return std::ranges::count_if(
-      values, [](Value value) { return (is_float(value) || is_differentiated_float(value)) && std::isnan(convert_to_tape_number(value).value); });
+  return std::ranges::count_if(values, [](Value value) {
+    return (is_float(value) || is_differentiated_float(value)) &&
+           std::isnan(convert_to_tape_number(value).value);
+  });
 }
 
 /// Identifies the last watch that started on this thread. Each thread has its own range of numbers.

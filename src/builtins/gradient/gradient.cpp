@@ -71,7 +71,9 @@ Value fill_point(Heap& heap, Value point, auto&& get_next) {
 Value make_inputs(Heap& heap, Tape& tape, Value point) {
   return map_point(
       heap, point,
-      [&](double value) { return make_differentiated_float(heap, {value, tape.add_nodes()}); },
+      [&](double value) {
+        return make_differentiated_float(heap, {value, tape.add_nodes()});
+      },
       [&](F64VectorRef vector) -> Value {
         const Value copy = heap.allocate_array<F64VectorRef>(vector.get_length());
         std::ranges::transform(vector.get_elements(), get_element_words(copy).begin(),

@@ -1,5 +1,5 @@
-// The derivative rules for the steps of lib/tables/matrix.scm. A matrix is a vector of f64vectors or
-// differentiated vectors.
+// The derivative rules for the steps of lib/tables/matrix.scm. A matrix is a vector of f64vectors
+// or differentiated vectors.
 #include "builtins/data/nested_arrays.h"
 #include "builtins/gradient/matrix_steps.h"
 #include "builtins/gradient/rules.h"

@@ -1,5 +1,5 @@
-// The formulas are those of Giles, "Collected matrix derivative results for forward and reverse mode
-// algorithmic differentiation" (2008).
+// The formulas are those of Giles, "Collected matrix derivative results for forward and reverse
+// mode algorithmic differentiation" (2008).
 #include "builtins/gradient/matrix_steps.h"
 
 #include <algorithm>
@@ -78,8 +78,8 @@ void subtract_multiple(double* target, double factor, const double* source, size
   for (size_t index = 0; index < count; ++index) target[index] -= factor * source[index];
 }
 
-/// Makes the rows of `basis` orthonormal. Returns the lower-triangular matrix whose product with the
-/// new `basis` is the old one.
+/// Makes the rows of `basis` orthonormal. Returns the lower-triangular matrix whose product with
+/// the new `basis` is the old one.
 ValueMatrix orthonormalize_rows(ValueMatrix& basis) {
   const size_t length = basis.column_count;
   ValueMatrix factor(basis.row_count, basis.row_count);

@@ -56,9 +56,8 @@ Value differentiate_power(const RuleCall& call) {
   return differentiate_binary_function(call, [&](double base, double exponent, double power) {
     if (has_variable_exponent && base < 0)
       throw_error("the negative base {} has no derivative with respect to the exponent", base);
-    const double lower_power = std::isnormal(power) && std::isnormal(base)
-                                   ? power / base
-                                   : math::pow(base, exponent - 1);
+    const double lower_power =
+        std::isnormal(power) && std::isnormal(base) ? power / base : math::pow(base, exponent - 1);
     return std::pair(multiply_derivatives(exponent, lower_power),
                      has_variable_exponent ? multiply_derivatives(power, math::log(base)) : 0);
   });

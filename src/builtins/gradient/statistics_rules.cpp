@@ -118,9 +118,8 @@ Value differentiate_centering(const RuleCall& call) {
   if (!is_differentiated_sequence(sequence)) return kNotDifferentiated;
   const F64VectorRef deviations(
       call.call_plain({call.arguments[0], make_plain_sequence(call.heap, sequence)}));
-  Statistic mean{.tape = call.tape,
-                 .sample = list_tape_numbers(sequence),
-                 .node = call.tape.add_nodes()};
+  Statistic mean{
+      .tape = call.tape, .sample = list_tape_numbers(sequence), .node = call.tape.add_nodes()};
   differentiate_mean(mean);
   return tabulate_elements(call, mean.sample.size(), [&](size_t index) {
     const TapeNode node = call.tape.add_operation(mean.sample[index].node, 1, mean.node, -1);

@@ -54,8 +54,8 @@ Value store_words(const RuleCall& call, IndexRange range, auto&& get_word) {
   Heap::ensure_writable(vector);
   if (!is_differentiated_vector(vector)) return call.context.differentiate_and_retry(vector);
   call.heap.charge_fuel(range.count / 4);
-  for (size_t index = 0; uint64_t & word :
-                         get_element_words(vector).subspan(range.start, range.count))
+  for (size_t index = 0;
+       uint64_t & word : get_element_words(vector).subspan(range.start, range.count))
     word = get_word(index++);
   return kUnspecified;
 }

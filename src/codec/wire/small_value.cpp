@@ -18,7 +18,8 @@ constexpr size_t kMaxIdentityCount = 16;
 }
 
 bool is_plain_type(Header header) {
-  return header.get_type() <= ObjectType::kRecord || (!header.has_slots() && !is_differentiated_type(header.get_type()));
+  return header.get_type() <= ObjectType::kRecord ||
+         (!header.has_slots() && !is_differentiated_type(header.get_type()));
 }
 
 class SmallEncoder {
