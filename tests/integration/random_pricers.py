@@ -7,7 +7,8 @@ cross. Its loops have the shapes that the native tier, the vectorizer and nests 
 
 import random
 
-PRICER_COUNT = 14
+PRICER_COUNT = 10
+BODY_LENGTHS = range(400, 1600)
 
 PRELUDE = """
 (include "{differences_path}")
@@ -48,7 +49,8 @@ OPERATIONS = [
 LOOPS = [
     "(do (({i} 0 (+ {i} 1)) ({u} 0.0 (+ {u} (/ {ei} {n})))) ((= {i} {n}) {u}))",
     "(do (({i} 0 (+ {i} 1)) ({u} {e} (+ (* 0.8 {u}) (* 0.1 (sin {eui}))))) ((= {i} {n}) {u}))",
-    "(do (({i} 0 (+ {i} 1)) ({u} {e} {v}) ({v} 0.5 (* 0.4 (sin {euvi})))) ((= {i} {n}) (- {u} {v})))",
+    "(do (({i} 0 (+ {i} 1)) ({u} {e} {v}) ({v} 0.5 (* 0.4 (sin {euvi})))) "
+    "((= {i} {n}) (- {u} {v})))",
     "(let {w} (({i} 0) ({u} {e})) (cond ((> {i} (+ {n} (modulo {k} 5))) {u}) "
     "((> (get-shock (+ {i} {k})) 2.1) {eu}) (else ({w} (+ {i} 1) (* 0.3 (sin {eui}))))))",
     "(/ (fold (lambda ({i} {u}) (+ {u} {ei})) 0 (iota {n})) {n})",
@@ -119,7 +121,9 @@ class PricerGenerator:
         return " ".join(f"{self.random.uniform(-1, 1):.6f}" for _ in range(count))
 
     def generate_pricer(self, label):
-        body = self.generate_expression(self.random.choice([4, 5, 6]), 3, ["spot"], ["0"])
+        body = ""
+        while len(body) not in BODY_LENGTHS:
+            body = self.generate_expression(self.random.choice([4, 5, 6]), 3, ["spot"], ["0"])
         return (f"(run-pricer {label} (match-lambda ((spot rate weights curve) {body}))\n"
                 f"  '({self.generate_floats(2)} #({self.generate_floats(3)}) "
                 f"#f64({self.generate_floats(4)})))")

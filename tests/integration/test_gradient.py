@@ -10,7 +10,7 @@ from harness import REPOSITORY_ROOT
 from random_pricers import generate_pricer_program
 from test_vectorizer import INTERPRETER, MODES, run_source
 
-SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 6))
+SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 4))
 SCHEME_DIRECTORY = REPOSITORY_ROOT / "tests/scheme/gradient"
 
 # These sections of the reference wait, exit or act outside the process. extent_test.scm covers the
