@@ -11,13 +11,12 @@ namespace alate {
 /// Names processes that must not run: those that exist, and those that start or arrive later.
 struct Fence {
   enum class Kind : uint8_t {
-    kTask,   ///< Every attempt of the task `id`, and its nested tasks.
-    kScope,  ///< The evaluation `id.serial` of the client `id.node`.
-    kJob,    ///< Every run of the job `name`.
-    kUser,   ///< Everything of the user `name`.
+    kEvaluation,  ///< The evaluation `id.serial` of the client `id.node`.
+    kJob,         ///< Every run of the job `name`.
+    kUser,        ///< Everything of the user `name`.
   };
 
-  Kind kind = Kind::kTask;
+  Kind kind = Kind::kEvaluation;
   GlobalId id;
   std::string name;
 

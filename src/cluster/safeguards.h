@@ -149,6 +149,14 @@ enum class Safeguard : uint8_t {
   kJobRunnerProbe,        ///< A runner is asked directly before its job is taken over.
   kJobResultRetention,    ///< A result waits in memory while the disks are full.
 
+  // Claims of remote processes, and scopes.
+  kPermitConfirmation,       ///< Other nodes get a permit only after the attempt's executor.
+  kScopeRenewal,             ///< A holder registers again after an epoch has ended.
+  kScopeCancellationRecord,  ///< A home answers a late registration with its cancellation.
+  kScopeArrivalCheck,        ///< A process that arrives in a cancelled scope is killed.
+  kScopeEnclosure,           ///< A scope is cancelled with the one that it replaces in a path.
+  kScopeAbandonment,         ///< The loss of its caller kills the processes of a running map.
+
   // Relays and sums.
   kTaskEntry,              ///< A client sends a map to one server.
   kRelayTree,              ///< A node sends a map to a bounded number of others.

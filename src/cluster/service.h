@@ -39,6 +39,7 @@ enum class ServiceId : uint8_t {
   kFences,
   kClients,
   kMembership,
+  kScopes,
   kCount,
 };
 

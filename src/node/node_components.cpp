@@ -7,6 +7,7 @@
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/components/output_component.h"
+#include "node/components/scope_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/startup_component.h"
 #include "node/components/statistics_component.h"
@@ -38,6 +39,7 @@ void add_node_components(Node& node) {
 
   // Processes.
   node.add_component<FenceComponent>();
+  node.add_component<ScopeComponent>();
   node.add_component<SignalComponent>();
   node.add_component<GroupComponent>();
   node.add_component<NameComponent>();

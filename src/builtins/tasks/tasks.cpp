@@ -14,6 +14,7 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "heap/condition.h"
+#include "node/components/scope_component.h"
 #include "node/profiling/sampler.h"
 #include "node/proxy/home_call.h"
 #include "node/proxy/operations.h"
@@ -286,9 +287,17 @@ TaskError get_task_error(CallContext& call, const AwaitedGroup& group) {
   return error;
 }
 
-/// A fence kills one process at a time, and one that it covers must not see the kill of its tasks.
-bool kill_if_fenced(Process& process) {
-  if (!get_runtime().owners.is_fenced(process.owner->get_id())) return false;
+bool is_cancelled(const Owner& owner) {
+  if (owner.is_killed() || get_runtime().owners.is_fenced(owner.get_id())) return true;
+  if (!find_parent_attempt(owner.get_id())) return false;
+  const NodeLock lock;
+  return get_scope_component().is_cancelled(owner.get_id());
+}
+
+/// A cancellation kills one process at a time, and one that it covers must not see the kill of its
+/// tasks.
+bool kill_if_cancelled(Process& process) {
+  if (!is_cancelled(*process.owner)) return false;
   const std::lock_guard guard(process.lock);
   if (process.can_recover()) return false;
   get_runtime().request_kill(process);
@@ -334,7 +343,7 @@ Value await_task(CallContext& call, Value task, Value timeout, Value remaining_t
   }
   CellAccessLog::import_reads(call, group.reads);
   if (!group.failed_index) return group.decode_result(call.get_heap(), 0);
-  if (kill_if_fenced(get_process(call))) return call.suspend();
+  if (kill_if_cancelled(get_process(call))) return call.suspend();
   const auto [raised, index] = get_task_error(call, group);
   return raise_for_task(call, raised, index);
 }
@@ -358,7 +367,7 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   const std::optional<size_t> failed_index = handle.group->failed_index;
   set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
-  if (kill_if_fenced(get_process(call))) return call.suspend();
+  if (kill_if_cancelled(get_process(call))) return call.suspend();
   const Value raised = get_task_error(call, *handle.group).raised;
   handle.release_group();
   return raise_for_task(call, raised, Value::from_fixnum(*failed_index));

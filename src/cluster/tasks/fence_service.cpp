@@ -17,8 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFenceLifetime = 24h;
 constexpr size_t kMaxFenceCount = 16384;
-/// Each frame goes to every server, which then visits all of its owners.
-constexpr Duration kBatchDelay = 10ms;
 
 }  // namespace
 
@@ -31,10 +29,10 @@ void FenceService::issue_fence(const Fence& fence) {
   add_fence(fence, {endpoint_.get_now() + kFenceLifetime});
   const auto entry = records_.find(fence);
   if (std::exchange(entry->second.is_own, true)) return;
-  if (unsent_frame_.empty()) endpoint_.start_timer(kBatchDelay, [this] { send_issued_fences(); });
-  write_fence(unsent_frame_, *entry);
-  // The client that cancels a job may exit at once.
-  if (fence.kind == Fence::Kind::kJob) send_issued_fences();
+  Bytes frame;
+  write_fence(frame, *entry);
+  for (const Member* server : membership_.get_servers()) send_fences(server->id, frame);
+  for (const NodeId client : clients_) send_fences(client, frame);
 }
 
 void FenceService::forward_fence(NodeId peer, const Fence& fence) {
@@ -93,12 +91,6 @@ void FenceService::handle_frame(NodeId /*source*/, ByteView payload) {
       write_fence(forwarded_frame, *records_.find(fence));
   }
   for (const NodeId client : clients_) send_fences(client, forwarded_frame);
-}
-
-void FenceService::send_issued_fences() {
-  const Bytes frame = std::exchange(unsent_frame_, {});
-  for (const Member* server : membership_.get_servers()) send_fences(server->id, frame);
-  for (const NodeId client : clients_) send_fences(client, frame);
 }
 
 void FenceService::handle_peer_reachable(NodeId peer) {

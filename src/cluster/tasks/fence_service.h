@@ -9,8 +9,8 @@
 
 namespace alate {
 
-/// Spreads cancellations as state, so that they also reach the nodes that are down at the time and
-/// the processes that are in transit.
+/// Spreads the cancellations of evaluations and jobs as state, so that they also reach the nodes
+/// that are down at the time and the processes that are in transit. Tasks have scopes instead.
 ///
 /// Invariants:
 /// 1. Until a fence expires, its issuer sends it again to each node that may have missed it.
@@ -56,7 +56,6 @@ class FenceService final : public Service {
   void schedule_expiry();
   void remove_oldest_fence();
   void write_fence(Bytes& frame, const Records::value_type& entry) const;
-  void send_issued_fences();
   void resend_fences(NodeId peer);
   void send_fences(NodeId peer, const Bytes& frame);
 
@@ -66,7 +65,6 @@ class FenceService final : public Service {
   Records records_;
   std::multimap<Instant, Records::iterator> records_by_expiry_;
   TimerId expiry_timer_;
-  Bytes unsent_frame_;  // A timer is running unless it is empty.
   std::set<NodeId> clients_;
 };
 

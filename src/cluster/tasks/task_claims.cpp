@@ -8,7 +8,7 @@ namespace alate {
 namespace {
 
 // A node repeats its join of an undecided attempt for at most kAbandonmentTimeout.
-constexpr std::chrono::hours kCancellationLifetime{1};
+constexpr std::chrono::hours kAttemptCancellationLifetime{1};
 
 }  // namespace
 
@@ -25,8 +25,10 @@ void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is
   // A process on another node may have obtained a decision first.
   Task& task = location.group->tasks[location.index];
   if (task.exclusivity != Exclusivity::kNone) send(ExecutorFrame::kExclusive);
-  if (task.is_claimed && !location.group->request_parent_claim) send(ExecutorFrame::kPermit);
+  location.attempt->is_permit_confirmed = is_permitted;
+  if (task.is_claimed && !location.group->request_parent_claim) send_permits(id, *location.attempt);
   task.is_claimed |= is_permitted;
+  location.group->has_had_claim |= is_permitted;
 }
 
 void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_claim) {
@@ -57,13 +59,32 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
     const TaskAttempt& claimant = is_enabled(Safeguard::kClaimCancellation)
                                       ? cancel_other_attempts(location)
                                       : *location.attempt;
-    task.is_claimed = task.is_bound = true;
+    task.is_claimed = task.is_bound = group.has_had_claim = true;
     if (group.request_parent_claim && is_enabled(Safeguard::kParentClaim))
       return std::function(group.request_parent_claim)();
-    send_decision(id, claimant, ExecutorFrame::kPermit);
+    send_permits(id, claimant);
   } else if (task.is_claimed && !group.request_parent_claim) {
+    if (!location.attempt->is_permit_confirmed) return send_permits(id, *location.attempt);
     send_attempt_frame(endpoint, source, ExecutorFrame::kPermit, id);
   }
+}
+
+void TaskDispatcher::send_permits(const AttemptId& id, const TaskAttempt& attempt) {
+  if (attempt.joined_nodes.empty() || attempt.is_permit_confirmed ||
+      !is_enabled(Safeguard::kPermitConfirmation)) {
+    send_decision(id, attempt, ExecutorFrame::kPermit);
+  } else if (attempt.is_direct()) {
+    send_attempt_frame(services_.endpoint, attempt.node, ExecutorFrame::kConfirmPermit, id);
+  }
+}
+
+void TaskDispatcher::handle_permit_confirmation(NodeId source, const AttemptId& id) {
+  const AttemptLocation location = find_attempt(id);
+  if (location.attempt == nullptr || location.attempt->node != source ||
+      !location.group->tasks[location.index].is_claimed)
+    return;
+  if (!std::exchange(location.attempt->is_permit_confirmed, true))
+    send_permits(id, *location.attempt);
 }
 
 std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id, Exclusivity reason) {
@@ -117,7 +138,7 @@ void TaskDispatcher::record_cancellation(const AttemptId& id) {
   const Instant now = services_.endpoint.get_now();
   cancelled_attempts_.insert(id);
   cancellation_times_.emplace_back(now, id);
-  while (now - cancellation_times_.front().first > kCancellationLifetime) {
+  while (now - cancellation_times_.front().first > kAttemptCancellationLifetime) {
     cancelled_attempts_.erase(cancellation_times_.front().second);
     cancellation_times_.pop_front();
   }
@@ -171,7 +192,7 @@ void TaskDispatcher::apply_parent_decision(const AttemptId& parent, bool is_perm
         const Task& task = group->tasks[index];
         if (!task.is_claimed || task.live_attempts.empty()) continue;
         const TaskAttempt& claimant = task.live_attempts.front();
-        send_decision(get_attempt_id(*group, index, claimant), claimant, decision);
+        send_permits(get_attempt_id(*group, index, claimant), claimant);
       }
     }
   }

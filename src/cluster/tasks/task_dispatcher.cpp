@@ -6,6 +6,7 @@
 
 #include "base/format_count.h"
 #include "cluster/membership/reconnection.h"
+#include "cluster/scopes/scope_home.h"
 #include "cluster/storage/failure_encoding.h"
 #include "cluster/tasks/async_call.h"
 #include "cluster/transfer/payload_requests.h"
@@ -50,11 +51,18 @@ bool may_coalesce(const TaskGroup& group) {
          compute_payload_size(group.procedure) + task.argument.bytes.size() <= kMaxCoalescedSize;
 }
 
+bool is_lost_async(const TaskGroup& group) {
+  return !group.ends_with_caller && group.failure &&
+         group.failure->kind == FailureKind::kNodeDownUnknown;
+}
+
 }  // namespace
 
-TaskDispatcher::TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host)
+TaskDispatcher::TaskDispatcher(const ClusterServices& services, TaskRelay& relay, ScopeHome& scopes,
+                               TaskHost& host)
     : services_(services),
       relay_(relay),
+      scopes_(scopes),
       host_(host),
       hedger_(services.endpoint, std::bind_front(&TaskDispatcher::start_attempt, this)) {
   services.endpoint.register_service(ServiceId::kTaskDispatcher, *this);
@@ -66,6 +74,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   group->first_serial = std::exchange(next_serial_, next_serial_ + task_count + 1);
   group->start_time = services_.endpoint.get_now();
   groups_.emplace(group->first_serial, group);
+  scopes_.open_scope(group->first_serial, group->ends_with_caller, group->enclosing_scope);
   counters_.submitted_count += task_count;
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
@@ -155,8 +164,7 @@ void TaskDispatcher::update_dataset(TaskGroup& group, DatasetTasks& dataset_task
 
 void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
   // A task that has failed with its node may still be running there.
-  if (group->failure && group->failure->kind == FailureKind::kNodeDownUnknown)
-    fence_task(*group, *group->failed_index);
+  if (!group->is_done || is_lost_async(*group)) end_scope(*group, CancelledTasks::make_all());
   fail_group(group, 0, kCancellation);
 }
 
@@ -168,11 +176,19 @@ void TaskDispatcher::cancel_groups(const std::function<bool(ByteView)>& matches)
   for (const TaskGroupPtr& group : groups) cancel_group(group);
 }
 
-// An attempt without the claim needs no fence, because each node that has it waits for a decision.
-void TaskDispatcher::fence_task(const TaskGroup& group, size_t index) {
-  const Task& task = group.tasks[index];
-  if ((task.is_claimed || task.had_claim) && !task.is_complete)
-    host_.fence_task({services_.endpoint.get_node_id(), group.first_serial + index});
+// An attempt without the claim needs no scope, because each node that has it waits for a decision.
+void TaskDispatcher::end_scope(const TaskGroup& group, const CancelledTasks& cancelled_tasks) {
+  scopes_.end_scope(group.first_serial, cancelled_tasks,
+                    group.has_had_claim || group.may_have_caused_effects);
+}
+
+// An error cancels the other tasks of a map, but not what its finished ones have left running.
+void TaskDispatcher::end_failed_scope(const TaskGroup& group) {
+  if (is_lost_async(group)) return scopes_.end_scope_later(group.first_serial);
+  CancelledTasks cancelled_tasks;
+  for (size_t index = 0; index < group.tasks.size(); ++index)
+    cancelled_tasks.append_task(index, !group.tasks[index].is_complete);
+  end_scope(group, cancelled_tasks);
 }
 
 void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
@@ -186,16 +202,14 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
   }
   group->failure = std::move(failure);
   group->is_done = true;
+  end_failed_scope(*group);
   cancel_tasks(group, 0);
   finish_group(group);
 }
 
 void TaskDispatcher::cancel_tasks(const TaskGroupPtr& group, size_t first_index) {
   const size_t end_index = std::min(first_index + kTasksPerStep, group->tasks.size());
-  const bool is_cancelled = group->ends_with_caller ||
-                            (group->failure && group->failure->kind == FailureKind::kCancelled);
   for (size_t index = first_index; index < end_index; ++index) {
-    if (is_cancelled) fence_task(*group, index);
     cancel_task(*group, index);
     group->tasks[index].argument = {};
     if (index != group->failed_index) group->tasks[index].result = {};
@@ -216,6 +230,8 @@ void TaskDispatcher::cancel_task(TaskGroup& group, size_t index) {
 void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   group->is_done = true;
   group->batch.reset();
+  group->caller_owner.reset();
+  if (!group->failed_index) end_scope(*group, {});
   services_.endpoint.cancel_timer(group->straggler_timer);
   if (const auto entry = dependents_.find(group->parent.value_or(AttemptId()));
       entry != dependents_.end()) {
@@ -266,11 +282,12 @@ AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
 
 void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kAbsent);
+  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kPermitted);
   if (type == DispatcherFrame::kResults) return handle_results(source, reader);
   const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
   if (type <= DispatcherFrame::kClaim)
     return handle_join(source, id, type == DispatcherFrame::kClaim);
+  if (type == DispatcherFrame::kPermitted) return handle_permit_confirmation(source, id);
   update_job_presence(source, id.task.serial, type == DispatcherFrame::kPresent);
 }
 
@@ -570,8 +587,10 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   task.bypasses_entry |= task.has_early_lookup && cause == ResultKind::kLost;
   task.blocked_since = Instant::max();
   task.exclusivity = Exclusivity::kNone;
-  // The executor never got the permit, and no other node was sent one.
-  if (cause == ResultKind::kNotFound && lost.joined_nodes.empty()) task.is_claimed = false;
+  // The executor never got the permit, so no other node was sent one.
+  if ((cause == ResultKind::kNotFound || !lost.is_direct()) &&
+      (lost.joined_nodes.empty() || is_enabled(Safeguard::kPermitConfirmation)))
+    task.is_claimed = false;
   // No permit is sent until the parent has the claim.
   if (group->request_parent_claim) task.is_claimed = false;
 

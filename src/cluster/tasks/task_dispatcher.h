@@ -14,6 +14,9 @@
 
 namespace alate {
 
+class ScopeHome;
+struct CancelledTasks;
+
 struct DispatcherCounters {
   uint64_t submitted_count = 0;
   uint64_t hedged_count = 0;
@@ -32,13 +35,16 @@ struct DispatcherCounters {
 /// 5. The results of a sum cover each task exactly once.
 /// 6. A task that raised is rerun only if it had no effect, and its executor reached no holder of a
 ///    dataset and fewer servers than this node does.
+/// 7. Until its result is taken, an attempt is permitted on its executor before any other node. So
+///    one that its executor has given up without the permit has had no effect.
 class TaskDispatcher final : public Service, private TaskRelay::Caller {
  public:
-  TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host);
+  TaskDispatcher(const ClusterServices& services, TaskRelay& relay, ScopeHome& scopes,
+                 TaskHost& host);
 
   /// `group->on_done` runs exactly once, possibly during this call.
   void submit_group(const TaskGroupPtr& group);
-  /// Kills the group's unfinished tasks, and what they have started.
+  /// Unless the group is done, kills its tasks and all that they have started.
   void cancel_group(const TaskGroupPtr& group);
   /// Cancels each group whose TaskGroup::context matches.
   void cancel_groups(const std::function<bool(ByteView)>& matches);
@@ -127,11 +133,14 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
   void cancel_tasks(const TaskGroupPtr& group, size_t first_index);
   void cancel_task(TaskGroup& group, size_t index);
-  void fence_task(const TaskGroup& group, size_t index);
+  void end_scope(const TaskGroup& group, const CancelledTasks& cancelled_tasks);
+  void end_failed_scope(const TaskGroup& group);
   void finish_group(const TaskGroupPtr& group);
 
   // In task_claims.cpp.
   void handle_join(NodeId source, const AttemptId& id, bool is_claim);
+  void handle_permit_confirmation(NodeId source, const AttemptId& id);
+  void send_permits(const AttemptId& id, const TaskAttempt& attempt);
   void send_decision(const AttemptId& id, const TaskAttempt& attempt, ExecutorFrame decision);
   void cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt);
   void release_peers(const AttemptId& id, const TaskAttempt& attempt);
@@ -145,6 +154,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
 
   ClusterServices services_;
   TaskRelay& relay_;
+  ScopeHome& scopes_;
   TaskHost& host_;
   TaskHedger hedger_;
   /// By the serial of their first task. One that has failed stays until its tasks are cancelled.

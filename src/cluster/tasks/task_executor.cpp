@@ -43,11 +43,12 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
 
 void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const ExecutorFrame type = read_enum(reader, ExecutorFrame::kCancelPermitted);
+  const ExecutorFrame type = read_enum(reader, ExecutorFrame::kConfirmPermit);
   if (type == ExecutorFrame::kResume) return handle_resume(source, reader);
   const AttemptId id = read_attempt_id(reader, source);
   if (type == ExecutorFrame::kExclusive) return mark_exclusive(id);
   if (type == ExecutorFrame::kPermit) return permit_attempt(id);
+  if (type == ExecutorFrame::kConfirmPermit) return confirm_permit(id);
   if (type == ExecutorFrame::kCancelPermitted && find_attempt(id) == nullptr) {
     host_.kill_untracked_attempt(id);
   }
@@ -335,6 +336,14 @@ void TaskExecutor::permit_attempt(const AttemptId& id) {
   attempt->processes->permit_effects();
   if (!attempt->batch) forget_attempt(id);
   dispatcher_.apply_parent_decision(id, true);
+}
+
+// If the first process has ended, the caller gets its result or learns of its loss.
+void TaskExecutor::confirm_permit(const AttemptId& id) {
+  const Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr || !attempt->batch) return;
+  permit_attempt(id);
+  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kPermitted, id);
 }
 
 void TaskExecutor::cancel_attempt(const AttemptId& id) {

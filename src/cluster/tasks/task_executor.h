@@ -117,6 +117,7 @@ class TaskExecutor final : public Service,
   void unwatch_caller(NodeId caller);
   void mark_exclusive(const AttemptId& id);
   void permit_attempt(const AttemptId& id);
+  void confirm_permit(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
   void abandon_attempt(Result result);
   /// Has the caller run the attempt `id` elsewhere, unless it has granted the claim meanwhile.

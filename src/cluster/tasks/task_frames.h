@@ -25,6 +25,7 @@ enum class ExecutorFrame : uint8_t {
   kResume,           ///< A client still needs the results of these attempts, of ended epochs.
   kCancel,           ///< Kill the attempt, unless it has ended.
   kCancelPermitted,  ///< Kill its processes, also if the executor has forgotten the attempt.
+  kConfirmPermit,    ///< If its first process is running, as kPermit, and answer kPermitted.
 };
 
 /// Frames from a TaskExecutor to the caller's TaskDispatcher.
@@ -34,6 +35,7 @@ enum class DispatcherFrame : uint8_t {
   kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
   kPresent,  ///< The sender has live processes of the attempt of a job.
   kAbsent,   ///< They have all exited or migrated.
+  kPermitted,  ///< Answers kConfirmPermit.
 };
 
 enum class ResultKind : uint8_t {

@@ -13,6 +13,7 @@
 
 #include "base/exclusivity.h"
 #include "base/payload.h"
+#include "base/scope.h"
 #include "cluster/failure.h"
 #include "cluster/tasks/task_host.h"
 #include "cluster/tasks/task_times.h"
@@ -31,6 +32,8 @@ struct TaskAttempt {
 
   uint32_t number = 0;
   bool is_silent = false;
+  /// Its executor is known to have the permit, so the `joined_nodes` may get it.
+  bool is_permit_confirmed = false;
   NodeId node = kNoNode;             ///< Its executor, once the caller has adopted it.
   std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has processes. Watched.
 };
@@ -86,6 +89,9 @@ struct TaskGroup {
   bool ends_with_caller = false;  ///< True for a map, whose tasks nobody can await or cancel later.
   /// The attempt or job that the caller belongs to. Cancelling that cancels the group.
   std::optional<AttemptId> parent;
+  std::optional<TaskScope> enclosing_scope;  ///< See shorten_path.
+  /// Kept until the group is done, so that the kill of its caller's scopes reaches `parent`.
+  std::shared_ptr<void> caller_owner;
   /// Set until the parent may cause outside effects, which the group's tasks then may too.
   std::function<void()> request_parent_claim;
   /// If set, it accumulates the progress of this and other groups.
@@ -101,6 +107,7 @@ struct TaskGroup {
   bool is_done = false;
   /// If false in a group that has failed, running the group again repeats no outside effect.
   bool may_have_caused_effects = false;
+  bool has_had_claim = false;  ///< Of any of its tasks.
   bool has_timed_out_attempt = false;
   bool has_lost_joined_node =
       false;  ///< A task went on after a node with its processes had failed.

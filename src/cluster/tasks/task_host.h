@@ -33,8 +33,6 @@ class TaskHost {
                                                      size_t byte_count) = 0;
   /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
   virtual void kill_untracked_attempt(const AttemptId& id) = 0;
-  /// Kills the processes of every attempt of `task`, and of its nested tasks, on every node.
-  virtual void fence_task(GlobalId task) = 0;
   /// Whether a process of an account that is not batch work waits for a worker.
   virtual bool has_interactive_backlog() = 0;
   /// How many cores the workers of this node can use. Other nodes of its machine share them.

@@ -8,11 +8,7 @@
 //   executor. An executor that is a client has 7 s from the wake, or from the return of the
 //   network. The answer is the result, not found (never permitted, so it may run again) or lost.
 // - Permitted, for a server. The executor lets it run, and drops the result. The caller fails it
-//   with the outcome `unknown`.
-// - Permitted, for a map on a server. The executor lets it run until the caller has exited or been
-//   unreachable for 5 minutes, and then fences it. If it is `idempotent` and the caller may be
-//   alive, kills only its local processes. The caller fails the map and fences its tasks, unless
-//   they are `idempotent`.
+//   with the outcome `unknown`, or reruns an `idempotent` one. Only its scopes end it.
 
 // The part of TaskExecutor that carries attempts and results past the end of an epoch.
 #include <algorithm>
@@ -81,13 +77,7 @@ void TaskExecutor::review_attempt(const AttemptId& id) {
   const NodeId peer = id.task.node;
   const bool is_client = may_be_client(peer);
   const Attempt& attempt = attempts_.at(id);
-  const bool ends_with_caller = !is_client && attempt.batch && attempt.batch->ends_with_caller;
-  if (attempt.is_permitted && ends_with_caller) {
-    if (!endpoint.is_abandoned(peer)) return;  // If the caller returns, it decides.
-    // A fence would also kill the rerun that a live caller has started.
-    if (!attempt.batch->is_idempotent || endpoint.has_exited(peer)) host_.fence_task(id.task);
-    cancel_attempt(id);
-  } else if (attempt.is_permitted && (!is_client || endpoint.has_exited(peer))) {
+  if (attempt.is_permitted && (!is_client || endpoint.has_exited(peer))) {
     forget_attempt(id);  // It runs on, so that its effects are not cut short.
   } else if (!attempt.is_permitted && (attempt.batch || endpoint.is_abandoned(peer))) {
     cancel_attempt(id);

@@ -113,7 +113,7 @@ void AdminComponent::end_kill_command(NodeId issuer) {
 void AdminComponent::kill_scope(uint64_t scope) {
   const NodeLock lock;
   get_fence_service().issue_fence(
-      {Fence::Kind::kScope, {node_.get_endpoint().get_node_id(), scope}});
+      {Fence::Kind::kEvaluation, {node_.get_endpoint().get_node_id(), scope}});
 }
 
 void AdminComponent::kill_own_processes() {

@@ -5,6 +5,7 @@
 #include "codec/wire/node_blob.h"
 #include "node/components/group_component.h"
 #include "node/components/name_component.h"
+#include "node/components/scope_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/snapshot_payload.h"
@@ -176,7 +177,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   const ByteView names = registrations.read_bytes();
   OwnerId owner_id = reader.get_owner();
   if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);
-  const OwnerPtr owner = get_scheduler().intern_owner(owner_id);
+  const OwnerPtr owner = get_scope_component().intern_remote_owner(owner_id);
   if (!reader.may_cause_effects()) {
     get_task_component().add_remote_process(owner, pid);
   } else {

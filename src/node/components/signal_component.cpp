@@ -14,6 +14,7 @@
 #include "node/components/fence_component.h"
 #include "node/components/message_bursts.h"
 #include "node/components/name_requests.h"
+#include "node/components/scope_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/spawn_history.h"
 #include "node/components/task_component.h"
@@ -410,7 +411,7 @@ OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
   OwnerPtr owner = encoded_owner == last_encoded_owner_ ? last_owner_.lock() : nullptr;
   if (owner != nullptr) return owner;
   ByteReader reader(encoded_owner);
-  last_owner_ = owner = scheduler_.intern_owner(read_owner_id(reader));
+  last_owner_ = owner = get_scope_component().intern_remote_owner(read_owner_id(reader));
   last_encoded_owner_ = encoded_owner;
   return owner;
 }

@@ -9,6 +9,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/components/fence_component.h"
+#include "node/components/scope_component.h"
 #include "node/components/transfer_component.h"
 #include "node/profiling/trace_component.h"
 #include "node/proxy/proxy_component.h"
@@ -36,13 +37,22 @@ AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attem
 
 class OwnedProcesses final : public AttemptProcesses {
  public:
-  explicit OwnedProcesses(OwnerPtr owner) : owner_(std::move(owner)) {}
+  /// `is_map_task` says that the first process of a map's task is among them.
+  explicit OwnedProcesses(OwnerPtr owner, bool is_map_task = false)
+      : owner_(std::move(owner)), is_map_task_(is_map_task) {}
 
-  void permit_effects() override { get_scheduler().permit_effects(*owner_); }
+  void permit_effects() override {
+    // First, so that it precedes whatever the processes then ask of the node.
+    post_to_node([owner = owner_, is_map_task = is_map_task_] {
+      get_scope_component().add_owner(owner, is_map_task);
+    });
+    get_scheduler().permit_effects(*owner_);
+  }
   void kill_processes() override { get_scheduler().kill_owner(*owner_); }
 
  private:
   OwnerPtr owner_;
+  bool is_map_task_;
 };
 
 class ChargedAccount final : public BatchAccount {
@@ -52,7 +62,6 @@ class ChargedAccount final : public BatchAccount {
         has_read_trailer(context.read_byte() != 0),
         level_(get_task_level(owner.id)) {
     owner.account = get_runtime().owners.obtain_account(owner.id);
-    owner.id.leave_task();
     owner.id.task = group;
     ++owner.id.task_depth;
     service_ = {owner.account, &owner.account->get_service()};
@@ -167,7 +176,7 @@ TaskComponent::TaskComponent(Node& node)
                 storage_.get_quota(),
                 storage_.get_service().get_locator()},
       relay_(services_, *this),
-      dispatcher_(services_, relay_, *this),
+      dispatcher_(services_, relay_, node.get_component<ScopeComponent>().get_home(), *this),
       executor_(services_, relay_, dispatcher_, storage_.get_service().get_datasets(), *this) {
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
@@ -178,9 +187,13 @@ TaskComponent::TaskComponent(Node& node)
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
   const OwnerId& owner = caller->get_id();
-  group->context = encode_task_context(owner, true);
+  OwnerId context = owner;
+  context.leave_task();
+  group->enclosing_scope = shorten_path(context.enclosing_scopes, services_.endpoint.get_node_id());
+  group->context = encode_task_context(context, true);
+  group->caller_owner = caller;
   if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
-  if (owner.is_task()) group->parent = get_attempt_id(owner);
+  group->parent = find_parent_attempt(owner);
   if (!caller->may_cause_effects()) {
     if (!caller->is_killed()) {
       executor_.track_attempt(*group->parent, std::make_unique<OwnedProcesses>(caller));
@@ -197,6 +210,7 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
 void TaskComponent::add_permitted_process(const OwnerPtr& owner) {
   if (owner->may_cause_effects()) return;
   scheduler_.permit_effects(*owner);
+  get_scope_component().add_owner(owner);
   executor_.report_permitted_arrival(get_attempt_id(owner->get_id()));
 }
 
@@ -231,9 +245,13 @@ bool TaskComponent::start_attempt(StartedAttempt started) {
   static const Value kEntryPoint = find_named_procedure("%run-task").value();
   ChargedAccount& account = ChargedAccount::from_attempt(started);
   const AttemptId id = started.get_id();
-  SpawnOptions options{
-      .owner = get_runtime().owners.intern_task_owner(account.owner, id.task.serial, id.number)};
-  if (!started.attach_processes(std::make_shared<OwnedProcesses>(options.owner))) return false;
+  const AttemptBatch& batch = started.get_batch();
+  SpawnOptions options{.owner = get_runtime().owners.intern_task_owner(
+                           account.owner, id.task.serial,
+                           batch.is_coalesced ? 0 : started.get_task_index(), id.number)};
+  if (!started.attach_processes(
+          std::make_shared<OwnedProcesses>(options.owner, batch.ends_with_caller)))
+    return false;
   options.lineage = started.get_lineage();
   auto attempt = std::make_shared<StartedAttempt>(std::move(started));
   if (account.get_memory_pressure() > kMaxRemoteSpawnPressure) {
@@ -290,6 +308,8 @@ void TaskComponent::handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, 
     post_to_node([caller = owner.get_id().task.node, fence] {
       get_fence_service().forward_fence(caller, *fence);
     });
+  } else if (kind == ExitKind::kKilled && !owner.get_id().enclosing_scopes.empty()) {
+    post_to_node([id = owner.get_id()] { get_scope_component().forward_cancellations(id); });
   }
   attempt.report_result(
       {result_kind, std::move(result), owner.get_process_count() > 1, std::move(charge)},
@@ -307,10 +327,6 @@ void TaskComponent::post_after_output(NodeId caller, std::function<void()> callb
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
   for (const OwnerPtr& owner : get_runtime().owners.list_attempt_owners(id.task, id.number))
     scheduler_.kill_owner(*owner);
-}
-
-void TaskComponent::fence_task(GlobalId task) {
-  get_fence_service().issue_fence({Fence::Kind::kTask, task});
 }
 
 void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {

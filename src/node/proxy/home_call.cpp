@@ -3,6 +3,7 @@
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
+#include "node/components/scope_component.h"
 #include "node/proxy/operations.h"
 #include "node/proxy/proxy_component.h"
 #include "process/workers/worker.h"
@@ -105,7 +106,8 @@ void start_home_call(ProxyService& service, const ProxyRequest& request, ByteRea
   Scheduler& scheduler = get_scheduler();
   scheduler.spawn_process(
       decode_or_defer(request.payload.bytes, request.payload.dependencies),
-      {.owner = scheduler.intern_owner(read_owner_id(details)), .on_exit = send_reply});
+      {.owner = get_scope_component().intern_remote_owner(read_owner_id(details)),
+       .on_exit = send_reply});
 }
 
 }  // namespace alate

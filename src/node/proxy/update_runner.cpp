@@ -1,6 +1,7 @@
 #include "node/proxy/update_runner.h"
 
 #include "codec/wire/wire.h"
+#include "node/components/scope_component.h"
 #include "node/node.h"
 #include "node/proxy/home_call.h"
 #include "node/proxy/messages.h"
@@ -39,7 +40,7 @@ void UpdateRunner::start_updates(const ProxyRequest& request, ByteReader& detail
     };
     pids_[batch->updates[index].id] = scheduler.spawn_process(
         make_message(operations[index].first),
-        {.owner = scheduler.intern_owner(owners[index]), .on_exit = on_exit});
+        {.owner = get_scope_component().intern_remote_owner(owners[index]), .on_exit = on_exit});
   }
   schedule_caller_check(batch);
 }

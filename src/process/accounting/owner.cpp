@@ -10,22 +10,27 @@ namespace alate {
 
 GlobalId OwnerId::get_job_task() const {
   if (job.empty()) return {};
-  return enclosing_tasks.empty() ? task : enclosing_tasks.front();
+  return enclosing_scopes.empty() ? task : enclosing_scopes.front().get_task();
+}
+
+ScopePath OwnerId::get_scope_path() const {
+  ScopePath path;
+  path.reserve(enclosing_scopes.size() + 1);
+  path.assign(enclosing_scopes.begin(), enclosing_scopes.end());
+  if (is_task()) path.push_back({{task.node, task.serial - task_index}, task_index});
+  return path;
 }
 
 void OwnerId::leave_task() {
-  // Without a limit, the memory of a recursion would be quadratic in its depth.
-  constexpr size_t kMaxEnclosingTaskCount = 32;
   if (!is_task()) return;
-  if (enclosing_tasks.size() >= kMaxEnclosingTaskCount)
-    enclosing_tasks.erase(enclosing_tasks.begin() + kMaxEnclosingTaskCount / 2);
-  enclosing_tasks.push_back(std::exchange(task, {}));
-  attempt = 0;
+  enclosing_scopes = get_scope_path();
+  task = {};
+  task_index = attempt = 0;
 }
 
 size_t hash_value(const OwnerId& id) {
   return boost::hash_value(
-      std::tie(id.client, id.job, id.scope, id.task, id.attempt, id.enclosing_tasks));
+      std::tie(id.client, id.job, id.scope, id.task, id.attempt, id.enclosing_scopes));
 }
 
 void write_owner_id(ByteWriter& writer, const OwnerId& id) {
@@ -37,8 +42,13 @@ void write_owner_id(ByteWriter& writer, const OwnerId& id) {
   writer.write_varint(id.task.serial);
   writer.write_varint(id.attempt);
   writer.write_varint(id.task_depth);
-  writer.write_varint(id.enclosing_tasks.size());
-  for (const GlobalId task : id.enclosing_tasks) writer.write_fixed(task);
+  writer.write_varint(id.task_index);
+  writer.write_varint(id.enclosing_scopes.size());
+  for (const auto& [scope, task_index] : id.enclosing_scopes) {
+    writer.write_fixed(scope.node);
+    writer.write_varint(scope.serial);
+    writer.write_varint(task_index);
+  }
 }
 
 OwnerId read_owner_id(ByteReader& reader) {
@@ -48,9 +58,13 @@ OwnerId read_owner_id(ByteReader& reader) {
              .scope = reader.read_varint(),
              .task = {reader.read_varint(), reader.read_varint()},
              .attempt = static_cast<uint32_t>(reader.read_varint()),
-             .task_depth = static_cast<uint32_t>(reader.read_varint())};
-  id.enclosing_tasks.resize(reader.read_count());
-  for (GlobalId& task : id.enclosing_tasks) task = reader.read_fixed<GlobalId>();
+             .task_depth = static_cast<uint32_t>(reader.read_varint()),
+             .task_index = static_cast<uint32_t>(reader.read_varint())};
+  id.enclosing_scopes.resize(reader.read_count());
+  for (TaskScope& task : id.enclosing_scopes) {
+    task = {{reader.read_fixed<NodeId>(), reader.read_varint()},
+            static_cast<uint32_t>(reader.read_varint())};
+  }
   return id;
 }
 

@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/exclusivity.h"
-#include "base/ids.h"
+#include "base/scope.h"
 #include "process/accounting/map_throttle.h"
 #include "process/spin_lock.h"
 #include "value/value.h"
@@ -35,14 +35,15 @@ struct OwnerId {
   uint32_t attempt = 0;
   /// How many tasks enclose the process.
   uint32_t task_depth = 0;
-  /// The tasks other than `task` that enclose the process, outermost first. Of a very deep nesting
-  /// it has only the outermost and the innermost ones.
-  std::vector<GlobalId> enclosing_tasks;
+  uint32_t task_index = 0;     ///< Of `task` in its map.
+  ScopePath enclosing_scopes;  ///< The tasks other than `task` that enclose the process.
 
   bool is_task() const { return task.node != kNoNode; }
   /// The outermost task of the job. Empty outside a job.
   GlobalId get_job_task() const;
-  /// Moves `task` to `enclosing_tasks`. The process then needs no claim, but ends with the task.
+  /// `enclosing_scopes`, followed by `task`.
+  ScopePath get_scope_path() const;
+  /// Moves `task` to `enclosing_scopes`. The process then needs no claim, but ends with the task.
   void leave_task();
   friend bool operator==(const OwnerId&, const OwnerId&) = default;
 };
@@ -96,6 +97,8 @@ class Owner : public std::enable_shared_from_this<Owner> {
 
   /// Of a task's first process, whose claim guards it.
   std::optional<MapThrottle::Member> throttle_member;
+  /// For the ScopeComponent. The node's lock guards it.
+  bool is_scope_member = false;
 
  private:
   friend class OwnerTable;

@@ -165,19 +165,17 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
 
 // A kill that this misses is counted later, so its list_owners() waits for the shard's mutex.
 OwnerPtr OwnerTable::intern_task_owner(TaskOwnerTemplate& common, uint64_t task_serial,
-                                       uint32_t attempt) {
+                                       uint32_t task_index, uint32_t attempt) {
   OwnerId id = common.id;
   id.task.serial = task_serial;
+  id.task_index = task_index;
   id.attempt = attempt;
   return find_or_create_owner(std::move(id), [&](OwnerId new_id) {
     OwnerPtr owner = std::make_shared<Owner>(std::move(new_id), common.account);
     if (common.verified_kill_count == kill_count_) return owner;
     const std::lock_guard guard(mutex_);
     owner->is_killed_ = is_born_killed(owner->get_id());
-    const auto fence = fences_.lower_bound({Fence::Kind::kTask, common.id.task});
-    if (!owner->is_killed() && (fence == fences_.end() || fence->kind != Fence::Kind::kTask ||
-                                fence->id.node != common.id.task.node))
-      common.verified_kill_count = kill_count_.load();
+    if (!owner->is_killed()) common.verified_kill_count = kill_count_.load();
     return owner;
   });
 }
@@ -212,14 +210,11 @@ std::optional<Fence> OwnerTable::find_fence(const OwnerId& id) {
 std::optional<Fence> OwnerTable::find_matching_fence(const OwnerId& id) const {
   if (fences_.empty()) return std::nullopt;
   using enum Fence::Kind;
-  for (const Fence& fence :
-       {Fence{kUser, {}, id.user}, Fence{kJob, {}, id.job}, Fence{kScope, {id.client, id.scope}}}) {
+  for (const Fence& fence : {Fence{kUser, {}, id.user}, Fence{kJob, {}, id.job},
+                             Fence{kEvaluation, {id.client, id.scope}}}) {
     if (fences_.contains(fence)) return fence;
   }
-  for (const GlobalId task : id.enclosing_tasks) {
-    if (fences_.contains({kTask, task})) return Fence{kTask, task};
-  }
-  return fences_.contains({kTask, id.task}) ? std::optional(Fence{kTask, id.task}) : std::nullopt;
+  return std::nullopt;
 }
 
 std::vector<OwnerPtr> OwnerTable::list_owners() {

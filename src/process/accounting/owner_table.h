@@ -35,7 +35,8 @@ class OwnerTable {
 
   OwnerPtr intern_owner(const OwnerId& id);
   /// As intern_owner, but usually takes no lock that all workers share.
-  OwnerPtr intern_task_owner(TaskOwnerTemplate& common, uint64_t task_serial, uint32_t attempt);
+  OwnerPtr intern_task_owner(TaskOwnerTemplate& common, uint64_t task_serial, uint32_t task_index,
+                             uint32_t attempt);
   std::shared_ptr<Account> obtain_account(const OwnerId& id);
   /// For some minutes, new owners with this `client` are born killed.
   void record_killed_client(NodeId client);
@@ -43,7 +44,6 @@ class OwnerTable {
   /// New owners that match `fence` are born killed, until remove_fence() has been called as often.
   void add_fence(const Fence& fence);
   void remove_fence(const Fence& fence);
-  /// Returns the outermost fence that matches `id`.
   std::optional<Fence> find_fence(const OwnerId& id);
   bool is_fenced(const OwnerId& id) { return find_fence(id).has_value(); }
   std::vector<OwnerPtr> list_owners();

@@ -12,6 +12,7 @@
 #include "cluster/proxy/reference_frames.h"
 #include "cluster/request_frames.h"
 #include "cluster/routing/routing_frames.h"
+#include "cluster/scopes/scope_frames.h"
 #include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/files/file_requests.h"
 #include "cluster/tasks/relay_frames.h"
@@ -409,13 +410,14 @@ void add_task_samples(FrameSamples& samples) {
   using AttemptIdLayout = std::tuple<Varint, Varint>;
   const AttemptIdLayout id{kSerial, 1};
   for (const auto type : {ExecutorFrame::kPermit, ExecutorFrame::kExclusive, ExecutorFrame::kCancel,
-                          ExecutorFrame::kCancelPermitted})
+                          ExecutorFrame::kCancelPermitted, ExecutorFrame::kConfirmPermit})
     samples.add_frame(ServiceId::kTaskExecutor, type, id);
   samples.add_frame(ServiceId::kTaskExecutor, ExecutorFrame::kResume,
                     TrailingList<AttemptIdLayout>{id, id});
 
-  for (const auto type : {DispatcherFrame::kJoin, DispatcherFrame::kClaim,
-                          DispatcherFrame::kPresent, DispatcherFrame::kAbsent})
+  for (const auto type :
+       {DispatcherFrame::kJoin, DispatcherFrame::kClaim, DispatcherFrame::kPresent,
+        DispatcherFrame::kAbsent, DispatcherFrame::kPermitted})
     samples.add_frame(ServiceId::kTaskDispatcher, type, id);
   const PhaseTimes phases{Duration(1), Duration(-2), Duration(3), Duration(4), Duration(5)};
   TaskTimes times;
@@ -444,6 +446,9 @@ void add_task_samples(FrameSamples& samples) {
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),
       TrailingList(std::vector{make_tuple(uint8_t{1}, kPid, kDuration, Bytes("job"))}));
+  samples.add_frames(
+      ScopeFrames(), {.serial = kSerial},
+      {.scope = kPid, .state = ScopeState::kRunningMap, .cancelled_tasks = {{1, 2}}});
   samples.add_method("sum.await_merges", EmptyReply(), EmptyReply());
   samples.add_method("exclusive_run", make_tuple(id, uint8_t{2}), true);
 }

@@ -69,7 +69,8 @@ void add_monitoring_samples(FrameSamples& samples) {
                       .task = kPid,
                       .attempt = 3,
                       .task_depth = 4,
-                      .enclosing_tasks = {kOtherPid}};
+                      .task_index = 5,
+                      .enclosing_scopes = {{kOtherPid, 6}}};
   samples.add_request(StartProfileRequest{
       .measurement = kOtherPid, .pid = kPid, .is_detailed = true, .owner = owner});
   Profile profile{.cpu_time = Duration(1), .trace = trace};

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const Fence kScopeFence{Fence::Kind::kScope, {1, 2}};
+const Fence kScopeFence{Fence::Kind::kEvaluation, {1, 2}};
 const Fence kJobFence{.kind = Fence::Kind::kJob, .name = "eod"};
 
 struct FakeHost final : FenceService::Host {

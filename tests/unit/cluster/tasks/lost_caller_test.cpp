@@ -31,26 +31,28 @@ class LostCallerTest : public testing::Test {
   TaskNode& executor_ = *cluster_.servers[1];
 };
 
-// A fence names every attempt of a task and spreads after the partition, so it would kill a rerun.
-TEST_F(LostCallerTest, IdempotentMapFinishesAfterALongPartitionAndNoTaskIsFenced) {
+// The kill of the lost attempts must not spread to their reruns after the partition.
+TEST_F(LostCallerTest, IdempotentMapFinishesAfterALongPartitionAndNoRerunIsKilled) {
   const TaskGroupPtr group = start_map(/*is_idempotent=*/true);
+  const size_t running_count = executor_.running_count;
   cluster_.network.isolate_node(executor_.get_id());
   cluster_.network.run_for(kAbandonmentTimeout + 20s);
   ASSERT_TRUE(executor_.node.endpoint.is_abandoned(caller_.get_id()));
   ASSERT_FALSE(group->is_done);
   cluster_.network.heal_partitions();
   expect_success(cluster_, group);
-  for (const TaskNode* server : cluster_.servers) EXPECT_TRUE(server->fenced_tasks.empty());
+  for (const TaskNode* server : cluster_.servers)
+    EXPECT_EQ(server->killed_member_count, server == &executor_ ? running_count : 0);
 }
 
-TEST_F(LostCallerTest, OtherTasksAreFencedOnlyOnceTheCallerIsAbandoned) {
+TEST_F(LostCallerTest, OtherTasksAreKilledOnlyOnceTheCallerIsAbandoned) {
   start_map(/*is_idempotent=*/false);
   const size_t running_count = executor_.running_count;
   cluster_.network.isolate_node(executor_.get_id());
   cluster_.network.run_for(kAbandonmentTimeout - 20s);
-  EXPECT_TRUE(executor_.fenced_tasks.empty());
+  EXPECT_EQ(executor_.killed_member_count, 0);
   cluster_.network.run_for(40s);
-  EXPECT_EQ(executor_.fenced_tasks.size(), running_count);
+  EXPECT_EQ(executor_.killed_member_count, running_count);
 }
 
 }  // namespace

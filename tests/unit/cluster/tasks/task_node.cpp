@@ -32,6 +32,8 @@ struct TaskNode::Process {
   bool is_killed = false;
   bool awaits_permission = false;
   bool is_child = false;
+  std::optional<TaskScope> scope;  // Of a first process.
+  bool is_map_task = false;
 };
 
 class TaskNode::ProcessHandle final : public AttemptProcesses {
@@ -40,7 +42,9 @@ class TaskNode::ProcessHandle final : public AttemptProcesses {
       : node_(node), process_(std::move(process)) {}
 
   void permit_effects() override {
-    process_->is_permitted = true;
+    if (!std::exchange(process_->is_permitted, true) && process_->scope)
+      node_.scopes.get_holder().add_member(ScopePath{*process_->scope}, process_,
+                                           process_->is_map_task);
     if (std::exchange(process_->awaits_permission, false)) node_.cause_effect(process_);
   }
   void kill_processes() override {
@@ -98,6 +102,11 @@ std::unique_ptr<BatchAccount> TaskNode::open_account(const AttemptBatch& batch,
 
 bool TaskNode::start_attempt(StartedAttempt attempt) {
   const auto process = std::make_shared<Process>(Process{attempt.get_id()});
+  const AttemptBatch& batch = attempt.get_batch();
+  process->scope = batch.is_coalesced
+                       ? TaskScope{process->id.task}
+                       : TaskScope{batch.group, static_cast<uint32_t>(attempt.get_task_index())};
+  process->is_map_task = batch.ends_with_caller;
   if (!attempt.attach_processes(std::make_shared<ProcessHandle>(*this, process))) return false;
   const Payload& procedure = attempt.get_procedure();
   const auto script = process->script = ByteReader(procedure.bytes).read_fixed<TaskScript>();
@@ -120,6 +129,11 @@ void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
   node.endpoint.start_timer(
       std::chrono::microseconds(200),
       [parts = std::move(parts), on_done = std::move(on_done)] { on_done(add_terms(*parts)); });
+}
+
+void TaskNode::kill_member(const ScopeHolder::Member& member) {
+  ++killed_member_count;
+  static_cast<Process*>(member.get())->is_killed = true;
 }
 
 void TaskNode::run_process(const std::shared_ptr<Process>& process) {

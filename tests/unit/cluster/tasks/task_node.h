@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/jobs/job_protocol.h"
+#include "cluster/scopes/scope_service.h"
 #include "cluster/storage/storage_service.h"
 #include "cluster/tasks/task_executor.h"
 #include "cluster/transfer/transfer.h"
@@ -66,7 +67,8 @@ class TaskNode final : private TaskHost {
                            catalog,       storage.get_files(), quota,
                            locator};
   TaskRelay relay{services, *this};
-  TaskDispatcher dispatcher{services, relay, *this};
+  ScopeService scopes{node.endpoint, std::bind_front(&TaskNode::kill_member, this)};
+  TaskDispatcher dispatcher{services, relay, scopes.get_home(), *this};
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage, dispatcher, job_host};
@@ -74,7 +76,7 @@ class TaskNode final : private TaskHost {
   /// Shared by all accounts.
   std::shared_ptr<AttainedService> service =
       std::make_shared<AttainedService>(std::make_shared<AttainedService::UserTotal>());
-  std::vector<GlobalId> fenced_tasks;
+  size_t killed_member_count = 0;  ///< Of the processes that a scope has killed.
   size_t started_count = 0;
   size_t running_count = 0;
   size_t max_running_count = 0;
@@ -110,11 +112,11 @@ class TaskNode final : private TaskHost {
     return read_clock().time_since_epoch() + wall_clock_offset;
   }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
-  void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
   bool has_interactive_backlog() override { return is_fully_loaded; }
   size_t get_core_count() const override { return core_count; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
+  void kill_member(const ScopeHolder::Member& member);
   void run_process(const std::shared_ptr<Process>& process);
   void read_dataset(const std::shared_ptr<Process>& process);
   void spawn_child(const std::shared_ptr<Process>& process);
