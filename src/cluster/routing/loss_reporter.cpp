@@ -311,7 +311,7 @@ void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
 void LossReporter::record_parked_signal(const RoutedSignal& signal, NodeId node) {
   if (!context_.membership.get_self().is_client || is_own_process(signal.target)) return;
   // The sleep of this client has already failed the calls to it.
-  const bool is_awaited_reply = signal.kind == SignalKind::kReply &&
+  const bool is_awaited_reply = signal.kind == SignalKind::kReply && !signal.is_loss_silent &&
                                 signal.failure == SignalFailure::kNone &&
                                 !context_.endpoint.has_resumed_within(kFailureTimeout);
   if (is_awaited_reply || signal.kind == SignalKind::kKill)

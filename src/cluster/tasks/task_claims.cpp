@@ -18,10 +18,12 @@ void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is
     send_attempt_frame(services_.endpoint, executor, type, id);
   };
   if (location.attempt == nullptr) return send(ExecutorFrame::kCancel);
+  if (!relay_.make_route_direct(id, executor)) {
+    send(ExecutorFrame::kCancel);
+    return handle_lost_attempt(location, ResultKind::kAbandoned, kNoNode);
+  }
   location.attempt->node = executor;
   attempts_by_peer_.add_key(executor, id);
-  if (!relay_.make_route_direct(id, executor))
-    return handle_lost_attempt(location, ResultKind::kAbandoned, kNoNode);
   // A process on another node may have obtained a decision first.
   Task& task = location.group->tasks[location.index];
   if (task.exclusivity != Exclusivity::kNone) send(ExecutorFrame::kExclusive);

@@ -207,7 +207,8 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
                   .sender = signal.target,
                   .target = signal.sender,
                   .ref = signal.ref,
-                  .failure = is_accepted ? SignalFailure::kNone : SignalFailure::kNoProcess});
+                  .failure = is_accepted ? SignalFailure::kNone : SignalFailure::kNoProcess,
+                  .is_loss_silent = true});
   }
   return DeliveryStatus::kDelivered;
 }
