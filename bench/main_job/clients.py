@@ -115,7 +115,8 @@ class ClientPool:
                 raise RuntimeError(f"a client exited with status {client.process.wait()}")
             *lines, client.partial_line = (client.partial_line + output).split(b"\n")
             for line in lines:
-                self.handle_answer(line.decode())
+                if not line.startswith(b";"):  # That is a progress report.
+                    self.handle_answer(line.decode())
 
     def handle_answer(self, line: str) -> None:
         index, status, fields = line.split(" ", 2)

@@ -227,6 +227,23 @@
                         (add-results job (map car entries) (map cdr entries))))
                     (sum-blocks run-keyed-block names blocks)))))
 
+;; Returns a fan-out procedure whose every block also bumps a counter and prints a line.
+(define (add-progress-reports fan-out)
+  (lambda (job block-lists)
+    (let ((run-block (risk-job-run-block job))
+          (counter (box 0)))
+      (define (run-and-report shard block)
+        (let ((result (run-block shard block)))
+          (box-add! counter 1)
+          (format #t "; shard ~a is priced~%" (block-shard-index block))
+          result))
+      (let ((pnl (fan-out (make-risk-job run-and-report (risk-job-result-type job)
+                                         (risk-job-scenario-count job) (risk-job-traced? job))
+                          block-lists)))
+        (unless (= (unbox counter) (apply + (map length block-lists)))
+          (error "the progress counter is wrong:" (unbox counter)))
+        pnl))))
+
 ;;; Jobs
 
 ;; Returns the 99% VaR, and a checksum that depends on every scenario and on their order.

@@ -48,6 +48,7 @@ class Shape:
     result: str
     instruments: str
     launch: str
+    reports_progress: bool = False
 
     def list_labels(self) -> list[str]:
         """Returns one label per dimension."""
@@ -71,7 +72,10 @@ class Shape:
 
     def format_call(self, revaluer: str, arguments: str, fx_rate: float) -> str:
         """Returns a call of compute-var that ends in `arguments`."""
-        call = (f"(compute-var fan-out-{self.fan_out} {revaluer}"
+        fan_out = f"fan-out-{self.fan_out}"
+        if self.reports_progress:
+            fan_out = f"(add-progress-reports {fan_out})"
+        call = (f"(compute-var {fan_out} {revaluer}"
                 f" '{self.book} '{self.split} '{self.result} {arguments})")
         if self.input == "parameter":
             call = f"(parameterize ((fx-rate-parameter {fx_rate!r})) {call})"

@@ -33,6 +33,10 @@ constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
 /// A smaller result is no part of the result backlog, because the windows of its tasks bound it.
 constexpr size_t kMaxUncountedResultBytes = 1 << 10;
 
+/// For this long after its arrival, a task whose share is full waits instead of failing.
+constexpr std::chrono::seconds kMaxMemoryWait{2};
+constexpr std::chrono::milliseconds kMemoryPollInterval{5};
+
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
 class OwnedProcesses final : public AttemptProcesses {
@@ -242,32 +246,48 @@ std::unique_ptr<BatchAccount> TaskComponent::open_account(const AttemptBatch& ba
 }
 
 bool TaskComponent::start_attempt(StartedAttempt started) {
-  static const Value kEntryPoint = find_named_procedure("%run-task").value();
   ChargedAccount& account = ChargedAccount::from_attempt(started);
   const AttemptId id = started.get_id();
   const AttemptBatch& batch = started.get_batch();
-  SpawnOptions options{.owner = get_runtime().owners.intern_task_owner(
-                           account.owner, id.task.serial,
-                           batch.is_coalesced ? 0 : started.get_task_index(), id.number)};
-  if (!started.attach_processes(
-          std::make_shared<OwnedProcesses>(options.owner, batch.ends_with_caller)))
+  OwnerPtr owner = get_runtime().owners.intern_task_owner(
+      account.owner, id.task.serial, batch.is_coalesced ? 0 : started.get_task_index(), id.number);
+  if (!started.attach_processes(std::make_shared<OwnedProcesses>(owner, batch.ends_with_caller)))
     return false;
-  options.lineage = started.get_lineage();
   auto attempt = std::make_shared<StartedAttempt>(std::move(started));
   if (account.get_memory_pressure() > kMaxRemoteSpawnPressure) {
-    // Without a process, because attempts can arrive faster than refused processes exit.
-    post_to_node([attempt, &account] {
-      attempt->report_result(make_memory_refusal(account.has_read_trailer), false);
-    });
-    return true;
+    post_to_node([this, attempt, owner] { wait_for_memory(attempt, owner); });
+  } else {
+    spawn_first_process(std::move(attempt), std::move(owner));
   }
+  return true;
+}
+
+// The memory may be that of processes that have just been killed, and have yet to exit.
+void TaskComponent::wait_for_memory(const std::shared_ptr<StartedAttempt>& attempt,
+                                    const OwnerPtr& owner) {
+  const ChargedAccount& account = ChargedAccount::from_attempt(*attempt);
+  if (account.get_memory_pressure() <= kMaxRemoteSpawnPressure)
+    return spawn_first_process(attempt, owner);
+  Endpoint& endpoint = services_.endpoint;
+  if (!owner->is_killed() &&
+      endpoint.get_now() - attempt->get_batch().arrival_time < kMaxMemoryWait) {
+    endpoint.start_timer(kMemoryPollInterval, [=, this] { wait_for_memory(attempt, owner); });
+    return;
+  }
+  // Without a process, because attempts can arrive faster than refused processes exit.
+  attempt->report_result(make_memory_refusal(account.has_read_trailer), false);
+}
+
+void TaskComponent::spawn_first_process(std::shared_ptr<StartedAttempt> attempt, OwnerPtr owner) {
+  static const Value kEntryPoint = find_named_procedure("%run-task").value();
+  SpawnOptions options{.owner = std::move(owner)};
+  options.lineage = attempt->get_lineage();
   options.on_exit = [this, attempt](ExitKind kind, Value value) {
     handle_attempt_exit(*attempt, kind, value);
   };
   options.attachment_bytes = kAttemptBytes + attempt->argument.bytes.size();
   options.attachment = std::move(attempt);
   scheduler_.spawn_process(make_message(kEntryPoint), std::move(options));
-  return true;
 }
 
 void TaskComponent::handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, Value value) {

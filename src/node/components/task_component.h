@@ -57,6 +57,10 @@ class TaskComponent final : private TaskHost {
   }
 
   void join_attempt(const OwnerPtr& owner);
+  /// Starts `attempt` once its share has room, or refuses it after a timeout.
+  void wait_for_memory(const std::shared_ptr<StartedAttempt>& attempt, const OwnerPtr& owner);
+  /// Needs no NodeLock.
+  void spawn_first_process(std::shared_ptr<StartedAttempt> attempt, OwnerPtr owner);
   void handle_attempt_exit(StartedAttempt& attempt, ExitKind kind, Value value);
 
   Scheduler& scheduler_;
