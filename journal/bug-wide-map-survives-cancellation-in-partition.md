@@ -1,4 +1,4 @@
-# Tasks of a very wide map survive its cancellation on a server that was cut off (open)
+# Tasks of a very wide map survive its cancellation on a server that was cut off
 
 - **Found by:** a model tester. 0.2.0 has it too.
 - **Symptom:** A server's map of 30,000 tasks with effects raises in a partition. Thousands of its tasks write a cell after the partition has ended.
@@ -9,3 +9,4 @@
   fences, and its processes on other unreachable nodes still depend on a fence. It also kills the lost attempts of `idempotent` maps, which now run on.
 - **Not tried:** one fence for a map's range of serials. That removes the cause, but changes the wire encoding.
 - **Test:** `tests/cases/tasks/wide_map_survives_cancellation_in_partition.py`, an expected failure.
+- **Later:** [Scopes](scopes.md) fixed it.
