@@ -81,13 +81,13 @@
 ;; that the caller's client or job used meanwhile on all nodes, to the current error port.
 (define-syntax time
   (syntax-rules ()
-    ((_ expression) (%call-with-timing (lambda () expression) 'time))))
+    ((_ expression) (%call-with-timing (lambda () expression) #f))))
 
 ;; (profile expression) is as `time`, but also writes the CPU time by procedure and by line, the waits
 ;; for remote cells, datasets and transfers, and the reason why each hot loop was not vectorized.
 (define-syntax profile
   (syntax-rules ()
-    ((_ expression) (%call-with-timing (lambda () expression) 'profile))))
+    ((_ expression) (%call-with-timing (lambda () expression) #t))))
 
 ;; (trace-tasks expression) is as `time`, but also writes, for each map that ends meanwhile, the time
 ;; that its tasks spent queued, transferring, compiling, computing and returning, and its slowest tasks.
@@ -95,8 +95,7 @@
   (syntax-rules ()
     ((_ expression) (%call-with-timing (lambda () expression) 'trace))))
 
-(define (%call-with-timing thunk kind)
-  (define detailed? (eq? kind 'profile))
+(define (%call-with-timing thunk detailed?)
   (define ref (make-ref))
   (define node-count (%start-measurement ref detailed?))
   (let ((start-counts (and detailed? (%get-transferred-byte-counts)))
@@ -104,8 +103,7 @@
         (report (list #f)))
     (define (stop-measurement!)
       (let ((elapsed (/ (* 1000.0 (- (current-jiffy) start-time)) (jiffies-per-second))))
-        (set-car! report (format "; ~a ms elapsed~a" elapsed
-                                 (%stop-measurement ref node-count (eq? kind 'trace))))))
+        (set-car! report (format "; ~a ms elapsed~a" elapsed (%stop-measurement ref node-count)))))
     (let ((results (dynamic-wind (lambda () #f) thunk stop-measurement!)))
       (flush-output-port)
       (write-string (car report) (current-error-port))

@@ -19,7 +19,9 @@ REPETITION_COUNT = 3
 Changes = dict[str, Any]  # Fields of a Shape.
 
 
-def run_job(benchmark: Benchmark, client: Client, job: Job, changes: Changes) -> tuple[float, float]:
+def run_job(
+    benchmark: Benchmark, client: Client, job: Job, changes: Changes
+) -> tuple[float, float]:
     """Returns the latency and the servers' CPU time, in seconds."""
     job = dataclasses.replace(job, redefinition=None,
                               shape=dataclasses.replace(job.shape, **changes))

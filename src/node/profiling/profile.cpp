@@ -23,7 +23,7 @@ void Profile::add_row(Section section, const std::string& label, Row row) {
 
 void Profile::add_profile(const Profile& other) {
   cpu_time += other.cpu_time;
-  trace.add_trace(other.trace);
+  if (other.trace) (trace ? *trace : trace.emplace()).add_trace(*other.trace);
   for (const auto& [key, row] : other.rows) add_row(key.first, key.second, row);
 }
 
@@ -50,7 +50,7 @@ std::string Profile::format_sections() const {
                       std::chrono::duration<double, std::milli>(row.time).count(), detail, label);
     }
   }
-  return text;
+  return trace ? text + trace->format_maps() : text;
 }
 
 }  // namespace alate

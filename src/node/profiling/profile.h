@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/traces/task_trace.h"
@@ -20,12 +21,12 @@ struct Profile {
   void add_row(Section section, const std::string& label, Row row);
   /// Adds the profile of another node.
   void add_profile(const Profile& other);
-  /// Returns the largest rows of each section as comment lines.
+  /// Returns the largest rows of each section, and any trace, as comment lines.
   std::string format_sections() const;
 
   Duration cpu_time{};
   std::map<std::pair<Section, std::string>, Row> rows;
-  TaskTrace trace;
+  std::optional<TaskTrace> trace;
 };
 
 }  // namespace alate

@@ -34,8 +34,8 @@ ProfileComponent::ProfileComponent(Node& node) : node_(node) {
 }
 
 void ProfileComponent::start_measurement(GlobalId id, GlobalId pid, const OwnerId& owner,
-                                         bool is_detailed, ReportCallback on_done) {
-  broadcast_request(StartProfileRequest{id, pid, is_detailed, owner}, owner, std::move(on_done));
+                                         MeasurementKind kind, ReportCallback on_done) {
+  broadcast_request(StartProfileRequest{id, pid, kind, owner}, owner, std::move(on_done));
 }
 
 void ProfileComponent::stop_measurement(GlobalId id, const OwnerId& owner, ReportCallback on_done) {
@@ -66,10 +66,12 @@ void ProfileComponent::broadcast_request(const Request& request, const OwnerId& 
 }
 
 void ProfileComponent::handle_start(NodeId caller, const StartProfileRequest& request) {
-  const auto& [id, pid, is_detailed, owner] = request;
+  const auto& [id, pid, kind, owner] = request;
+  const bool is_detailed = kind == MeasurementKind::kProfile;
   const auto [entry, is_new] =
       measurements_.try_emplace(id, get_runtime().owners.obtain_account(owner), is_detailed);
   entry->second.owner = owner;
+  if (kind == MeasurementKind::kTrace) entry->second.trace.emplace();
   if (is_detailed && caller == get_local_node_id())
     entry->second.initial_transfer_waits = get_transfer_waits();
   renew_lease(id, caller, pid);
@@ -78,12 +80,10 @@ void ProfileComponent::handle_start(NodeId caller, const StartProfileRequest& re
 void ProfileComponent::record_map(const OwnerId& caller, const MapTrace& map) {
   for (auto& [id, measurement] : measurements_) {
     const OwnerId& owner = measurement.owner;
-    if (!is_cluster_wide(owner)) {
-      if (caller == owner) measurement.trace.add_map(map);
-    } else if (caller.client == owner.client && caller.user == owner.user &&
-               caller.job == owner.job) {
-      measurement.trace.add_map(map);
-    }
+    const bool has_same_account =
+        caller.client == owner.client && caller.user == owner.user && caller.job == owner.job;
+    if (measurement.trace && (is_cluster_wide(owner) ? has_same_account : caller == owner))
+      measurement.trace->add_map(map);
   }
 }
 

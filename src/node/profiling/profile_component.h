@@ -17,13 +17,18 @@ struct FieldCodec<OwnerId> {
   static OwnerId read(ByteReader& reader) { return read_owner_id(reader); }
 };
 
+enum class MeasurementKind : uint8_t { kTime, kProfile, kTrace };
+constexpr MeasurementKind get_last_enumerator(MeasurementKind /*type*/) {
+  return MeasurementKind::kTrace;
+}
+
 /// The reply has no profile.
 struct StartProfileRequest {
   static constexpr std::string_view kMethod = "start_profile";
   using Reply = std::optional<Profile>;
   GlobalId measurement;
   GlobalId pid;
-  bool is_detailed = false;
+  MeasurementKind kind = MeasurementKind::kTime;
   OwnerId owner;
 };
 
@@ -63,7 +68,7 @@ class ProfileComponent {
   }
 
   /// `id` is new, and `owner` is that of the process `pid` on this node.
-  void start_measurement(GlobalId id, GlobalId pid, const OwnerId& owner, bool is_detailed,
+  void start_measurement(GlobalId id, GlobalId pid, const OwnerId& owner, MeasurementKind kind,
                          ReportCallback on_done);
   void stop_measurement(GlobalId id, const OwnerId& owner, ReportCallback on_done);
 
@@ -78,7 +83,7 @@ class ProfileComponent {
 
     Sampler sampler;
     OwnerId owner;
-    TaskTrace trace;
+    std::optional<TaskTrace> trace;
     /// Only on the node that evaluates `profile`, because transfers belong to no account.
     std::optional<TransferSender::Waits> initial_transfer_waits;
   };

@@ -72,7 +72,7 @@ void add_monitoring_samples(FrameSamples& samples) {
                       .task_index = 5,
                       .enclosing_scopes = {{kOtherPid, 6}}};
   samples.add_request(StartProfileRequest{
-      .measurement = kOtherPid, .pid = kPid, .is_detailed = true, .owner = owner});
+      .measurement = kOtherPid, .pid = kPid, .kind = MeasurementKind::kTrace, .owner = owner});
   Profile profile{.cpu_time = Duration(1), .trace = trace};
   profile.add_row(Profile::Section::kScalarLoop, "label", {.time = Duration(2), .count = 3});
   samples.add_request(StopProfileRequest{kOtherPid}, profile);
