@@ -55,6 +55,14 @@ def create_sanitizer_stage(sanitizer: str, name: str, options: str = "") -> Stag
     return Stage(f"{sanitizer}-{name}", command)
 
 
+def create_thread_shard_stage(first_percent: int, end_percent: int) -> Stage:
+    """The integration tests take longest under ThreadSanitizer, so two queues share them."""
+    stage = create_sanitizer_stage(
+        "thread", "integration",
+        f"{SANITIZED_JOBS_OPTION} ALATE_TEST_SHARD={first_percent}:{end_percent}")
+    return Stage(f"{stage.name}-{first_percent}-{end_percent}", stage.command)
+
+
 # The queues of a phase take about equally long on 32 cores.
 PHASES = [
     [Queue([Stage("wire-version", "scripts/check_wire_version.sh"),
@@ -70,10 +78,9 @@ PHASES = [
      Queue([Stage("cases", "make test-cases CASE_FLAGS=--skip-exclusive")]),
      Queue([create_sanitizer_stage("address", "build"), Stage("fuzz", "scripts/fuzz.sh")],
            core_fraction=1 / 2)],
-    [Queue([create_sanitizer_stage("thread", "integration", SANITIZED_JOBS_OPTION),
-            create_sanitizer_stage("thread", "cases")]),
+    [Queue([create_thread_shard_stage(0, 80), create_sanitizer_stage("thread", "cases")]),
      Queue([create_sanitizer_stage("address", "integration", SANITIZED_JOBS_OPTION),
-            create_sanitizer_stage("address", "cases")]),
+            create_sanitizer_stage("address", "cases"), create_thread_shard_stage(80, 100)]),
      Queue([create_sanitizer_stage("address", "unit"), Stage("lint", "make lint")],
            core_fraction=1 / 4)],
     [Queue([Stage("exclusive-cases", "make test-cases CASE_FLAGS=--only-exclusive")])],
@@ -108,7 +115,7 @@ def read_reports(directory: Path, result: StageResult) -> None:
 
 def format_result(result: StageResult) -> str:
     minutes, seconds = divmod(round(result.seconds), 60)
-    return (f"{'FAIL' if result.failed_tests else 'ok':4} {result.name:19} {minutes:3}:{seconds:02}"
+    return (f"{'FAIL' if result.failed_tests else 'ok':4} {result.name:25} {minutes:3}:{seconds:02}"
             f"  {result.passed_count} of {result.passed_count + len(result.failed_tests)}")
 
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import zlib
 from contextlib import closing
 
 import pytest
@@ -10,6 +11,9 @@ from harness import IS_SANITIZED, Alate
 
 
 def pytest_collection_modifyitems(items):
+    """$ALATE_TEST_SHARD, such as 0:80, selects the tests whose hash modulo 100 is in that range."""
+    shard = range(*map(int, os.environ.get("ALATE_TEST_SHARD", "0:100").split(":")))
+    items[:] = [item for item in items if zlib.crc32(item.nodeid.encode()) % 100 in shard]
     items.sort(key=lambda item: item.get_closest_marker("slow") is None)
 
 
