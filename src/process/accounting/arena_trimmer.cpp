@@ -10,6 +10,9 @@ namespace alate {
 namespace {
 
 constexpr Duration kTrimInterval = std::chrono::milliseconds(20);
+/// A load with large buffers frees most of them at times, and then allocates them again faster than
+/// the next check would notice.
+constexpr Duration kMinScarceDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -18,8 +21,9 @@ void ArenaTrimmer::trim_if_over_budget(Instant now) {
   *next_trim_time_ = now + kTrimInterval;
   // Without the free pages, the resident size is lower, so the state ends at a lower one.
   const int64_t max_bytes = runtime_.owners.get_budget()->max_bytes;
-  const bool is_scarce =
-      std::cmp_greater(read_resident_bytes(), max_bytes / 16 * (is_scarce_ ? 11 : 12));
+  if (std::cmp_greater(read_resident_bytes(), max_bytes / 16 * (is_scarce_ ? 11 : 12)))
+    scarce_end_time_ = now + kMinScarceDuration;
+  const bool is_scarce = now < scarce_end_time_;
   const bool has_changed = std::exchange(is_scarce_, is_scarce) != is_scarce;
   if (!is_scarce && !has_changed) return;
   *next_trim_time_ = Instant::max();

@@ -15,6 +15,7 @@ class ArenaTrimmer {
 
  private:
   Runtime& runtime_;
+  Instant scarce_end_time_ = Instant::min();
   bool is_scarce_ = false;
   const std::shared_ptr<std::atomic<Instant>> next_trim_time_ =
       std::make_shared<std::atomic<Instant>>();
