@@ -131,7 +131,8 @@ void TaskRelay::send_reports(const TaskFlowPtr& flow) {
   const auto task_time =
       std::chrono::ceil<std::chrono::microseconds>(placement_.estimate_task_time(flow->code_key));
   writer.write_fixed<uint32_t>(std::min<int64_t>(task_time.count(), UINT32_MAX));
-  for (const AttemptReport& report : reports) report.write(writer);
+  // Parts of a sum can be large, so each is freed before the channel copies the frame.
+  for (AttemptReport& report : reports) std::exchange(report, {}).write(writer);
   services_.endpoint.send_frame(flow->upstream, ServiceId::kTaskRelay, frame);
   if (flow->service->is_interactive()) request_urgency(flow->upstream);
   if (!flow->reports.is_sum() || frame.size() <= SumMerger::kMaxUnthrottledSize) return;
