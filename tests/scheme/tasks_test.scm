@@ -23,8 +23,10 @@
 (check-error-message (async 5) "async: expected a procedure")
 (check-error-message (await 5) "await: expected a task")
 
-(let ((task (async (lambda () (sleep 0.3) 'late))))
+(let* ((is-released (box #f))
+       (task (async (lambda () (wait-until (lambda () (unbox is-released))) 'late))))
   (check-raises timeout-error? (await task 0))
+  (set-box! is-released #t)
   (check-equal (await task) 'late))
 
 (let ((setting (make-parameter 1)))
