@@ -42,6 +42,24 @@ bool has_derivable_hash(Value key) {
   return key.is_fixnum() || (is_shared_pointer(key) && is_symbol(key));
 }
 
+/// As is_equal, with the usual keys inline: strings, and short lists of immediate values.
+[[gnu::always_inline]] inline bool is_equal_key(Value left, Value right) {
+  constexpr int kMaxInlineLength = 8;
+  for (int length = 0; length < kMaxInlineLength && left.is_pair() && right.is_pair() &&
+                       get_car(left) == get_car(right);
+       ++length) {
+    left = get_cdr(left);
+    right = get_cdr(right);
+  }
+  if (left == right) return true;
+  if (StringRef::matches(left) && StringRef::matches(right))
+    return get_raw_bytes(left) == get_raw_bytes(right);
+  return is_equal(left, right);
+}
+
+/// An update stores to the entry that it has just found, so this saves its second probe.
+thread_local constinit size_t last_found_entry = HashTableRef::kNoEntry;
+
 /// For each table in one segment, the entries of the keys that are hashed by address.
 struct SideIndexes {
   using Index = boost::unordered_flat_map<Value, size_t>;
@@ -84,7 +102,8 @@ inline size_t HashTableRef::get_bucket_index(uint64_t hash) const {
 }
 
 /// Entry numbers decrease along a chain, so the bound also ends the search of a corrupt table.
-inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const {
+[[gnu::always_inline]] inline size_t HashTableRef::search_bucket(uint64_t hash,
+                                                                 auto&& is_match) const {
   size_t bound = get_field(kEntryCount);
   size_t entry = size_t{get_buckets().get_elements()[get_bucket_index(hash)]} - 1;
   while (entry < bound) {
@@ -95,8 +114,14 @@ inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const 
   return kNoEntry;
 }
 
-[[gnu::always_inline]] inline size_t HashTableRef::find_entry(Heap& heap, Value key,
-                                                              uint64_t& hash) const {
+[[gnu::always_inline]] inline size_t HashTableRef::find_entry(Heap& heap, Value key, uint64_t& hash,
+                                                              size_t likely_entry) const {
+  const auto search_table = [&](auto&& is_match) __attribute__((always_inline)) {
+    return likely_entry < get_field(kEntryCount) &&
+                   get_entry_hash(likely_entry) == (hash & kHashMask) && is_match(likely_entry)
+               ? likely_entry
+               : search_bucket(hash, is_match);
+  };
   if (key.is_fixnum()) {
     hash = hash_fixnum(key);
   } else if (is_symbol(key)) {
@@ -110,16 +135,11 @@ inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const 
     hash = compute_equal_hash(key);
     heap.charge_fuel(8);
     // In an `eqv?` table these keys are numbers and parameters, on which the two predicates agree.
-    const auto is_match = [&](size_t entry) { return is_equal(key, get_entry_key(entry)); };
-    // An update stores to the entry that it has just found. This saves its second probe.
-    thread_local constinit size_t last_entry = kNoEntry;
-    if (last_entry >= get_field(kEntryCount) || get_entry_hash(last_entry) != (hash & kHashMask) ||
-        !is_match(last_entry)) {
-      last_entry = search_bucket(hash, is_match);
-    }
-    return last_entry;
+    return search_table([&](size_t entry) __attribute__((always_inline)) {
+      return is_equal_key(key, get_entry_key(entry));
+    });
   }
-  return search_bucket(hash, [&](size_t entry) { return get_entry_key(entry) == key; });
+  return search_table([&](size_t entry) { return get_entry_key(entry) == key; });
 }
 
 size_t HashTableRef::find_in_side_index(Value key) const {
@@ -143,22 +163,27 @@ size_t HashTableRef::find_in_side_index(Value key) const {
 
 Value HashTableRef::find_value(Heap& heap, Value key) const {
   uint64_t hash = 0;
-  const size_t entry = find_entry(heap, key, hash);
+  const size_t entry = last_found_entry = find_entry(heap, key, hash);
   return entry == kNoEntry ? kAbsent : get_entry_value(entry);
 }
 
-void HashTableRef::store_value(Heap& heap, Value key, Value value) const {
+Value HashTableRef::store_value(Heap& heap, Value key, Value value) const {
   uint64_t hash = 0;
-  const size_t entry = find_entry(heap, key, hash);
-  if (entry != kNoEntry) return store_entry_value(heap, entry, value);
-  if (!is_hashed_by_address(key)) return append_entry(heap, hash, key, value);
-  Heap::ensure_writable(value_);
+  const size_t entry = find_entry(heap, key, hash, last_found_entry);
+  if (entry != kNoEntry) {
+    const Value previous = get_entry_value(entry);
+    store_entry_value(heap, entry, value);
+    return previous;
+  }
+  const bool has_address_hash = is_hashed_by_address(key);
+  if (has_address_hash) Heap::ensure_writable(value_);
   append_entry(heap, hash, key, value);
-  if (get_field(kOwnAddress) == 0) record_epochs(heap);
-  if (heap.is_young(key)) {
+  if (has_address_hash && get_field(kOwnAddress) == 0) record_epochs(heap);
+  if (has_address_hash && heap.is_young(key)) {
     set_field(heap, kFirstYoungEntry,
               std::min(get_field(kFirstYoungEntry), get_field(kEntryCount) - 1));
   }
+  return kAbsent;
 }
 
 void HashTableRef::delete_key(Heap& heap, Value key) const {
@@ -181,7 +206,7 @@ std::vector<size_t> HashTableRef::find_candidates(uint64_t hash) const {
   return candidates;
 }
 
-void HashTableRef::store_entry_value(Heap& heap, size_t entry, Value value) const {
+[[gnu::flatten]] void HashTableRef::store_entry_value(Heap& heap, size_t entry, Value value) const {
   heap.ensure_storable(value_);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, value);
 }

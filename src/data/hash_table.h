@@ -50,7 +50,8 @@ class HashTableRef : public ValueRef {
 
   /// Returns kAbsent for an unknown key.
   Value find_value(Heap& heap, Value key) const;
-  void store_value(Heap& heap, Value key, Value value) const;
+  /// Returns the previous value, or kAbsent.
+  Value store_value(Heap& heap, Value key, Value value) const;
   void delete_key(Heap& heap, Value key) const;
   void delete_all(Heap& heap) const;
   /// Call it when keys, or parts of them, have been replaced in place. The table and its storage
@@ -142,7 +143,8 @@ class HashTableRef : public ValueRef {
   static std::array<Header, 3> make_headers(size_t entry_count);
   bool is_hashed_by_address(Value key) const;
   size_t search_bucket(uint64_t hash, auto&& is_match) const;
-  size_t find_entry(Heap& heap, Value key, uint64_t& hash) const;
+  /// Tries `likely_entry` first, if there is one.
+  size_t find_entry(Heap& heap, Value key, uint64_t& hash, size_t likely_entry = kNoEntry) const;
   size_t find_in_side_index(Value key) const;
   void ensure_storable(Heap& heap) const;
   size_t get_bucket_index(uint64_t hash) const;

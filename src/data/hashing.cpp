@@ -100,6 +100,7 @@ uint64_t compute_bytes_hash(std::string_view bytes) {
 }
 
 uint64_t compute_equal_hash(Value value) {
+  if (StringRef::matches(value)) return compute_bytes_hash(get_raw_bytes(value));
   // As hash_list, for a list of atoms that is too short to exhaust the budget.
   constexpr int kMaxShortLength = 8;
   uint64_t state = Value::kPairTag;

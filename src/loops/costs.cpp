@@ -42,6 +42,8 @@ double get_vector_cost(Operation operation, int vector_width) {
     case kLoad:
     case kStore:
       return 0.4;
+    case kDecodeFloat:
+      return 0.1;
     case kStoreOwned:
     case kCallCached:
     case kCallFormula:
@@ -66,9 +68,11 @@ double get_vector_cost(Operation operation, int vector_width) {
 
 double estimate_scalar_iteration(const Profile& profile) {
   constexpr double kInstructionCost = 0.1;
+  constexpr uint64_t kInstructionsPerEntry = 8;
   uint64_t instruction_count = 0;
   for (const Profile::Scope& scope : profile.scopes) {
-    for (const Profile::Site& site : scope.sites) instruction_count += site.count;
+    for (const Profile::Site& site : scope.sites)
+      instruction_count += site.count + kInstructionsPerEntry * site.searched_entry_count;
   }
   return kInstructionCost * static_cast<double>(instruction_count) /
          static_cast<double>(profile.iteration_count);

@@ -153,7 +153,7 @@ class LoopSite {
   const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
-  NestSite nest_site_{head_, budget_, [this](std::string_view text) { log_decision(text); },
+  NestSite nest_site_{this, head_, budget_, [this](std::string_view text) { log_decision(text); },
                       [this] { notify_if_armed(); }};
 
   mutable std::mutex mutex_;  ///< Serializes profiling, and protects the following.

@@ -204,11 +204,27 @@ class Profiler {
   }
 
   /// Records where the association list has `key`, if that is near its start.
-  static void record_position(Profile::Site& site, Value list, Value key) {
-    for (site.last_length = 0; list.is_pair() && site.last_length < kMaxVirtualListLength;
-         ++site.last_length, list = get_cdr(list)) {
-      if (get_car(list).is_pair() && get_car(get_car(list)) == key) return;
+  void record_position(Profile::Site& site, Value list, Value key) {
+    uint32_t position = 0;
+    while (list.is_pair() && position < kMaxVirtualListLength &&
+           !(get_car(list).is_pair() && get_car(get_car(list)) == key)) {
+      ++position;
+      list = get_cdr(list);
     }
+    if (!list.is_pair() || (site.count > 1 && position != site.last_length))
+      record_bits(site.has_varying_position, true);
+    site.last_length = position;
+    site.searched_entry_count += position + 1;
+  }
+
+  /// For a result of `%get-cars`, once it has been counted.
+  void record_cars(Profile::Site& site, Value cars) {
+    // The first result of the other kind ends the speculation on one.
+    result_.has_grown |= (cars.is_false() ? site.false_count : site.count - site.false_count) == 1;
+    site.argument_types.resize(1);
+    for (size_t count = 0; cars.is_pair() && count < kMaxVirtualListLength;
+         ++count, cars = get_cdr(cars))
+      record_type(site.argument_types[0], get_car(cars));
   }
 
   void record_sequences(Profile::Site& site, std::span<const Value> arguments) {
@@ -270,11 +286,14 @@ class Profiler {
     require_inlining(access != BuiltinAccess::kWatchesFlags, "sorts with its own comparison");
     if (access == BuiltinAccess::kWritesGraph && !try_record_graph_write(arguments[0]))
       throw Unsupported{fmt::format("calls {}", builtin.get_name())};
+    const bool is_table_access =
+        arguments.size() > 2 && has_type(arguments[0], ObjectType::kHashTable);
+    if (is_table_access && arguments[1].is_pair()) record_bits(site.has_list_key, true);
     const bool is_opaque_store = !has_intrinsic && is_mutator(access);
     if (is_opaque_store && !prepare_opaque_store(arguments[0]))
       return access == BuiltinAccess::kWritesTable ? kTrue : kUnspecified;
     if (access == BuiltinAccess::kComparesKey && has_intrinsic && is_new_site(site) &&
-        !is_atomic_key(arguments[has_type(arguments[0], ObjectType::kHashTable)]))
+        !(is_table_access ? is_flat_key(arguments[1]) : is_atomic_key(arguments[0])))
       record_bits(site.is_opaque, true);
     if (!arguments.empty() && has_type(arguments[0], ObjectType::kMultipleValues))
       record_bits(site.spreads_values, true);
@@ -313,6 +332,9 @@ class Profiler {
     const Value result = builtin.entry.function(call_, arguments.data(), arguments.size());
     remaining_count_ -= fuel - heap_.registers.fuel;
     require(result != kSignal);
+    site.first_argument_count += !arguments.empty() && result == arguments[0];
+    site.false_count += result.is_false();
+    if (&builtin == cars_builtin_) record_cars(site, result);
     const auto is_bignum = [](Value value) { return has_type(value, ObjectType::kBignum); };
     if (is_bignum(result)) {
       require_inlining(site.is_opaque || (is_new_site(site) && site.count <= 4),
@@ -496,6 +518,8 @@ class Profiler {
 
   Value* reserve_frame(int depth, const Code& code) {
     if (std::ssize(frames_) <= depth) frames_.resize(depth + 1);
+    entry_counts_.resize(frames_.size());
+    entry_counts_[depth] = remaining_count_;
     if (frames_[depth].size() < code.register_count) frames_[depth].resize(code.register_count);
     return frames_[depth].data();
   }
@@ -504,6 +528,21 @@ class Profiler {
     const Value result = run_frame(scope, depth, 0, is_recursion);
     while (!captures_.empty() && captures_.back().depth >= depth) captures_.pop_back();
     return result;
+  }
+
+  /// Whether `code` has recursed several times, with too many instructions to inline each level.
+  bool has_large_recursion(const Code& code, int depth) const {
+    constexpr int kMaxLevelCount = 3;
+    constexpr int64_t kMaxInstructionsPerLevel = 1'000;
+    int level_count = 0;
+    int64_t later_count = remaining_count_;
+    for (int index = depth; index > 0 && level_count < kMaxLevelCount; --index) {
+      if (&ClosureRef(frames_[index][0]).get_code() != &code) continue;
+      const int64_t count = entry_counts_[index];
+      if (count - std::exchange(later_count, count) <= kMaxInstructionsPerLevel) return false;
+      ++level_count;
+    }
+    return level_count == kMaxLevelCount;
   }
 
   Value inline_call(Profile::Site& site, int depth, Value callee, std::span<const Value> arguments,
@@ -529,7 +568,8 @@ class Profiler {
       return run_builtin(site, *code.builtin, arguments);
     }
 
-    require_inlining(depth + 1 - folded_depth_ < kMaxCallDepth, "recurses too deeply", &code);
+    require_inlining(depth + 1 - folded_depth_ < kMaxCallDepth && !has_large_recursion(code, depth),
+                     "recurses too deeply", &code);
     // As in a backtracking search. Each depth would need its own compilation.
     require(depth > 0 || &code != profile_.scopes[0].code, "calls the procedure that contains it");
     const int scope_index = record_callee(site, callee, &code);
@@ -756,6 +796,7 @@ class Profiler {
   CallContext& call_;
   Heap& heap_;
   Profile& profile_;
+  const Builtin* const cars_builtin_ = find_builtin("%get-cars");
   const ProfileOptions options_;
   const Heap::Registers initial_registers_;
   ProfileResult result_;
@@ -766,7 +807,8 @@ class Profiler {
   int head_ = 0;
   std::vector<bool> members_;
   std::vector<std::vector<Value>> frames_;
-  int folded_depth_ = 0;  ///< The number of frames that fold_call has entered.
+  std::vector<int64_t> entry_counts_;  ///< The `remaining_count_` when each frame was entered.
+  int folded_depth_ = 0;               ///< The number of frames that fold_call has entered.
   std::vector<Capture> captures_;
   Value escaping_value_ = kFalse;  ///< For kEscaped, as is the next.
   int escape_depth_ = 0;

@@ -51,9 +51,15 @@ struct Profile {
     /// It changes an object that the iteration has made before it.
     bool changes_new_objects = false;
     bool returns_new_object = false;
-    bool spreads_values = false;   ///< The first argument is a kMultipleValues object.
-    uint64_t work = 0;             ///< The instructions and the fuel of all of its calls.
-    uint64_t first_iteration = 0;  ///< Profile::iteration_count when it was first executed.
+    bool spreads_values = false;  ///< The first argument is a kMultipleValues object.
+    bool has_list_key = false;    ///< Of a hash table.
+    /// A search of an association list has not always found its key at `last_length`.
+    bool has_varying_position = false;
+    uint64_t searched_entry_count = 0;  ///< Of all of those searches.
+    uint64_t first_argument_count = 0;  ///< How often a built-in procedure has returned that.
+    uint64_t false_count = 0;           ///< How often it has returned #f.
+    uint64_t work = 0;                  ///< The instructions and the fuel of all of its calls.
+    uint64_t first_iteration = 0;       ///< Profile::iteration_count when it was first executed.
     ArrayUse array_use = ArrayUse::kUnknown;
     bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.

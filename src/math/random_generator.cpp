@@ -18,6 +18,7 @@ struct Lookahead {
   /// Each use adds 1, and each refill costs kSize / 2, so streams that evict each other rarely
   /// refill.
   int64_t credit = 0;
+  bool has_normals = false;
   uint64_t words[kSize] = {};
   double normals[kSize] = {};
 
@@ -31,12 +32,27 @@ struct Lookahead {
     seed = state[0];
     stream = state[1];
     last_position = state[2] | (kSize - 1);
-    static const ArrayFunctions& functions = get_array_functions(detect_instruction_set());
-    functions.generate_words(seed, stream, state[2] / kSize * kSize, words, kSize);
+    has_normals = false;
+    get_functions().generate_words(seed, stream, state[2] / kSize * kSize, words, kSize);
+    return true;
+  }
+
+  [[gnu::noinline]] void compute_normals() {
     for (size_t index = 0; index < kSize; ++index)
       normals[index] = convert_to_uniform(words[index]);
-    functions.normal_quantile(normals, normals, kSize);
-    return true;
+    get_functions().normal_quantile(normals, normals, kSize);
+    has_normals = true;
+  }
+
+  /// Returns whether it has the next word of the generator in `state`, possibly from now on.
+  bool try_load_draw(RandomGenerator::State state) {
+    return state[2] >= 2 * kSize &&
+           (contains_draw(state) || (state[2] % kSize == 0 && try_refill(state)));
+  }
+
+  static const ArrayFunctions& get_functions() {
+    static const ArrayFunctions& functions = get_array_functions(detect_instruction_set());
+    return functions;
   }
 };
 
@@ -46,10 +62,8 @@ thread_local constinit Lookahead lookahead;
 
 double RandomGenerator::draw_normal() {
   const uint64_t index = position_ % Lookahead::kSize;
-  if (position_ < 2 * Lookahead::kSize || !(lookahead.contains_draw(get_state()) ||
-                                            (index == 0 && lookahead.try_refill(get_state())))) {
-    return normal_quantile(draw_uniform());
-  }
+  if (!lookahead.try_load_draw(get_state())) return normal_quantile(draw_uniform());
+  if (!lookahead.has_normals) lookahead.compute_normals();
   if (position_++ % 4 == 0) std::memcpy(block_.data(), lookahead.words + index, sizeof(block_));
   ++lookahead.credit;
   return lookahead.normals[index];
@@ -67,6 +81,12 @@ uint64_t RandomGenerator::draw_integer(uint64_t bound) {
 }
 
 void RandomGenerator::generate_block() {
+  if (lookahead.try_load_draw(get_state())) {
+    std::memcpy(block_.data(), lookahead.words + position_ % Lookahead::kSize / 4 * 4,
+                sizeof(block_));
+    lookahead.credit += std::ssize(block_);
+    return;
+  }
   std::ranges::copy(compute_philox_block(seed_, stream_, position_ / 4).words, block_.begin());
 }
 

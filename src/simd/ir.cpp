@@ -24,7 +24,7 @@ constexpr std::string_view kOpcodeNames[] = {
     "float_maximum", "float_equal", "float_less", "float_less_equal",
     "sqrt", "floor", "ceiling", "truncate", "round", "integer_to_float", "float_to_integer",
     "exp", "log", "sin", "cos", "tan", "asin", "acos", "atan", "normal_cdf", "normal_quantile",
-    "pow", "atan2", "random_word",
+    "pow", "atan2", "random_word", "decode_float",
     "check", "load", "load_consecutive", "load_descending", "load_private", "store_private",
     "store_owned", "call", "call_cached", "call_formula",
     "store", "store_consecutive", "store_descending", "reduce",

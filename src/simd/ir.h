@@ -30,6 +30,8 @@ namespace alate::simd {
 using ValueId = int32_t;
 inline constexpr ValueId kNoValue = -1;
 inline constexpr uint64_t kTrueMask = ~uint64_t{0};
+/// A signalling NaN, which no Value holds.
+inline constexpr uint64_t kNoFloat = 0x7FF0'0000'0000'0BAD;
 
 /// A function whose effects, if any, are limited to memory that its iteration owns.
 /// `context` is Invocation::context.
@@ -95,6 +97,10 @@ enum class Opcode : uint8_t {
   kPow,
   kAtan2,
   kRandomWord,  ///< Word number c of math::RandomGenerator(a, b)
+
+  /// The double of the Value a, immediate or boxed, and otherwise kNoFloat. It needs no mask, but
+  /// reads memory, so a must be a valid Value in every lane.
+  kDecodeFloat,
 
   // These instructions and the effects apply to the lanes in which `mask` is true, or to all lanes
   // if it is kNoValue. In the other lanes they access no memory, and a varying result is 0.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "simd/encodings.h"
+#include "simd/mask_registers.h"
 #include "simd/register_allocator.h"
 
 namespace alate::simd {
@@ -42,13 +43,25 @@ bool needs_lane_pattern(const Step* step) {
   return step->opcode == kIteration || step->opcode == kReduce || is_consecutive(step->opcode);
 }
 
-std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& steps) {
+/// Whether `step` is a gather whose uniform base can stay in a general-purpose register.
+bool has_scalar_base(const Step& step, const VectorEmitter& vectors) {
+  return step.opcode == kLoad && !step.sources[0].is_varying && vectors.has_fast_gather();
+}
+
+/// The inputs that each step reads from vector registers.
+std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& steps,
+                                               const VectorEmitter& vectors,
+                                               const MaskRegisters& masks) {
   std::vector<RegisterAllocator::Uses> uses;
   uses.reserve(steps.size());
   for (const Step* step : steps) {
-    uses.push_back(step->get_inputs());
-    if (is_private_access(step->opcode) || is_consecutive(step->opcode)) {
-      uses.back()[0] = kNoValue;
+    RegisterAllocator::Uses& inputs = uses.emplace_back(step->get_inputs());
+    if (is_private_access(step->opcode) || is_consecutive(step->opcode) ||
+        has_scalar_base(*step, vectors))
+      inputs[0] = kNoValue;
+    if (masks.is_computed(*step) && masks.is_negation(*step)) inputs[1] = kNoValue;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (masks.find_input(*step, index)) inputs[index] = kNoValue;
     }
   }
   return uses;
@@ -92,7 +105,8 @@ class LaneLoop {
         steps_(block.fused_steps),
         is_last_(&block == &code.get_schedule().blocks.back()),
         vectors_(code, steps_.front()->instruction_set),
-        registers_(code, vectors_, list_uses(steps_)) {}
+        masks_(code, steps_),
+        registers_(code, vectors_, list_uses(steps_, vectors_, masks_)) {}
 
   void emit_loop() {
     for (const Step* step : steps_) prepare_step(*step);
@@ -188,22 +202,57 @@ class LaneLoop {
     registers_.begin_body();
     for (const Step* step : steps_) {
       if (emit_with_memory_operand(*step)) continue;
-      const auto [a, b, c, mask] = registers_.load_uses();
-      const ValueId value = step->destination.is_varying ? step->result : kNoValue;
+      const std::array<x86::Vec, 4> inputs = registers_.load_uses();
+      const bool has_vector = step->destination.is_varying &&
+                              (!masks_.is_computed(*step) || masks_.needs_vector(step->result));
+      const ValueId value = has_vector ? step->result : kNoValue;
       const x86::Vec result = value == kNoValue ? x86::Vec() : registers_.allocate_result(value);
-      emit_step(*step, result, {a, b, c}, step->mask == kNoValue ? Mask() : mask);
+      masks_.is_computed(*step) ? emit_mask(*step, result, inputs)
+                                : emit_step(*step, result, inputs);
       registers_.finish_step(value);
     }
   }
 
-  void emit_step(const Step& step, const x86::Vec& result, const VectorEmitter::Operands& operands,
-                 const Mask& mask) {
+  x86::Reg get_mask(const Step& step, const std::array<x86::Vec, 4>& inputs, size_t index) const {
+    const std::optional<x86::KReg> mask_register = masks_.find_input(step, index);
+    return mask_register ? x86::Reg(*mask_register) : x86::Reg(inputs[index]);
+  }
+
+  /// For a step that computes a mask register. `result` is valid if it needs a vector too.
+  void emit_mask(const Step& step, const x86::Vec& result, const std::array<x86::Vec, 4>& inputs) {
+    const x86::KReg destination = masks_.find_register(step.result).value_or(x86::k1);
+    if (is_comparison(step.opcode)) {
+      const Encoding encoding = get_encoding(step.opcode);
+      code_.emit(encoding.vector, destination, inputs[0], inputs[1], encoding.immediate);
+    } else if (const x86::KReg left = vectors_.convert_mask(get_mask(step, inputs, 0));
+               masks_.is_negation(step)) {
+      code_.knotb(destination, left);
+    } else {
+      const x86::KReg right = vectors_.convert_mask(get_mask(step, inputs, 1), x86::k2);
+      if (step.opcode == kAnd) code_.kandb(destination, left, right);
+      if (step.opcode == kAndNot) code_.kandnb(destination, right, left);
+      if (step.opcode == kOr) code_.korb(destination, left, right);
+      if (step.opcode == kXor) code_.kxorb(destination, left, right);
+    }
+    if (result.isValid()) code_.vpmovm2q(result, destination);
+  }
+
+  void emit_step(const Step& step, const x86::Vec& result, const std::array<x86::Vec, 4>& inputs) {
+    const VectorEmitter::Operands operands = {inputs[0], inputs[1], inputs[2]};
     const auto& [a, b, c] = operands;
+    const Mask mask = step.mask == kNoValue ? Mask() : get_mask(step, inputs, 3);
     switch (step.opcode) {
       case kIteration:
         return emit_iteration(result);
       case kCheck:
-        return emit_check(a, mask);
+        return emit_check(get_mask(step, inputs, 0), mask);
+      case kSelect:
+        return vectors_.select_lanes(result, get_mask(step, inputs, 0), b, c);
+      case kDecodeFloat:
+        return vectors_.decode_floats(
+            result, a,
+            {registers_.allocate_temporary(), registers_.allocate_temporary(),
+             registers_.allocate_temporary()});
       case kLoad:
         return emit_gather(step, result, operands, mask);
       case kLoadConsecutive:
@@ -245,7 +294,7 @@ class LaneLoop {
     if (!is_tail_) return mask;
     x86::Vec lanes = vectors_.get_scratch();
     vectors_.load_lanes(lanes, x86::ptr(kPatternRegister, offsetof(LanePattern, mask)));
-    if (mask) code_.vandpd(lanes, lanes, *mask);
+    if (mask) code_.vandpd(lanes, lanes, mask->as<x86::Vec>());
     return lanes;
   }
 
@@ -253,7 +302,7 @@ class LaneLoop {
   Mask get_memory_mask(const Step& step, const Mask& mask) {
     Mask lanes = exclude_padding(mask);
     if (!lanes || !is_descending(step.opcode)) return lanes;
-    vectors_.reverse_lanes(vectors_.get_scratch(), *lanes);
+    vectors_.reverse_lanes(vectors_.get_scratch(), lanes->as<x86::Vec>());
     return vectors_.get_scratch();
   }
 
@@ -295,9 +344,14 @@ class LaneLoop {
     code_.vpaddq(result, result, x86::ptr(kPatternRegister, offsetof(LanePattern, lane_numbers)));
   }
 
-  void emit_check(const x86::Vec& condition, const Mask& mask) {
-    if (mask) {
-      code_.vandnpd(vectors_.get_scratch(), condition, *mask);
+  void emit_check(const x86::Reg& condition, const Mask& mask) {
+    if (mask && (mask->isKReg() || condition.isKReg())) {
+      const x86::KReg passes = vectors_.convert_mask(condition);
+      code_.kandnb(x86::k1, passes, vectors_.convert_mask(*mask, x86::k2));
+      vectors_.extract_mask_bits(x86::k1);
+      code_.test(eax, eax);
+    } else if (mask) {
+      code_.vandnpd(vectors_.get_scratch(), condition.as<x86::Vec>(), mask->as<x86::Vec>());
       vectors_.extract_mask_bits(vectors_.get_scratch());
       code_.test(eax, eax);
     } else {
@@ -316,13 +370,18 @@ class LaneLoop {
       code_.test(eax, eax);
       code_.jz(done);
     }
-    x86::Vec addresses = operands[0];
-    if (step.operands[1] != kNoValue) {
-      addresses = vectors_.get_scratch();
+    const auto offset = static_cast<int32_t>(step.immediate);
+    if (has_scalar_base(step, vectors_)) {
+      code_.emit(x86::Inst::kIdMov, rax, code_.get_home(step.operands[0]));
+      vectors_.gather_elements(result, x86::ptr(rax, operands[1], 3, offset), mask);
+    } else if (step.operands[1] == kNoValue) {
+      vectors_.gather_lanes(result, operands[0], offset, mask);
+    } else {
+      const x86::Vec addresses = vectors_.get_scratch();
       code_.vpsllq(addresses, operands[1], 3);
       code_.vpaddq(addresses, addresses, operands[0]);
+      vectors_.gather_lanes(result, addresses, offset, mask);
     }
-    vectors_.gather_lanes(result, addresses, static_cast<int32_t>(step.immediate), mask);
     code_.bind(done);
   }
 
@@ -351,6 +410,7 @@ class LaneLoop {
   const std::vector<const Step*>& steps_;
   const bool is_last_;
   VectorEmitter vectors_;
+  const MaskRegisters masks_;
   RegisterAllocator registers_;
   std::vector<Accumulator> accumulators_;
   const std::vector<Pointer> pointers_ = assign_pointers(steps_);

@@ -8,6 +8,7 @@
 #include "simd/formula.h"
 #include "simd/math_calls.h"
 #include "simd/random_words.h"
+#include "value/header.h"
 
 namespace alate::simd {
 namespace {
@@ -42,6 +43,11 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
   return *reinterpret_cast<uint64_t*>(address + 8 * index + offset);
 }
 
+uint64_t decode_float(Value value) {
+  if (value.is_immediate_float()) return std::bit_cast<uint64_t>(value.get_immediate_float());
+  return has_type(value, ObjectType::kFloat) ? value.get_address()[1].get_bits() : kNoFloat;
+}
+
 /// Runs a step that accesses memory, in one lane whose mask is true.
 [[gnu::always_inline]] inline uint64_t access_memory(Opcode opcode, int64_t immediate,
                                                      const Frame& frame, const Inputs& inputs,
@@ -51,6 +57,7 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
   switch (opcode) {
     // clang-format off
     case kArgument: return invocation.arguments[immediate];
+    case kDecodeFloat: return decode_float(Value::from_bits(a));
     case kLoad: return get_word(a, b, immediate);
     case kLoadConsecutive: return get_word(a, invocation.begin + lane, immediate);
     case kLoadDescending: return get_word(a, -invocation.begin - lane, immediate);

@@ -139,6 +139,9 @@ void RegisterAllocator::finish_step(ValueId result) {
     Register* entry = value == kNoValue ? nullptr : find_register(value);
     if (entry != nullptr) entry->next_use = next_uses_[position_][index];
   }
+  for (Register& entry : registers_) {
+    if (entry.value == kNoValue) entry.next_use = kNever;  // Frees the temporaries.
+  }
   ++position_;
 }
 

@@ -31,7 +31,7 @@ class RegisterAllocator {
   /// A register for the result of the current step. It differs from those of load_uses.
   x86::Vec allocate_result(ValueId value);
   /// A further register for the current step.
-  x86::Vec allocate_temporary() { return get_operand(evict_register()); }
+  x86::Vec allocate_temporary() { return get_operand(evict_register() = {kNoValue, position_}); }
   /// Stores `result` if other blocks need it, and advances to the next step.
   void finish_step(ValueId result);
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "simd/encodings.h"
+#include "simd/float_layout.h"
 
 namespace alate::simd {
 namespace {
@@ -96,7 +97,29 @@ void ScalarEmitter::emit_select(const Step& step, CondCode condition) {
 void ScalarEmitter::emit_arithmetic(const Step& step) {
   const Opcode opcode = step.opcode;
   if (opcode >= kQuotient && opcode <= kModulo) return emit_division(step);
+  if (opcode == kDecodeFloat) return emit_float_decoding(step);
   return opcode >= kFloatAdd ? emit_float_operation(step) : emit_integer_operation(step);
+}
+
+void ScalarEmitter::emit_float_decoding(const Step& step) {
+  const asmjit::Label done = code_.newLabel();
+  move_word(rdx, code_.get_home(step.operands[0]));
+  code_.lea(x86::eax, x86::ptr(rdx, 1));
+  code_.test(x86::al, kImmediateFloatTag);
+  code_.jnz(code_.defer_code([&code = code_, done] {
+    code.lea(rcx, x86::ptr(rdx, kHeaderOffset));
+    code.mov(rdx, kNoFloat);
+    code.test(x86::cl, Value::kTagMask);
+    code.jnz(done);
+    code.cmp(x86::word_ptr(rcx), kFloatHeader);
+    code.jne(done);
+    code.mov(rdx, x86::qword_ptr(rcx, kBoxedFloatOffset - kHeaderOffset));
+    code.jmp(done);
+  }));
+  code_.rol(rdx, kFloatDecodingRotation);
+  code_.sub(rdx, code_.intern_constant(Value::kFloatBias));
+  code_.bind(done);
+  move_word(code_.get_home(step.result), rdx);
 }
 
 /// Granlund and Montgomery, "Division by invariant integers using multiplication". The floor of

@@ -37,6 +37,7 @@ class ScalarEmitter {
  private:
   void emit_integer_operation(const Step& step);
   void emit_constant_division(const Step& step, uint64_t divisor);
+  void emit_float_decoding(const Step& step);
   void emit_division(const Step& step);
   void emit_float_operation(const Step& step);
 

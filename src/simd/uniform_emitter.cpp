@@ -14,7 +14,7 @@ using x86::rax;
 bool has_uniform_instructions(const Step& step) {
   if (step.opcode == kLoad || step.opcode == kStore) return fits_int32(step.immediate);
   if (step.opcode == kReduce) return step.reducer == kCopy;
-  return step.opcode < kExp || step.opcode == kCheck;
+  return step.opcode < kExp || step.opcode == kCheck || step.opcode == kDecodeFloat;
 }
 
 CondCode UniformEmitter::test_mask(ValueId mask) {
@@ -40,7 +40,7 @@ void UniformEmitter::emit_block(const Block& block) {
     return move_word(code_.get_home(step.result), code_.get_home(step.operands[0]));
   if (opcode == kSelect) return emit_select(step, test_mask(step.operands[0]));
   if (opcode == kCheck) return emit_check(step);
-  if (!is_arithmetic(opcode)) return emit_access(step);
+  if (!is_arithmetic(opcode) && opcode != kDecodeFloat) return emit_access(step);
   if (is_comparison(opcode)) return define_mask(block, compare_operands(step));
   if (opcode == kXor && pending_condition_) {
     return define_mask(block, x86::negateCond(test_mask(step.operands[0])));

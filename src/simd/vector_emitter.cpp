@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "simd/encodings.h"
+#include "simd/float_layout.h"
 
 namespace alate::simd {
 namespace {
@@ -11,13 +12,6 @@ using enum Opcode;
 using x86::k1;
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
-
-/// On the Intel CPUs before AMX, microcode makes a gather several times slower than scalar loads.
-/// On AMD's they are equally fast. See journal/loop-short-blocks.md.
-bool has_fast_gather() {
-  static const bool is_fast = asmjit::CpuInfo::host().features().x86().hasAMX_TILE();
-  return is_fast;
-}
 
 }  // namespace
 
@@ -42,13 +36,22 @@ bool has_vector_instructions(const Step& step) {
     case kReduce:
       return step.reducer >= kFloatAdd && step.reducer <= kFloatMultiply;
     default:
-      return step.opcode < kExp || step.opcode == kCheck || step.opcode == kAny;
+      return step.opcode < kExp || step.opcode == kCheck || step.opcode == kAny ||
+             step.opcode == kDecodeFloat;
   }
 }
 
-x86::KReg VectorEmitter::convert_mask(const x86::Vec& mask) {
-  if (expansion_ != std::pair(code_.offset(), mask.id())) code_.vpmovq2m(k1, mask);
-  return k1;
+/// On the Intel CPUs before AMX, microcode makes a gather several times slower than scalar loads.
+/// On AMD's they are equally fast. See journal/loop-short-blocks.md.
+bool VectorEmitter::has_fast_gather() const {
+  static const bool is_fast = asmjit::CpuInfo::host().features().x86().hasAMX_TILE();
+  return has_avx512_ && is_fast;
+}
+
+x86::KReg VectorEmitter::convert_mask(const x86::Reg& mask, const x86::KReg& destination) {
+  if (mask.isKReg()) return mask.as<x86::KReg>();
+  code_.vpmovq2m(destination, mask.as<x86::Vec>());
+  return destination;
 }
 
 void VectorEmitter::broadcast_constant(const x86::Vec& result, uint64_t word) {
@@ -62,14 +65,16 @@ void VectorEmitter::broadcast_uniform(const x86::Vec& result, ValueId value) {
   code_.emit(x86::Inst::kIdVpbroadcastq, result, needs_move ? asmjit::Operand(result.xmm()) : home);
 }
 
-void VectorEmitter::select_lanes(const x86::Vec& result, const x86::Vec& mask,
+void VectorEmitter::select_lanes(const x86::Vec& result, const x86::Reg& mask,
                                  const x86::Vec& selected, const x86::Vec& otherwise) {
-  if (has_avx512_) {
+  if (mask.isKReg()) {
+    code_.k(mask.as<x86::KReg>()).vblendmpd(result, otherwise, selected);
+  } else if (has_avx512_) {
     constexpr int kSecondSelectsThird = 0xB8;
     if (result != otherwise) code_.vmovapd(result, otherwise);
-    code_.vpternlogq(result, mask, selected, kSecondSelectsThird);
+    code_.vpternlogq(result, mask.as<x86::Vec>(), selected, kSecondSelectsThird);
   } else {
-    code_.vblendvpd(result, otherwise, selected, mask);
+    code_.vblendvpd(result, otherwise, selected, mask.as<x86::Vec>());
   }
 }
 
@@ -80,7 +85,7 @@ void VectorEmitter::load_lanes(const x86::Vec& result, const x86::Mem& source, c
     const x86::KReg lanes = convert_mask(*mask);
     code_.k(lanes).z().vmovupd(result, source);
   } else {
-    code_.vmaskmovpd(result, *mask, source);
+    code_.vmaskmovpd(result, mask->as<x86::Vec>(), source);
   }
 }
 
@@ -92,7 +97,7 @@ void VectorEmitter::store_lanes(const x86::Mem& destination, const x86::Vec& val
     const x86::KReg lanes = convert_mask(*mask);
     code_.k(lanes).vmovupd(destination, value);
   } else {
-    code_.vmaskmovpd(destination, *mask, value);
+    code_.vmaskmovpd(destination, mask->as<x86::Vec>(), value);
   }
 }
 
@@ -105,12 +110,9 @@ void VectorEmitter::spill_lanes(const x86::Vec& value) {
 
 void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset,
                                  const Mask& mask) {
-  if (has_avx512_ && has_fast_gather()) {
-    mask ? code_.vpmovq2m(x86::k2, *mask) : code_.kxnorw(x86::k2, x86::k0, x86::k0);
-    if (!mask) code_.vxorpd(result, result, result);  // It would wait for the previous content.
+  if (has_fast_gather()) {
     code_.xor_(x86::eax, x86::eax);
-    code_.k(x86::k2).vpgatherqq(result, x86::ptr(x86::rax, addresses, 0, offset));
-    return;
+    return gather_elements(result, x86::ptr(x86::rax, addresses, 0, offset), mask);
   }
   if (mask) {
     static constexpr uint64_t kZeroWord = 0;
@@ -130,6 +132,55 @@ void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& address
   }
 }
 
+void VectorEmitter::gather_elements(const x86::Vec& result, const x86::Mem& address,
+                                    const Mask& mask) {
+  if (!mask) {
+    code_.kxnorw(x86::k2, x86::k0, x86::k0);
+    code_.vxorpd(result, result, result);  // It would wait for the previous content.
+  } else if (const x86::KReg lanes = convert_mask(*mask, x86::k2); lanes != x86::k2) {
+    code_.kmovw(x86::k2, lanes);
+  }
+  code_.k(x86::k2).vpgatherqq(result, address);
+}
+
+void VectorEmitter::decode_floats(const x86::Vec& result, const x86::Vec& values,
+                                  const Operands& temporaries) {
+  const auto& [mask, word, constant] = temporaries;
+  const auto test_bits = [&, mask = mask, constant = constant](const x86::Vec& source,
+                                                               uint64_t bits, uint64_t expected) {
+    broadcast_constant(constant, bits);
+    code_.vandpd(get_scratch(), source, constant);
+    if (expected != bits) broadcast_constant(constant, expected);
+    if (!has_avx512_) {
+      code_.vpcmpeqq(mask, get_scratch(), constant);
+      return x86::Reg(mask);
+    }
+    code_.vpcmpeqq(k1, get_scratch(), constant);
+    return x86::Reg(k1);
+  };
+  const auto load_word = [&, word = word](int32_t offset, const x86::Reg& lanes) {
+    code_.vxorpd(word, word, word);
+    gather_lanes(word, values, offset, lanes);
+  };
+  const asmjit::Label done = code_.newLabel();
+  emit_arithmetic({{.opcode = kRotateLeft, .immediate = kFloatDecodingRotation}}, result, {values});
+  broadcast_constant(constant, Value::kFloatBias);
+  code_.vpsubq(result, result, constant);
+  const x86::Reg is_immediate = test_bits(values, kImmediateFloatTag, kImmediateFloatTag);
+  extract_mask_bits(is_immediate);
+  code_.cmp(x86::eax, (1 << get_register_size() / 8) - 1);
+  code_.je(done);
+
+  broadcast_constant(word, kNoFloat);
+  select_lanes(word, is_immediate, result, word);
+  code_.vmovapd(result, word);
+  load_word(kHeaderOffset, test_bits(values, Value::kTagMask, Value::kObjectTag));
+  const x86::Reg is_boxed = test_bits(word, UINT16_MAX, kFloatHeader);
+  load_word(kBoxedFloatOffset, is_boxed);
+  select_lanes(result, is_boxed, word, result);
+  code_.bind(done);
+}
+
 void VectorEmitter::reverse_lanes(const x86::Vec& result, const x86::Vec& value) {
   constexpr int kReversedQuarters = 0x1B;
   constexpr int kReversedPairs = 0x55;
@@ -141,8 +192,9 @@ void VectorEmitter::reverse_lanes(const x86::Vec& result, const x86::Vec& value)
   }
 }
 
-void VectorEmitter::extract_mask_bits(const x86::Vec& mask) {
-  has_avx512_ ? code_.kmovw(x86::eax, convert_mask(mask)) : code_.vmovmskpd(x86::eax, mask);
+void VectorEmitter::extract_mask_bits(const x86::Reg& mask) {
+  has_avx512_ ? code_.kmovb(x86::eax, convert_mask(mask))
+              : code_.vmovmskpd(x86::eax, mask.as<x86::Vec>());
 }
 
 bool VectorEmitter::emit_avx512_sequence(const Step& step, const x86::Vec& result,
@@ -164,16 +216,6 @@ bool VectorEmitter::emit_avx512_sequence(const Step& step, const x86::Vec& resul
                    x86::VCmpImm::kGT_OQ);
       code_.vpmullq(result, a, b);
       code_.k(k1).vbroadcastsd(result, code_.intern_constant(kSignBit));
-      return true;
-    case kEqual:
-    case kLess:
-    case kLessUnsigned:
-    case kFloatEqual:
-    case kFloatLess:
-    case kFloatLessEqual:
-      code_.emit(encoding.vector, k1, a, b, encoding.immediate);
-      code_.vpmovm2q(result, k1);
-      expansion_ = {code_.offset(), result.id()};
       return true;
     case kFitsFixnum: {
       constexpr int kFirstEqualsSecond = 0xC3;
@@ -264,8 +306,7 @@ void VectorEmitter::emit_arithmetic(const Step& step, const x86::Vec& result,
   }
   if (step.opcode == kCopy) {
     code_.vmovapd(result, a);
-  } else if (step.opcode == kSelect) {
-    select_lanes(result, a, b, c);
+
   } else if (step.opcode == kAndNot) {
     code_.vandnpd(result, b, a);
   } else if (step.operands[1] == kNoValue) {

@@ -7,13 +7,14 @@ namespace alate::simd {
 /// Whether a varying `step` can be part of a lane loop.
 bool has_vector_instructions(const Step& step);
 
-/// Selects AVX2 or AVX-512 instructions for operations on registers. With both, a mask is an
-/// ordinary vector register. A result must differ from the operands, unless noted.
+/// Selects AVX2 or AVX-512 instructions for operations on registers. A mask is an
+/// ordinary vector register, or where it has the type x86::Reg also one of k3 to k7. A result must
+/// differ from the operands, unless noted.
 class VectorEmitter {
  public:
   using Operands = std::array<x86::Vec, 3>;
   /// No register stands for all lanes.
-  using Mask = std::optional<x86::Vec>;
+  using Mask = std::optional<x86::Reg>;
 
   VectorEmitter(Emitter& code, math::InstructionSet instruction_set)
       : code_(code), has_avx512_(instruction_set == math::InstructionSet::kAvx512) {}
@@ -30,7 +31,7 @@ class VectorEmitter {
 
   void emit_arithmetic(const Step& step, const x86::Vec& result, const Operands& operands);
   /// `result` may be `otherwise`.
-  void select_lanes(const x86::Vec& result, const x86::Vec& mask, const x86::Vec& selected,
+  void select_lanes(const x86::Vec& result, const x86::Reg& mask, const x86::Vec& selected,
                     const x86::Vec& otherwise);
   void broadcast_constant(const x86::Vec& result, uint64_t word);
   void broadcast_uniform(const x86::Vec& result, ValueId value);
@@ -38,25 +39,29 @@ class VectorEmitter {
   void store_lanes(const x86::Mem& destination, const x86::Vec& value, const Mask& mask = {});
   /// Stores `value` in Frame::lanes, for scalar loads.
   void spill_lanes(const x86::Vec& value);
+  /// Whether gather_lanes is one instruction, and gather_elements exists.
+  bool has_fast_gather() const;
   /// Loads the word at `offset` from each of `addresses`, which may be the scratch register. The
   /// lanes outside `mask` keep the 0 that `result` must have.
   void gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset,
                     const Mask& mask);
+  /// As gather_lanes, for an address with a vector as its index.
+  void gather_elements(const x86::Vec& result, const x86::Mem& address, const Mask& mask);
+  /// For kDecodeFloat.
+  void decode_floats(const x86::Vec& result, const x86::Vec& values, const Operands& temporaries);
   /// `result` may be `value`.
   void reverse_lanes(const x86::Vec& result, const x86::Vec& value);
   /// Sets a bit of eax for each true lane of `mask`.
-  void extract_mask_bits(const x86::Vec& mask);
+  void extract_mask_bits(const x86::Reg& mask);
+  /// For AVX-512: returns `mask` if it is a mask register, and otherwise `destination`.
+  x86::KReg convert_mask(const x86::Reg& mask, const x86::KReg& destination = x86::k1);
 
  private:
-  /// Returns k1.
-  x86::KReg convert_mask(const x86::Vec& mask);
   bool emit_avx512_sequence(const Step& step, const x86::Vec& result, const Operands& operands);
   bool emit_avx2_sequence(const Step& step, const x86::Vec& result, const Operands& operands);
 
   Emitter& code_;
   bool has_avx512_;
-  /// The end of the last instruction that expanded k1, and its destination.
-  std::pair<size_t, uint32_t> expansion_;
 };
 
 }  // namespace alate::simd

@@ -44,10 +44,16 @@ PRELUDE = """
   (fold (lambda (test bits) (+ bits bits (if test 1 0))) 0
         (list (number? value) (boolean? value) (list? value) (procedure? value) (integer? value)
               (vector? value) (char? value) (exact-integer? value) (point? value) (box? value))))
+(define (make-terms index x)
+  (case (modulo index 37)
+    ((5) `((rate . ,x) (strike . 1.5)))
+    ((36) `((kind . 0.5) (rate . 0.25) (strike . ,x) (rate . 2.0)))
+    (else `((kind . 1.0) (strike . ,x) (rate . 0.5) (steps 0.5 ,x 2.5 -1.0)))))
 (define (measure shape)
   (cond ((point? shape) (point-x shape)) (else (- (span-high shape) (span-low shape)))))
 
 (define rows #f)
+(define terms #f)
 (define flat #f)
 (define generators #f)
 (define stateful #f)
@@ -74,6 +80,8 @@ PRELUDE = """
       (set! total (if (odd? round) 0 0.0))
       (set! rows (vector-tabulate (lambda (index) (f64vector-tabulate draw-float 4)) size))
       (set! flat (if (= round 3) ys (f64vector-tabulate draw-float (+ (* 3 size) 3))))
+      (set! terms (vector-tabulate (lambda (index) (make-terms (* index (quotient round 3))
+                                                               (draw-float 0))) size))
       (set! stateful (vector-tabulate (lambda (index) (make-counter)) size))
       (set! generators (vector-tabulate (lambda (index) (make-rng seed index)) size))
       (when (>= round 4)
@@ -87,6 +95,8 @@ PRELUDE = """
       (when (>= round 5)
         (vector-set! ns (draw-index) (draw-from irregular-values))
         (vector-set! vs (draw-index) (draw-from irregular-values))
+        (vector-set! terms (draw-index) (draw-from '#(() ((kind . 1.0) 5) ((strike . 1) . 2)
+                                                      ((strike . 2.0) (strike . 3.0)))))
         (vector-set! functions (draw-index) (draw-from (vector abs exp car 5)))
         (vector-set! shapes (draw-index) (draw-from (vector (make-span 1 2) 'none))))
       (let ((result (guard (error (#t (list 'error (error-object-message error))))
@@ -108,6 +118,7 @@ FLOAT_LEAVES = [
     "(vector-ref vs i)", "(vector-ref vs (+ i 1))", "(point-x (vector-ref points i))",
     "(measure (vector-ref shapes i))", "(inexact i)", "u", "(exp u)", "(scale)", "0.5", "-2.25",
     "(rng-normal! generator)", "(rng-uniform! (make-rng 7 i))",
+    "(cdr (assq 'strike (vector-ref terms i)))", "(cdr (assq 'put weights))",
     "(cdr (assq (vector-ref kinds i) weights))", "(hash-table-ref table (vector-ref kinds i))",
 ]
 RARE_FLOAT_LEAVES = ["total", "(point-x state)", "(unbox cell)", "third", "0", "1e-200", "-0.0"]
@@ -175,6 +186,24 @@ FLOAT_FORMS = [
     "(begin (f64vector-fill! work F) (when B (f64vector-set! work (modulo I 5) N)) (mean work))",
     "(do (($ 0 (+ $ 1))) ((= $ 4) (vector-ref slots 0)) |"
     " (when (or (< $ 2) B) (vector-set! slots $ F)))",
+    "(cond ((assq 'rate (vector-ref terms i)) => cdr) (else F))",
+    "(if (assq 'absent (vector-ref terms i)) F F)",
+    "(cdr (assq 'rate (cons (cons 'strike F) (vector-ref terms i))))",
+    "(let ((steps (assq 'steps (vector-ref terms i))))"
+    " (or (and steps (find (lambda (@) | (> @ F)) (cdr steps))) F))",
+    "(do (($ 0 (+ $ 1)) (@ 0.0 | (+ @ (cdr (or (find (lambda (entry) (and (number? (cdr entry))"
+    " (> (cdr entry) F))) (vector-ref terms i)) '(none . 0.5)))))) ((= $ 6) @))",
+    "(car (drop (list F F F) (modulo I 3)))", "(car (list-tail (cons F ladder) 2))",
+    "(fold - 0.0 (take (list F F F) 2))", "(last (take (iota 9 F) (+ 1 (modulo I 9))))",
+    "(fold - 0.0 (append (drop (list F F) 1) (make-list 3 F) (take ladder 2)))",
+    "(last (list F F))", "(fold - 0.0 (append-reverse (list F N) (list-copy (list F 1.0))))",
+    "(let* ((a (list F F)) (b (list-copy a))) (set-car! (last-pair a) F) (- (cadr a) (cadr b)))",
+    "(fold - 0.0 (drop-right (list F F F) 1))",
+    "(fold - 0.5 (make-list (modulo I 11) F))",
+    "(fold - 0.0 (apply map - (list (list F F) (list F 1.0 2.0) (list 0.5 N))))",
+    "(fold (lambda (row sum) (- (apply * row) sum)) 0.0 (zip (list F F) ladder (list N 2)))",
+    "(f64vector-ref xs (max 0 (- i 1)))", "(f64vector-ref ys (min (+ i 2) (- size 1)))",
+    "(vector-ref vs (max 3 (min (+ i k) (- size 9))))",
 ]
 # Lane calls, owned objects, choices, continuations and folded recursions.
 FALLBACK_FORMS = [
@@ -192,6 +221,7 @@ FALLBACK_FORMS = [
     "(inexact (string-length (number->string N)))",
     "(car (linear-solve '((2 1) (1 3)) (list F 1)))",
     "(hash-table-ref/default keyed-table (list (modulo I 3) (vector-ref kinds i)) 0.0)",
+    "(hash-table-ref/default tally (cons (modulo I 3) (vector-ref kinds i)) 0.5)",
     "(if (equal? (list F slots) (list F (vector 0.5 0.5 0.5 0.5))) 1.0 F)",
     "(let ((memo (make-hash-table))) (hash-table-set! memo I F) (when B (hash-table-set! memo 3 F))"
     " (hash-table-ref/default memo 3 -1.0))",
@@ -234,6 +264,9 @@ FALLBACK_FORMS = [
     " (recur (cdr rest))))) (modulo I 40))", "(inexact (count-leaves (+ 25 (modulo I 9))))",
     "(do (($ 0 (+ $ 1)) (a '() | (append a (list (make-point F $)))))"
     " ((= $ 9) (fold (lambda (p sum) (+ (point-x p) (* 0.5 sum))) 0.0 a)))",
+    "(let recur (($ (+ 4 (modulo i 3))) (a '(0.5 1.5))) | (if (= $ 0) (car a) (let ((b (map"
+    " (lambda (x) (fold (lambda (y sum) (+ (* 0.5 sum) (* x y 0.1))) F ladder)) (cons 0.25 a))))"
+    " (/ (+ (last b) (recur (- $ 1) (drop-right b 1))) 1.5))))",
     "(inexact (modulo (* (+ i 5) 6364136223846793005) 1009))",
     "(let ((local (make-rng 5 i))) (+ F (rng-integer! local (+ 1 (modulo I 9)))))",
 ]
@@ -274,6 +307,22 @@ STATEMENT_FORMS = [
     "(f64vector-set! xs (+ i k) F)", "(f64vector-set! xs (* i k) F)",
     "(hash-table-update!/default tally (modulo I 5) (lambda (x) (+ x F)) 0.0)",
     "(hash-table-set! tally I F)",
+    "(hash-table-update!/default tally (list (modulo I 3) (vector-ref kinds i))"
+    " (lambda (x) (+ x F)) 0.0)",
+    "(hash-table-update! tally (cons (modulo I 3) (vector-ref kinds i)) (lambda (x) (- x F))"
+    " (lambda () F))",
+    "(let ((key (list (modulo I 4) N))) (hash-table-set! tally key F) (when B (set-car! key 9)))",
+    "(let ((key (list (modulo I 4)))) (hash-table-set! tally key F) (vector-set! out i key))",
+    "(do (($ 0 (+ $ 1)) (@ F | (* 0.5 @))) ((= $ (+ 30 (modulo I 9))))"
+    " (f64vector-set! ys $ (+ (f64vector-ref ys $) F)))",
+    "(do (($ 0 (+ $ 1))) ((= $ 36)) | (when B (vector-set! out $ (+ N (vector-ref out $)))))",
+    "(do (($ 0 (+ $ 1))) ((= $ 36)) | (let ((j (modulo I 9)))"
+    " (s32vector-set! counters j (- (s32vector-ref counters j) I))))",
+    "(do (($ 0 (+ $ 1))) ((= $ 36)) | (let ((row (vector-ref rows $)) (j (modulo I 4)))"
+    " (f64vector-set! row j (- (f64vector-ref row j) F))))",
+    "(do (($ 0 (+ $ 1))) ((= $ 36)) | (f64vector-set! ys $ (+ (f64vector-ref ys $) F))"
+    " (f64vector-set! xs $ (- F (f64vector-ref xs $))))",
+    "(when B (set! total (* total (cos F))))", "(when B (set! total (- total N)))",
     "(hash-table-set! tally (modulo i 7) (+ F (hash-table-ref/default tally (modulo I 7) 0.0)))",
     "(begin (hash-table-set! tally i F) (f64vector-set! ys i (+ F (hash-table-ref tally"
     " (- i 1) (lambda () 1.0)))))",

@@ -102,8 +102,8 @@ def list_operations(program):
                  f" float_multiply select select end_loop {STORE} store_consecutive",
                  id="a divergent inner loop keeps each lane's result"),
     pytest.param("(f64vector-for-each (lambda (x) (set! total (+ total (exp x)))) xs)",
-                 "setup body tail", f"{LOAD} exp store_consecutive",
-                 id="a sum is in the tail"),
+                 "setup body", f"{LOAD} exp reduce",
+                 id="a sum is reduced in the body"),
     pytest.param("(do ((i 1 (+ i 1))) ((= i 300))"
                  " (f64vector-set! ys i (* (f64vector-ref ys (- i 1)) (cos i))))",
                  "setup body tail", "iteration add add integer_to_float cos"

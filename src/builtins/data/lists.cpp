@@ -1,5 +1,6 @@
 #include "data/lists.h"
 
+#include <utility>
 #include "data/arithmetic.h"
 #include "data/equality.h"
 #include "data/errors.h"
@@ -31,6 +32,12 @@ Value make_filled_list(Heap& heap, size_t length, std::optional<Value> fill) {
 
 Value make_progression(Heap& heap, size_t count, std::optional<Value> start,
                        std::optional<Value> step) {
+  const Value first = start.value_or(Value::from_fixnum(0));
+  if (!step && first.is_fixnum() && std::in_range<int32_t>(first.get_fixnum())) {
+    return tabulate_list(heap, count, [&](size_t index) {
+      return Value::from_fixnum(first.get_fixnum() + static_cast<int64_t>(index));
+    });
+  }
   return tabulate_list(heap, count, [&](size_t index) {
     Value term = Value::from_fixnum(static_cast<int64_t>(index));
     if (step) term = multiply_numbers(heap, term, *step);
@@ -87,13 +94,25 @@ Value append_lists(Heap& heap, RestArguments lists) {
 }
 
 Value append_reversed(Heap& heap, Value list, Value tail) {
-  size_t length = 0;
-  for (const Value element : ListElements(list)) {
-    tail = heap.make_pair(element, tail);
-    ++length;
+  // A short list needs no test for a cycle, and no test of the allocation limit for each pair.
+  constexpr ptrdiff_t kMaxUncheckedWordCount = 8192;
+  Value* const begin = heap.registers.top;
+  Value* top = begin;
+  Value result = tail;
+  Value rest = list;
+  for (; rest.is_pair() && top - begin < kMaxUncheckedWordCount; rest = get_cdr(rest), top += 2) {
+    top[0] = get_car(rest);
+    top[1] = std::exchange(result, Value::from_address(top, Value::kPairTag));
   }
+  heap.allocate_words(top - begin);
+  size_t length = (top - begin) / 2;
+  for (CycleDetector detector; rest.is_pair(); rest = get_cdr(rest), ++length) {
+    if (detector.detect_cycle(rest)) throw_circular_list_error(list);
+    result = heap.make_pair(get_car(rest), result);
+  }
+  if (!rest.is_null()) throw_type_error("a list", list);
   heap.charge_fuel(length);
-  return tail;
+  return result;
 }
 
 Value reverse_list(Heap& heap, Value list) { return append_reversed(heap, list, kNull); }
@@ -251,7 +270,8 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<prepend_arguments>},
     {.signature = "(make-list length [fill])",
      .summary = "Returns a list of `length` elements, each `fill`.",
-     .entry = invoke_builtin<make_filled_list>},
+     .entry = invoke_builtin<make_filled_list>,
+     .effect = BuiltinEffect::kAllocatesArray},
     {.signature = "(iota count [start [step]])",
      .summary = "Returns a list of `count` numbers from `start` (0), `step` (1) apart.",
      .entry = invoke_builtin<make_progression>,

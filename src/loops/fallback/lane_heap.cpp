@@ -63,7 +63,7 @@ bool LaneHeap::revise_assumptions() {
     }
   };
   for (const Access& access : model_.accesses) {
-    if (access.is_store()) add_write(access.address.type, access.address.object);
+    if (access.is_write()) add_write(access.address.type, access.address.object);
   }
   for (const Promotion& promotion : model_.promotions)
     add_write(promotion.address.type, promotion.address.object);

@@ -28,21 +28,21 @@ UpdateLog& get_log() {
   return log;
 }
 
+/// The operands are a WordLink of any Value and the iteration, the key and the value. Returns
+/// kSignal unless it has stored.
+template <bool kAllowsListKey>
 uint64_t store_in_table(void* context, uint64_t link_address, uint64_t key_bits, uint64_t bits) {
   const auto& link = *std::bit_cast<const WordLink*>(link_address);
   const HashTableRef table(Value::from_bits(link.first));
   const Value key = Value::from_bits(key_bits);
-  if (!HashTableRef::matches(table) || is_in_shared_space(table) ||
-      table.get_equivalence() == KeyEquivalence::kCustom || !is_atomic_key(key))
+  if (!is_supported_table_access(table, key, kAllowsListKey) || is_in_shared_space(table))
     return kSignal.get_bits();
   UpdateLog& log = get_log();
   const auto iteration = static_cast<int64_t>(link.second);
   if (std::exchange(log.iteration, iteration) != iteration) log.updates.clear();
   Heap& heap = static_cast<CallContext*>(context)->get_heap();
   try {
-    const Value old_value = table.find_value(heap, key);
-    table.store_value(heap, key, Value::from_bits(bits));
-    log.updates.push_back({table, key, old_value});
+    log.updates.push_back({table, key, table.store_value(heap, key, Value::from_bits(bits))});
     return kTrue.get_bits();
   } catch (...) {  // The scalar tier raises it again, also if the process has been killed.
     return kSignal.get_bits();
@@ -51,13 +51,16 @@ uint64_t store_in_table(void* context, uint64_t link_address, uint64_t key_bits,
 
 }  // namespace
 
-const simd::Callback callbacks::kStoreInTable = store_in_table;
-
 void finish_table_updates(Heap& heap, int64_t first_iteration) {
   UpdateLog& log = get_log();
   if (std::exchange(log.iteration, -1) < first_iteration) return;
-  for (const auto& [table, key, old_value] : std::views::reverse(log.updates))
-    old_value == kAbsent ? table.delete_key(heap, key) : table.store_value(heap, key, old_value);
+  for (const auto& [table, key, old_value] : std::views::reverse(log.updates)) {
+    if (old_value == kAbsent) {
+      table.delete_key(heap, key);
+    } else {
+      table.store_value(heap, key, old_value);
+    }
+  }
 }
 
 NodeId LaneHeap::add_table_access(const simd::Instruction& call) {
@@ -81,7 +84,9 @@ std::optional<Term> LaneHeap::try_table_store(const Profile::Site& site,
       !graph_.is_invariant(arguments[0].get_node()))
     return std::nullopt;
   const NodeId table = arguments[0].get_node();
-  if (arguments[1].is_virtual()) return std::nullopt;
+  if (arguments[1].is_virtual() && !site.has_list_key) return std::nullopt;
+  model_.has_list_search |= site.has_list_key;
+  const simd::Callback callback = site.has_list_key ? store_in_table<true> : store_in_table<false>;
   if (arguments[2].is_virtual())
     throw_for_objects("stores a new object in a hash table", {arguments[2]});
   const NodeId words[] = {table, get_iteration_number()};
@@ -89,7 +94,7 @@ std::optional<Term> LaneHeap::try_table_store(const Profile::Site& site,
       add_table_access({Operation::kCall,
                         {link_words(words), make_value(arguments[1]), make_value(arguments[2])},
                         kNoNode,
-                        reinterpret_cast<int64_t>(callbacks::kStoreInTable)});
+                        reinterpret_cast<int64_t>(callback)});
   call_costs_[store] = {.lane = 25, .scalar = 10};
   check_different(graph_, store, kSignal);
   if (std::ranges::count(updated_tables_, table) == 0) updated_tables_.push_back(table);

@@ -16,11 +16,4 @@ namespace alate::loops {
 /// Undoes the stores of the iterations from `first_iteration` on, and clears the log.
 void finish_table_updates(Heap& heap, int64_t first_iteration);
 
-namespace callbacks {
-
-/// The operands are a WordLink of any Value and the iteration, the key and the value. Returns
-/// kSignal unless it has stored.
-extern const simd::Callback kStoreInTable;
-
-}  // namespace callbacks
 }  // namespace alate::loops

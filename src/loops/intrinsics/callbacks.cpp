@@ -33,10 +33,7 @@ Value call_with_atomic_key(CallContext& call, const Operands& operands) {
 
 Value find_table_value(CallContext& call, const Operands& operands) {
   const HashTableRef table(operands[0]);
-  if (!HashTableRef::matches(table) || table.get_equivalence() == KeyEquivalence::kCustom ||
-      !is_atomic_key(operands[1])) {
-    return kSignal;
-  }
+  if (!is_supported_table_access(table, operands[1], !operands[2].is_false())) return kSignal;
   try {
     return table.find_value(call.get_heap(), operands[1]);
   } catch (...) {  // The scalar tier raises it again, also if the process has been killed.
@@ -105,6 +102,21 @@ const Builtin& get_cached_read_builtin() {
 
 bool is_atomic_key(Value key) {
   return !key.is_pointer() || is_symbol(key) || StringRef::matches(key);
+}
+
+bool is_flat_key(Value key) {
+  constexpr int kMaxLength = 8;
+  for (int length = 0; key.is_pair() && length < kMaxLength; ++length, key = get_cdr(key)) {
+    if (!is_atomic_key(get_car(key))) return false;
+  }
+  return is_atomic_key(key);
+}
+
+bool is_supported_table_access(Value table, Value key, bool allows_list_key) {
+  if (!HashTableRef::matches(table)) return false;
+  const KeyEquivalence equivalence = HashTableRef(table).get_equivalence();
+  if (!key.is_pair()) return equivalence != KeyEquivalence::kCustom && is_atomic_key(key);
+  return allows_list_key && equivalence == KeyEquivalence::kEqual && is_flat_key(key);
 }
 
 bool is_variable_literal(Value constant) {

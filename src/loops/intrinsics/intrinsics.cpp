@@ -9,14 +9,15 @@ namespace {
 
 using enum ObjectType;
 
-/// The operands are the first argument, `second` and the address of the built-in procedure.
-Term add_reading_callback(IntrinsicCall& call, simd::Callback callback, const Term& second) {
+/// The operands are the first argument, `second` and the constant `third`.
+Term add_reading_callback(IntrinsicCall& call, simd::Callback callback, const Term& second,
+                          uint64_t third) {
   Graph& graph = call.graph;
   const NodeId result = call.model.add_reading_call(
       {.opcode = Operation::kCall,
        .operands = {convert_to_tagged_node(graph, call.arguments.front()),
                     convert_to_tagged_node(graph, second),
-                    graph.add_constant(reinterpret_cast<int64_t>(&call.builtin))},
+                    graph.add_constant(static_cast<int64_t>(third))},
        .immediate = reinterpret_cast<int64_t>(callback)});
   check_different(graph, result, kSignal);
   return Term::make_tagged(result, call.site.types);
@@ -29,7 +30,9 @@ Term call_in_each_lane(IntrinsicCall& call) {
 
 Term search_table(IntrinsicCall& call) {
   Graph& graph = call.graph;
-  Term result = add_reading_callback(call, callbacks::kFindTableValue, call.arguments[1]);
+  call.model.has_list_search |= call.site.has_list_key;
+  Term result = add_reading_callback(call, callbacks::kFindTableValue, call.arguments[1],
+                                     Value::from_boolean(call.site.has_list_key).get_bits());
   result.nodes[0] = graph.add_select(
       graph.add_with_constant(Operation::kEqual, result.get_node(), kAbsent.get_bits()),
       convert_to_tagged_node(graph, call.arguments[2]), result.get_node());
@@ -227,7 +230,8 @@ constexpr Intrinsic kObjectIntrinsics[] = {
 }  // namespace
 
 Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback) {
-  return add_reading_callback(call, callback, call.arguments.back());
+  return add_reading_callback(call, callback, call.arguments.back(),
+                              reinterpret_cast<uint64_t>(&call.builtin));
 }
 
 void require_single_value(const IntrinsicCall& call, const Term& term) {

@@ -8,6 +8,25 @@ namespace {
 
 using enum simd::Opcode;
 
+/// A clamped index is usually within its bounds. A nest then runs the other iterations, and the
+/// accesses of the batch are consecutive.
+std::optional<Term> try_exclude_bound(IntrinsicCall& call, bool is_minimum) {
+  Graph& graph = call.graph;
+  if (call.arguments.size() != 2 || call.site.count == 0) return std::nullopt;
+  const double first_share =
+      static_cast<double>(call.site.first_argument_count) / static_cast<double>(call.site.count);
+  const Term& usual = call.arguments[first_share < 0.5];
+  const Term& rare = call.arguments[first_share >= 0.5];
+  if (!usual.is_fixnum() || rare.types != kFixnumType) return std::nullopt;
+  const NodeId bound = convert_to_fixnum_node(graph, rare);
+  const NodeId is_clamped = is_minimum ? graph.add_node(kLess, bound, usual.get_node())
+                                       : graph.add_node(kLess, usual.get_node(), bound);
+  if (!graph.is_excluded_boundary(is_clamped, std::min(first_share, 1 - first_share)))
+    return std::nullopt;
+  graph.add_check(graph.add_not(is_clamped));
+  return usual;
+}
+
 template <Operation kOperation>
 Term fold_arguments(IntrinsicCall& call) {
   const Term one = Term::make_fixnum(call.graph.add_constant(1));
@@ -17,10 +36,15 @@ Term fold_arguments(IntrinsicCall& call) {
     if (kOperation == kFloatSubtract) return negate_number(call.graph, result);
     if (kOperation == kFloatDivide) return combine_numbers(call.graph, kOperation, one, result);
   }
-  for (const Term& operand : call.arguments.subspan(1)) {
-    result = combine_numbers(call.graph, kOperation, result, operand);
+  if constexpr (kOperation == kFloatMinimum || kOperation == kFloatMaximum) {
+    if (const auto index = try_exclude_bound(call, kOperation == kFloatMinimum)) return *index;
   }
-  return untag_number(call.graph, result);
+  for (const Term& operand : call.arguments.subspan(1)) {
+    result = Accumulations::is_pending(result) || Accumulations::is_pending(operand)
+                 ? call.model.accumulations.combine_terms(kOperation, result, operand)
+                 : combine_numbers(call.graph, kOperation, result, operand);
+  }
+  return Accumulations::is_pending(result) ? result : untag_number(call.graph, result);
 }
 
 template <Operation kOperation, bool kIsReversed = false>

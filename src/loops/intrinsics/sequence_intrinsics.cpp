@@ -5,6 +5,7 @@
 #include "loops/intrinsics/generic_arithmetic.h"
 #include "loops/intrinsics/intrinsics.h"
 #include "loops/translation/private_lists.h"
+#include "value/symbol.h"
 
 namespace alate::loops {
 namespace {
@@ -110,6 +111,14 @@ PrivateLists get_lists(IntrinsicCall& call) { return {call.graph, call.model}; }
 
 bool is_private_list(const IntrinsicCall& call, const Term& term) {
   return call.model.has_layout(term, VirtualObject::Layout::kPrivateList);
+}
+
+/// Whether `list` is proper and all of its pairs are virtual.
+bool is_virtual_list(IntrinsicCall& call, Term list) {
+  for (size_t length = 0; call.model.is_virtual_pair(list) && length < kMaxVirtualListLength;
+       ++length)
+    list = call.state.get_fields(list)[1];
+  return list == make_constant_term(call.graph, kNull);
 }
 
 NodeId get_private_length(const IntrinsicCall& call, const Term& list) {
@@ -220,6 +229,27 @@ Term append_lists(IntrinsicCall& call) {
   return result;
 }
 
+/// Finds a constant key where the profile always did, with loads that other searches of the list
+/// share. Returns nothing if a call is better.
+std::optional<Term> load_known_association(IntrinsicCall& call, const Term& key, Term list) {
+  constexpr uint32_t kMaxPosition = 12;
+  const std::optional<int64_t> bits =
+      key.is_tagged() ? call.graph.get_constant(key.get_node()) : std::nullopt;
+  if (!bits || !is_symbol(Value::from_bits(*bits)) || !list.is_tagged() ||
+      call.graph.is_invariant(list.get_node()) || call.site.searched_entry_count == 0 ||
+      call.site.has_varying_position || call.site.last_length > kMaxPosition)
+    return std::nullopt;
+  for (uint32_t position = 0;; ++position) {
+    const Term entry = call.model.load_slot(call.state, list, kPairType, 0);
+    const NodeId is_match = call.model.test_identity(
+        call.state, key, call.model.load_slot(call.state, entry, kPairType, 0));
+    call.graph.add_check(position == call.site.last_length ? is_match
+                                                           : call.graph.add_not(is_match));
+    if (position == call.site.last_length) return entry;
+    list = call.model.load_slot(call.state, list, kPairType, 1);
+  }
+}
+
 template <const simd::Callback& kCallback>
 Term find_association(IntrinsicCall& call) {
   Graph& graph = call.graph;
@@ -227,6 +257,7 @@ Term find_association(IntrinsicCall& call) {
   const Term& key = arguments[0];
   Term& list = arguments[1];
   require_single_value(call, list);
+  if (const std::optional<Term> entry = load_known_association(call, key, list)) return *entry;
   if (!list.is_virtual()) return search_list<kCallback>(call);
   // All equivalences agree on an immediate value or a symbol.
   const NodeId bits = convert_to_tagged_node(graph, key);
@@ -254,10 +285,103 @@ Term find_association(IntrinsicCall& call) {
 }
 
 Term get_last_pair(IntrinsicCall& call) {
-  const Term& list = call.arguments[0];
+  Term list = call.arguments[0];
+  if (list.is_virtual() && is_virtual_list(call, list)) {
+    while (call.state.get_fields(list)[1].is_virtual()) list = call.state.get_fields(list)[1];
+    return list;
+  }
   if (!is_private_list(call, list)) return search_list<callbacks::kCallUnaryBuiltin>(call);
   return get_lists(call).drop_elements(
       call.state, list, call.graph.add_with_constant(kSubtract, get_private_length(call, list), 1));
+}
+
+/// `drop` and `list-tail`.
+Term drop_elements(IntrinsicCall& call) {
+  Term list = call.arguments[0];
+  if (!list.is_virtual()) return search_list<callbacks::kCallBinaryBuiltin>(call);
+  NodeId count = convert_to_fixnum_node(call.graph, call.arguments[1]);
+  for (size_t step = 0; count != Graph::kFalseNode && !is_private_list(call, list); ++step) {
+    if (!call.graph.get_constant(count) || step == kMaxVirtualListLength)
+      throw_for_objects("drops a varying count of new pairs", {call.arguments[0]});
+    list = call.model.load_slot(call.state, list, kPairType, 1);
+    count = call.graph.add_with_constant(kSubtract, count, 1);
+  }
+  return count == Graph::kFalseNode ? list : get_lists(call).drop_elements(call.state, list, count);
+}
+
+Term take_elements(IntrinsicCall& call) {
+  if (call.arguments[0].is_virtual() && is_virtual_list(call, call.arguments[0])) {
+    const std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[0]);
+    const auto count =
+        call.graph.get_constant(convert_to_fixnum_node(call.graph, call.arguments[1]));
+    if (count && *count >= 0 && *count <= std::ssize(elements))
+      return call.model.make_list(call.state, std::span(elements).first(*count));
+  }
+  if (!is_private_list(call, call.arguments[0])) return call.model.call_builtin(call);
+  return get_lists(call).take_elements(call.state, call.arguments[0],
+                                       convert_to_fixnum_node(call.graph, call.arguments[1]));
+}
+
+/// `list-copy` and `append-reverse`.
+template <bool kReverses>
+Term copy_list(IntrinsicCall& call) {
+  if (!call.arguments[0].is_virtual() || !is_virtual_list(call, call.arguments[0]))
+    return call.model.call_builtin(call);
+  std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[0]);
+  if (!kReverses) return call.model.make_list(call.state, elements);
+  Term list = call.arguments[1];
+  require_single_value(call, list);
+  for (const Term& element : elements)
+    list = call.model.allocate_object(call.state, &call.site, kPairType, {element, list});
+  return list;
+}
+
+Term make_filled_list(IntrinsicCall& call) {
+  if (call.arguments.size() == 1 || !call.arguments[1].is_untagged_number())
+    return call.model.call_builtin(call);
+  return get_lists(call).tabulate_list(
+      call.state, convert_to_fixnum_node(call.graph, call.arguments[0]), call.site,
+      [&](NodeId /*index*/) { return call.arguments[1]; });
+}
+
+/// Field `kField` of each of the lists in the first argument, which must consist of virtual pairs.
+template <size_t kField>
+std::vector<Term> load_pair_fields(IntrinsicCall& call, State& state, TypeSet types) {
+  std::vector<Term> fields = call.model.get_elements(state, call.arguments[0]);
+  Profile::Site site{.types = types};
+  for (Term& field : fields) {
+    IntrinsicCall load{call.graph, call.model, state, call.builtin, {&field, 1}, site};
+    field = load_pair_field<kField>(load);
+  }
+  return fields;
+}
+
+/// `(%get-cdrs lists)`, for `map` and the like over any number of lists.
+Term collect_cdrs(IntrinsicCall& call) {
+  if (!is_virtual_list(call, call.arguments[0])) return call.model.call_builtin(call);
+  return call.model.make_list(call.state, load_pair_fields<1>(call, call.state, kOtherType));
+}
+
+/// `(%get-cars lists tail)`. The profile says whether the first list has ended at this call, which
+/// is inlined once for each element.
+Term collect_cars(IntrinsicCall& call) {
+  const uint64_t end_count = call.site.false_count;
+  if (!is_virtual_list(call, call.arguments[0]) || !call.arguments[0].is_virtual() ||
+      call.site.count == 0 || (end_count != 0 && end_count != call.site.count))
+    return call.model.call_builtin(call);
+  if (end_count != 0) {
+    call.graph.add_check(call.model.test_identity(call.state,
+                                                  call.state.get_fields(call.arguments[0])[0],
+                                                  make_constant_term(call.graph, kNull)));
+    return make_constant_term(call.graph, kFalse);
+  }
+  const std::vector<Term> heads = load_pair_fields<0>(
+      call, call.state,
+      call.site.argument_types.empty() ? kOtherType : call.site.argument_types[0]);
+  Term list = call.arguments[1];
+  for (const Term& head : boost::adaptors::reverse(heads))
+    list = call.model.allocate_object(call.state, &call.site, kPairType, {head, list});
+  return list;
 }
 
 // Procedures on any sequence of numbers.
@@ -375,6 +499,14 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"append", append_lists},
     {"list?", test_list},
     {"last-pair", get_last_pair},
+    {"drop", drop_elements},
+    {"list-tail", drop_elements},
+    {"take", take_elements},
+    {"list-copy", copy_list<false>},
+    {"append-reverse", copy_list<true>},
+    {"make-list", make_filled_list},
+    {"%get-cars", collect_cars},
+    {"%get-cdrs", collect_cdrs},
     {"list", make_list, true},
     {"reverse", reverse_list},
     {"length", get_list_length},

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "loops/object_block.h"
+#include "loops/translation/accumulations.h"
 #include "math/random_generator.h"
 #include "vm/instruction_semantics.h"
 
@@ -71,6 +72,18 @@ class Committer {
     }
   }
 
+  void commit_log(const CommitPlan::Log& log, int64_t iteration_count) {
+    const size_t stride = memory_.lane_count;
+    for (iteration_ = 0; iteration_ < iteration_count; ++iteration_) {
+      const uint64_t* entry = memory_.private_words + read_word(log.offset) * stride + iteration_;
+      const uint64_t* const end = entry + read_word(log.length) * stride;
+      for (; entry != end; entry += kLogWordCount * stride) {
+        add_to_element(Value::from_bits(entry[kLoggedVector * stride]),
+                       entry[kLoggedIndex * stride], entry[kLoggedOperand * stride]);
+      }
+    }
+  }
+
   void commit_variables(int64_t iteration_count, Value* frame) {
     iteration_ = iteration_count - 1;
     for (uint32_t index = 0; index < plan_.variables.size(); ++index) {
@@ -91,6 +104,29 @@ class Committer {
     int64_t iteration = -1;
     Value value{};
   };
+
+  void add_to_element(Value vector, uint64_t index_word, uint64_t operand) {
+    const size_t index = index_word >> kLogFlagBitCount;
+    const auto combine = [index_word](auto left, auto right) {
+      return (index_word & kIsSubtraction) != 0 ? left - right : left + right;
+    };
+    const Value element = load_slot(vector, index);
+    const auto integer = static_cast<int64_t>(operand);
+    const bool is_integer = (index_word & kIsInteger) != 0;
+    const double number =
+        is_integer ? static_cast<double>(integer) : std::bit_cast<double>(operand);
+    if (F64VectorRef::matches(vector)) {
+      initialize_slot(vector, index,
+                      std::bit_cast<Value>(combine(std::bit_cast<double>(element), number)));
+    } else if (!element.is_fixnum()) {
+      heap_.store_slot(vector, index, make_float(combine(get_float(element), number)));
+    } else {
+      heap_.store_slot(
+          vector, index,
+          is_integer ? Value::from_fixnum(combine(element.get_fixnum(), integer))
+                     : make_float(combine(static_cast<double>(element.get_fixnum()), number)));
+    }
+  }
 
   /// Whether `store` puts a column of floats at equidistant indexes of one vector.
   static bool stores_float_column(const CommitPlan::Store& store) {
@@ -266,6 +302,7 @@ void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t ite
   if (plan.opaque_count > 0 || !plan.stores.empty()) committer.commit_iterations(iteration_count);
   for (const auto& array : plan.scratch_arrays)
     committer.commit_scratch_array(array, iteration_count);
+  if (plan.log) committer.commit_log(*plan.log, iteration_count);
   committer.commit_variables(iteration_count, frame);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include "loops/translation/object_model.h"
 #include "loops/workspace.h"
 
@@ -52,11 +53,18 @@ struct CommitPlan {
     Recipe next;
   };
 
+  /// See Accumulations.
+  struct Log {
+    Location offset;
+    Location length;
+  };
+
   std::vector<Object> objects;
   std::vector<Store> stores;
   std::vector<Destination> scratch_arrays;  ///< Each `index` is a ScratchArray::offset.
   std::vector<Variable> variables;          ///< The opaque ones are first.
   size_t opaque_count = 0;
+  std::optional<Log> log;
   bool reads_private_memory = false;
 };
 

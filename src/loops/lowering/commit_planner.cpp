@@ -33,6 +33,13 @@ class CommitPlanner {
       plan_.scratch_arrays.push_back(make_destination({type, object, offset}));
       plan_.reads_private_memory = true;
     }
+    if (model.accumulations.get_site_count() > 0) {
+      const Term& length =
+          model.get_iteration_field(translation_.final_state, ObjectModel::kLogLength);
+      plan_.log = {exports_.locate_node(model.accumulations.get_log_offset()),
+                   exports_.locate_node(length.get_node())};
+      plan_.reads_private_memory = true;
+    }
     return std::move(plan_);
   }
 

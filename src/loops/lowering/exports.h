@@ -35,6 +35,8 @@ class Exports {
     id = graph_.resolve_copies(id);
     if (id == kNoNode) return {};
     if (graph_.is_invariant(id)) return {request_node(id)};
+    if (const auto entry = schedule_.reductions.find(id); entry != schedule_.reductions.end())
+      return {request_node(entry->second.total)};
     const auto [a, b, c] = graph_[id].operands;
     if (graph_[id].opcode == Operation::kIteration) return {request_node(a), 0, request_node(b)};
     if (const auto induction = schedule_.inductions.find(id);

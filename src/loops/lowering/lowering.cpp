@@ -84,6 +84,12 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
     emit_stage(translation, schedule, exports, stage, loop, vector_width);
   }
   loop.costs.lane += estimate_commit_cost(loop.commit);
+  constexpr double kLogEntryCost = 2;
+  for (const Access& access : translation.model.accesses) {
+    if (access.is_accumulation)
+      loop.costs.lane +=
+          kLogEntryCost * translation.graph.get_predicate(access.predicate).frequency;
+  }
   loop.costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   loop.workspace_size = exports.get_workspace_size();
   loop.has_claims = translation.model.lanes.has_claims();

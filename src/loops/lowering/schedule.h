@@ -22,6 +22,14 @@ struct AffineForm {
   NodeId stride;
 };
 
+/// A sum or product that the body updates lane by lane, in place of a tail.
+struct Reduction {
+  NodeId total;  ///< Invariant, with the initial value. Its word of the workspace is updated.
+  Operation reducer;
+  NodeId term;
+  std::vector<std::pair<NodeId, bool>> conditions;  ///< The values of masks under which it applies.
+};
+
 struct Schedule {
   NodeId iteration_limit = kNoNode;     ///< Invariant.
   std::map<NodeId, NodeId> inductions;  ///< By their next values.
@@ -36,6 +44,7 @@ struct Schedule {
   std::vector<std::pair<size_t, size_t>> related_stores;
   /// The stores that a load in the tail may read.
   std::vector<size_t> observed_stores;
+  std::map<NodeId, Reduction> reductions;  ///< By the next values of their phis.
 
   // For each node.
   std::vector<Stage> stages;
@@ -67,7 +76,18 @@ void resolve_aliases(Translation& translation, Schedule& schedule);
 
 // stages.cpp
 
-/// Also removes the masks of the inner loops that all lanes leave together.
-void assign_stages(Translation& translation, Schedule& schedule);
+/// Also removes the masks of the inner loops that all lanes leave together. `results` are the loop
+/// variables that have been taken out of `translation`.
+void assign_stages(Translation& translation, Schedule& schedule,
+                   std::span<const CarriedVariable> results = {});
+
+// reductions.cpp
+
+/// Returns the form of the carried `phi`, without a Reduction::total, if it has one.
+std::optional<Reduction> match_reduction(const Graph& graph, NodeId phi);
+/// Sets Schedule::reductions, if they are all that the tail would compute. Returns whether they
+/// are.
+bool try_replace_tail(Translation& translation, Schedule& schedule,
+                      std::span<const CarriedVariable> results);
 
 }  // namespace alate::loops

@@ -25,8 +25,6 @@ class StageEmitter {
         loop_nodes_(graph_.get_loops().size()) {
     for (size_t index = 0; index < schedule.store_stages.size(); ++index) {
       const Access& access = translation.model.accesses[index];
-      if (!access.is_store() && (access.content.types & kBoxedFloatType) != 0)
-        float_loads_.push_back(access.load);
       if (access.is_store() && schedule.store_stages[index] == stage) stores_.push_back(&access);
     }
     for (const NodeId root : graph_.roots) {
@@ -77,7 +75,9 @@ class StageEmitter {
     program_.append(kBody);
     iteration_ = program_.append(kIteration);
     emit_nodes(Graph::kEachIteration);
+    const std::vector<simd::Instruction> reductions = prepare_reductions();
     emit_stores();
+    for (const simd::Instruction& reduction : reductions) program_.append(reduction);
     for (const NodeId id : outputs_) emit_column_store(exports_.request_node(id), id);
   }
 
@@ -134,6 +134,11 @@ class StageEmitter {
     for (const Access* store : stores_) {
       roots.insert(roots.end(), {store->address.object, store->address.index,
                                  store->content.get_node(), get_mask(store->predicate)});
+    }
+    for (const auto& [next, reduction] : schedule_.reductions) {
+      if (stage_ != Stage::kBody) break;
+      roots.push_back(reduction.term);
+      for (const auto& [condition, expected] : reduction.conditions) roots.push_back(condition);
     }
     mark_live(std::exchange(roots, {}));
     // The head also makes the checks that cost it nothing, so that it stops at the end of a list.
@@ -249,6 +254,26 @@ class StageEmitter {
                             instruction.operands[2], kNoNode};
   }
 
+  /// Emits the masks of the reductions, and returns their effects.
+  std::vector<simd::Instruction> prepare_reductions() {
+    std::vector<simd::Instruction> effects;
+    for (const auto& [next, reduction] : schedule_.reductions) {
+      ValueId mask = simd::kNoValue;
+      for (const auto& [condition, expected] : reduction.conditions) {
+        ValueId test = get_value(condition);
+        if (!expected) test = program_.append(kXor, test, emit_constant(-1));
+        mask = mask == simd::kNoValue ? test : program_.append(kAnd, mask, test);
+      }
+      effects.push_back({kReduce,
+                         {get_value(reduction.term), kNoNode, kNoNode},
+                         mask,
+                         exports_.request_node(reduction.total),
+                         reduction.reducer});
+      loop_.costs.lane += kSequenceCost;
+    }
+    return effects;
+  }
+
   void emit_stores() {
     std::vector<simd::Instruction> effects;
     for (const Access* store : stores_) {
@@ -267,9 +292,6 @@ class StageEmitter {
 
   void add_cost(NodeId id, Operation operation) {
     Costs& costs = loop_.costs;
-    // Few floats are boxed, and a gather without an active lane is skipped.
-    if (operation == kLoad && std::ranges::count(float_loads_, graph_[id].operands[0]) > 0)
-      operation = kCheck;
     const LaneHeap::CallCost* call_cost = lanes_.find_call_cost(id);
     const double cost = call_cost ? call_cost->lane : get_scalar_cost(operation);
     const Predicate& predicate = graph_.get_predicate(graph_[id].predicate);
@@ -462,7 +484,7 @@ class StageEmitter {
   std::vector<std::vector<NodeId>> loop_nodes_;
   std::vector<NodeId> imported_columns_;
   std::vector<NodeId> outputs_;
-  std::vector<NodeId> float_loads_;
+
   std::vector<const Access*> stores_;
   std::map<NodeId, PredicateId> checked_conditions_;
   ValueId unchecked_tags_ = simd::kNoValue;

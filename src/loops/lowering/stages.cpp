@@ -68,6 +68,22 @@ bool fits_head(const Translation& translation, const Schedule& schedule, NodeId 
   return surplus >= 0;
 }
 
+/// Puts `tail_nodes` and their users in the tail. Returns false if one must be in the body.
+bool try_assign_stages(const Translation& translation, Schedule& schedule,
+                       std::span<const NodeId> tail_nodes) {
+  const Graph& graph = translation.graph;
+  std::vector<bool> is_sequential(graph.get_node_count());
+  for (const NodeId id : tail_nodes) is_sequential[id] = true;
+  mark_users(graph, is_sequential, true);
+  for (NodeId id = 0; id < graph.get_node_count(); ++id) {
+    Stage stage = is_carried_phi(graph[id]) ? Stage::kHead : Stage::kBody;
+    if (is_sequential[id]) stage = Stage::kTail;
+    schedule.stages.push_back(graph[id].predicate == Graph::kInvariant ? Stage::kSetup : stage);
+  }
+  return std::ranges::none_of(translation.model.lanes.get_ordered_nodes(),
+                              [&](NodeId id) { return is_sequential[id]; });
+}
+
 void assign_store_stages(const Translation& translation, Schedule& schedule) {
   const Graph& graph = translation.graph;
   const auto is_in_tail = [&](NodeId id) {
@@ -99,7 +115,8 @@ void assign_store_stages(const Translation& translation, Schedule& schedule) {
 
 }  // namespace
 
-void assign_stages(Translation& translation, Schedule& schedule) {
+void assign_stages(Translation& translation, Schedule& schedule,
+                   std::span<const CarriedVariable> results) {
   Graph& graph = translation.graph;
   const std::vector<bool> is_varying = find_varying_nodes(graph);
   for (const Loop& loop : graph.get_loops()) {
@@ -109,22 +126,24 @@ void assign_stages(Translation& translation, Schedule& schedule) {
   graph.simplify_nodes();
   schedule.is_varying = find_varying_nodes(graph);
 
-  std::vector<bool> is_sequential(graph.get_node_count());
-  for (const NodeId id : schedule.sequential_nodes) is_sequential[id] = true;
+  std::vector<NodeId> tail_nodes = schedule.sequential_nodes;
+  std::vector<NodeId> reductions;
   for (NodeId id = 0; id < graph.get_node_count(); ++id) {
-    if (is_carried_phi(graph[id]) && !fits_head(translation, schedule, id))
-      is_sequential[id] = true;
+    if (!is_carried_phi(graph[id])) continue;
+    if (match_reduction(graph, id)) reductions.push_back(id);
+    if (!fits_head(translation, schedule, id)) tail_nodes.push_back(id);
   }
-  mark_users(graph, is_sequential, true);
-  for (const NodeId id : translation.model.lanes.get_ordered_nodes()) {
-    if (is_sequential[id])
-      throw Unsupported{"changes a new object in a way that depends on the previous iteration"};
+  if (!reductions.empty() && schedule.sequential_nodes.empty()) {
+    Schedule candidate = schedule;
+    reductions.insert(reductions.end(), tail_nodes.begin(), tail_nodes.end());
+    if (try_assign_stages(translation, candidate, reductions) &&
+        try_replace_tail(translation, candidate, results)) {
+      schedule = std::move(candidate);
+      return assign_store_stages(translation, schedule);
+    }
   }
-  for (NodeId id = 0; id < graph.get_node_count(); ++id) {
-    Stage stage = is_carried_phi(graph[id]) ? Stage::kHead : Stage::kBody;
-    if (is_sequential[id]) stage = Stage::kTail;
-    schedule.stages.push_back(graph[id].predicate == Graph::kInvariant ? Stage::kSetup : stage);
-  }
+  if (!try_assign_stages(translation, schedule, tail_nodes))
+    throw Unsupported{"changes a new object in a way that depends on the previous iteration"};
   assign_store_stages(translation, schedule);
 }
 

@@ -236,6 +236,10 @@ class NestGenerator final : simd::Assembler {
         return scalars_.move_word(get_home(statement.result),
                                   address_workspace(statement.immediate));
       case kReduce:
+        if (statement.immediate == workspace::kHeadCount) {
+          add(address_workspace(workspace::kHeadCount), 1);
+          return;
+        }
         return scalars_.move_word(address_workspace(statement.immediate), get_home(a));
       case kLoad:
         return emit_load(statement);

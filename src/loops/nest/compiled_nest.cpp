@@ -46,7 +46,7 @@ CompiledNest::CompiledNest(Profile profile, const Nest& nest, LinearCode code,
         node.opcode == Operation::kConstant
             ? WordSource{true, node.immediate}
             : WordSource{false, number < 0 ? word_index : workspace::kSavedRegisters + number});
-    if (node.opcode == Operation::kReduce)
+    if (node.opcode == Operation::kReduce && node.immediate >= 0)
       workspace_size_ = std::max<size_t>(workspace_size_, node.immediate + 1);
   }
   for (const CompiledLoop* batch : batches_) {
@@ -74,7 +74,7 @@ CompiledNest::Run CompiledNest::run_loop(Machine& machine) const {
   Stack& stack = machine.get_stack();
   words[workspace::kHeapRegisters] = reinterpret_cast<uint64_t>(&machine.get_heap().registers);
   words[workspace::kContext] = reinterpret_cast<uint64_t>(static_cast<CallContext*>(&machine));
-  words[workspace::kZero] = 0;
+  words[workspace::kZero] = words[workspace::kHeadCount] = 0;
   words[workspace::kAddress] = reinterpret_cast<uint64_t>(words);
   std::memcpy(words + workspace::kFirstRegister, stack.frame,
               profile_.register_types.size() * sizeof(Value));
@@ -93,7 +93,8 @@ CompiledNest::Run CompiledNest::run_loop(Machine& machine) const {
     stack.frame += stack.pc->get_b();
     Stack::get_link(stack.frame) = {stack.pc, stack.interpreter_return_address};
   }
-  return {exit, state.positions, static_cast<int64_t>(words[1]) / kTicksPerNanosecond};
+  return {exit, state.positions, static_cast<int64_t>(words[1]) / kTicksPerNanosecond,
+          static_cast<int64_t>(words[workspace::kHeadCount])};
 }
 
 void CompiledNest::trace() const {

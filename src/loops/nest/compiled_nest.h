@@ -16,6 +16,7 @@ class CompiledNest final : public NodeObject {
     const Exit& exit;
     std::span<const Profile::Position> positions;  ///< Of the loop's frame and its callees.
     int64_t nanoseconds;                           ///< By the cost model.
+    int64_t iteration_count;
   };
 
   /// Throws Unsupported, also if the loop `is_vectorized` and the nest would be a fallback.

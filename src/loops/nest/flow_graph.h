@@ -60,6 +60,7 @@ class FlowGraph final : public Graph {
   void exit_unless(NodeId condition, ExitKind kind) { append_check(condition, current, kind); }
   /// Whether a check or a branch shows `condition` to be true before node `end` of `block`.
   bool is_proven(NodeId condition, PredicateId block, NodeId end = INT32_MAX) const;
+  bool is_known(NodeId condition) const override { return is_proven(condition, current); }
   /// Adds a call that runs exactly here.
   NodeId add_call(simd::Callback callback, double cost, NodeId a, NodeId b = kNoNode,
                   NodeId c = kNoNode);

@@ -214,11 +214,14 @@ Term HeapModel::materialize_term(State& state, Term term) {
   return result;
 }
 
-void HeapModel::check_heap_budget(int64_t size, int64_t fuel, ExitKind kind) {
+void HeapModel::check_allocation(int64_t size, ExitKind kind) {
   const NodeId top = load_heap_register(offsetof(Heap::Registers, top));
   const NodeId excess =
       graph_.add_node(kSubtract, top, load_heap_register(offsetof(Heap::Registers, soft_limit)));
   graph_.exit_unless(graph_.add_with_constant(kLess, excess, size + 1), kind);
+}
+
+void HeapModel::check_fuel(int64_t fuel, ExitKind kind) {
   const NodeId remaining_fuel = load_heap_register(offsetof(Heap::Registers, fuel));
   graph_.exit_unless(graph_.add_not(graph_.add_with_constant(kLess, remaining_fuel, -fuel)), kind);
 }
@@ -236,7 +239,7 @@ Term HeapModel::call_procedure(const Profile::Site& site, State& state,
   if (site.count == 0 || site.has_effects || site.changes_new_objects ||
       has_changed_dynamic_register(state))
     throw Unsupported{"makes a call that cannot be inlined"};
-  ++allocation_count;
+  count_call();
   std::vector<NodeId> words;
   for (const Term& operand : materialize_terms(state, operands))
     words.push_back(make_value(state, operand));
@@ -267,7 +270,7 @@ Term HeapModel::call_builtin(IntrinsicCall& call) {
 Term HeapModel::invoke_directly(IntrinsicCall& call) {
   const Builtin& builtin = call.builtin;
   if (builtin.entry.uses_context) throw Unsupported{"calls " + std::string(builtin.get_name())};
-  ++allocation_count;
+  count_call();
   for (size_t index = 0; index < call.arguments.size(); ++index)
     graph_.add_output(workspace::kFirstRegister + index,
                       make_value(call.state, call.arguments[index]));

@@ -50,10 +50,17 @@ class HeapModel final : public ObjectModel {
   /// Records that `effect` may have changed such a word.
   void record_effect(State& state, ObjectType type, std::optional<int64_t> index, NodeId effect);
 
-  /// Exits if the nursery is over `size` bytes past its soft limit, or the fuel is below -`fuel`.
-  void check_heap_budget(int64_t size, int64_t fuel, ExitKind kind);
+  /// Exits if the nursery is over `size` bytes past its soft limit.
+  void check_allocation(int64_t size, ExitKind kind);
+  /// Exits if the fuel is below -`fuel`.
+  void check_fuel(int64_t fuel, ExitKind kind);
+  void count_call() {
+    ++allocation_count;
+    ++call_count;
+  }
 
-  int allocation_count = 0;  ///< Of the operations that may allocate or charge fuel.
+  int allocation_count = 0;  ///< Of the operations that may allocate.
+  int call_count = 0;        ///< Of those that may also charge fuel.
   bool has_pair_store = false;
   bool has_opaque_stores = false;  ///< See Profile.
   /// The blocks and costs of the calls that the nest makes no faster than the native tier.

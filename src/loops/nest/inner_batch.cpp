@@ -52,7 +52,9 @@ void InnerBatch::translate_stages(const Profile& profile, Profile::Position head
   translation_.model.allows_scratch_arrays =
       nest_.graph.get_predicate(nest_.graph.get_loops()[block.loop].entry).loop ==
       Graph::kInvariant;
-  translation_.excludes_boundaries = !translation_.model.allows_scratch_arrays;
+  // The batch of the outermost loop is only compared with the nest, and never runs in it.
+  translation_.model.lanes.allows_claims = translation_.model.allows_scratch_arrays;
+  translation_.graph.excludes_boundaries = !translation_.model.allows_scratch_arrays;
   translate_loop(profile, head, make_registers, translation_);
   schedule_ = schedule_loop(translation_);
   separate_results();
@@ -63,7 +65,7 @@ void InnerBatch::translate_stages(const Profile& profile, Profile::Position head
     if (form && translation_.graph.get_constant(form->stride) == 1)
       first_store_ = {type, object, form->base};
   }
-  assign_stages(translation_, schedule_);
+  assign_stages(translation_, schedule_, results_);
   exports_ = std::make_unique<Exports>(translation_.graph, schedule_, arguments_.size());
   for (const auto& [id, form] : result_forms_) {
     if (!form) exports_->locate_node(id);
@@ -211,6 +213,7 @@ NodeId InnerBatch::add_call(State& state, NodeId iteration_limit, double expecte
   std::set<size_t> read_words;
   for (const simd::Program& program : loop_.programs) {
     for (const simd::Instruction& instruction : program.instructions) {
+      if (instruction.opcode == kReduce) read_words.insert(instruction.immediate);
       for (const simd::ValueId input : instruction.get_inputs()) {
         if (input != simd::kNoValue && program.instructions[input].opcode == kArgument)
           read_words.insert(program.instructions[input].immediate);
@@ -238,7 +241,7 @@ NodeId InnerBatch::add_call(State& state, NodeId iteration_limit, double expecte
     if (access.is_store()) record_store(access.address);
   }
   for (const Promotion& promotion : translation_.model.promotions) record_store(promotion.address);
-  nest_.model.allocation_count += !loop_.has_only_body;
+  if (!loop_.has_only_body) nest_.model.count_call();
   nest_.model.has_list_search |= translation_.model.has_list_search;
   return count;
 }
@@ -258,6 +261,7 @@ NodeId InnerBatch::import_result(NodeId id, NodeId iteration) {
                                   static_cast<int64_t>(offset * sizeof(uint64_t))});
   };
   if (location.stride != 0) return load_word(location.offset, iteration);
+  if (location.step_offset == workspace::kZero) return load_word(location.offset, kNoNode);
   return evaluate_form(load_word(location.offset, kNoNode),
                        load_word(location.step_offset, kNoNode),
                        graph.add_with_constant(kAdd, iteration, location.step_count));

@@ -132,7 +132,7 @@ class Linearizer {
       const auto [scope_index, instruction_index] = snapshot.positions[depth];
       const Code& code = *profile_.scopes[scope_index].code;
       const std::vector<Term>& registers = depth < snapshot.caller_objects.size()
-                                               ? *state.fields[snapshot.caller_objects[depth]]
+                                               ? state.get_fields(snapshot.caller_objects[depth])
                                                : state.registers;
       for (int index = 0; index < std::ssize(registers); ++index) {
         if (code.is_register_live(instruction_index, index))

@@ -1,8 +1,7 @@
 // A nest is translated from the same profile and with the same intrinsics as a batch, but to basic
 // blocks:
 // - Selection (`nest_site.h`): Compiles a loop that has run for 2.5 ms, and drops a nest whose
-// exits
-//   cost more than it saves.
+//   exits cost more than it saves, by the cost model or in trials (`nest_trial.h`).
 // - Translation (`translator.h`, `flow_graph.h`, `variables.h`): SSA with a snapshot of the frames
 //   after each effect. A version per alias class orders the loads.
 // - Objects (`heap_model.h`): Stores directly, and allocates a virtual object where it escapes.
@@ -64,10 +63,11 @@ bool has_float_arithmetic(const Profile& profile) {
 
 }  // namespace
 
-NestSite::NestSite(int head, ProfileBudget& budget,
+NestSite::NestSite(const void* loop_site, int head, ProfileBudget& budget,
                    std::function<void(std::string_view)> log_decision,
                    std::function<void()> on_compiled)
     : remaining_delay_(get_settings().is_eager ? 0 : kInitialDelay),
+      trials_(loop_site),
       head_(head),
       budget_(budget),
       log_decision_(std::move(log_decision)),
@@ -101,7 +101,16 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   const CompiledNest* nest = nest_.load(std::memory_order_acquire);
   if (nest == nullptr || (nest->is_fallback() && uses_batches) || !nest->fits_stack(machine))
     return Progress::kNone;
+  LoopCountdown& countdown = machine.get_loop_countdown();
+  if (!trials_.begin_run(countdown)) return Progress::kNone;
   const CompiledNest::Run run = nest->run_loop(machine);
+  // A trial would compare the nest with iterations that run without their batches.
+  if (!get_settings().is_eager && !uses_batches)
+    trials_.end_run(countdown, run.iteration_count, run.nanoseconds);
+  if (trials_.has_lost())
+    update_nest(machine, owner, false, []() -> std::optional<Profile> {
+      throw Unsupported{"was no faster than native code"};
+    });
   const ExitKind kind = run.exit.kind;
   Heap& heap = machine.get_heap();
   heap.charge_fuel(1 + run.nanoseconds / kNanosecondsPerFuel);
@@ -168,6 +177,7 @@ void NestSite::finish_compilation(const CompilationResult& result) {
     log_decision_(nest->get_description());
     log_decision_(fmt::format("compiled in {} us", result.nanoseconds / 1000));
     failure_count_.store(0, kRelaxed);
+    trials_.reset_results();
     credit_.store(std::max(credit_.load(kRelaxed), kInitialCredit), kRelaxed);
     nest_.store(nest, std::memory_order_release);
   } else {

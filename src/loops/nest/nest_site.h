@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "loops/compiler_thread.h"
+#include "loops/nest/nest_trial.h"
 #include "loops/profile_budget.h"
 
 namespace alate {
@@ -28,13 +29,14 @@ enum class Progress : uint8_t {
 /// approximate.
 ///
 /// It becomes *active* once the loop has run for a while, whether in batches or not. It stops being
-/// active, for a growing time, if the nest cannot be compiled, if batches are faster, or if exits
-/// cost more than the nest saves. It is not active while a nest is being compiled.
+/// active, for a growing time, if the nest cannot be compiled, if batches or the native tier are
+/// faster, or if exits cost more than the nest saves. It is not active while a nest is being
+/// compiled.
 class NestSite {
  public:
   /// `on_compiled` is called, on any thread, after each compilation.
-  NestSite(int head, ProfileBudget& budget, std::function<void(std::string_view)> log_decision,
-           std::function<void()> on_compiled);
+  NestSite(const void* loop_site, int head, ProfileBudget& budget,
+           std::function<void(std::string_view)> log_decision, std::function<void()> on_compiled);
 
   bool is_active() const {
     return remaining_delay_.load(std::memory_order_relaxed) <= 0 && !is_compiling_;
@@ -76,6 +78,7 @@ class NestSite {
   std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
   std::atomic<const CompiledNest*> nest_ = nullptr;
   std::atomic<bool> is_compiling_ = false;
+  NestTrials trials_;
   const int head_;
   ProfileBudget& budget_;
   const std::function<void(std::string_view)> log_decision_;

@@ -4,6 +4,7 @@
 
 #include "loops/nest/inner_batch.h"
 #include "loops/nest/variables.h"
+#include "loops/nest/workspace.h"
 #include "loops/settings.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/path_translator.h"
@@ -174,7 +175,9 @@ class NestTranslator final : PathTranslator {
     const State header = variables.begin_loop(std::move(entry), frequency, hints);
     const LoopId loop = flow_.get_predicate(header.predicate).loop;
     const NodeId countdown = flow_.add_phi(flow_.add_constant(1));
+    if (outer.loop == Graph::kInvariant) flow_.add_output(workspace::kHeadCount, Graph::kFalseNode);
     const int allocation_count = nest_.model.allocation_count;
+    const int call_count = nest_.model.call_count;
     Edges exits = translate_region(frame, region, header);
     auto back_edges = exits.extract(region.start);
     const std::vector<double> frequencies = list_frequencies(exits);  // A batch scales them.
@@ -189,8 +192,11 @@ class NestTranslator final : PathTranslator {
         vectorize_loop({frame.scope_index, region.start}, loop, cost, countdown, last);
       take_snapshot(frame, region.start, last);
       if (!variables.cover_state(last, hints)) return std::nullopt;
-      check_budget(last, is_outermost ? kOuterBudget : kInnerBudget,
-                   nest_.model.allocation_count != allocation_count);
+      const Budget& budget = is_outermost ? kOuterBudget : kInnerBudget;
+      check_time(last, budget);
+      if (nest_.model.allocation_count != allocation_count)
+        nest_.model.check_allocation(budget.allocation_size, budget.kind);
+      if (nest_.model.call_count != call_count) nest_.model.check_fuel(budget.fuel, budget.kind);
       variables.close_phis(last);
       flow_.close_loop(loop);
     }
@@ -220,11 +226,10 @@ class NestTranslator final : PathTranslator {
                                        kAdd, kTickCounter.read_term(state).get_node(), ticks)));
   }
 
-  void check_budget(const State& state, const Budget& budget, bool allocates) {
+  void check_time(const State& state, const Budget& budget) {
     flow_.exit_unless(flow_.add_with_constant(kLess, kTickCounter.read_term(state).get_node(),
                                               budget.nanoseconds * kTicksPerNanosecond),
                       budget.kind);
-    if (allocates) nest_.model.check_heap_budget(budget.allocation_size, budget.fuel, budget.kind);
   }
 
   /// If that pays, follows the scalar iteration that ends in `state` with a batch, whenever the phi

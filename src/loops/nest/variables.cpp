@@ -22,7 +22,7 @@ std::vector<NestVariables::KeyedVariable> NestVariables::list_variables(State& s
   std::vector<bool> is_reached(state.fields.size());
   const auto add_owner = [&](int owner, size_t owner_key) {
     if (owner != kRegisterOwner) is_reached[owner] = true;
-    const auto& terms = owner == kRegisterOwner ? state.registers : *state.fields[owner];
+    const auto& terms = owner == kRegisterOwner ? state.registers : state.get_fields(owner);
     for (int index = 0; index < std::ssize(terms); ++index)
       variables.push_back({{owner, index}, boost::hash_value(std::pair(owner_key, index))});
   };

@@ -8,8 +8,10 @@ namespace alate::loops::workspace {
 
 inline constexpr int64_t kContext = -1;        ///< The address of the CallContext.
 inline constexpr int64_t kHeapRegisters = -2;  ///< The address of Heap::registers.
+/// How often the nest has passed the head of its outermost loop. An output increments it.
+inline constexpr int64_t kHeadCount = -3;
 /// An exit saves 16 general-purpose registers and then 16 xmm registers.
-inline constexpr int64_t kSavedRegisters = kHeapRegisters - 32;
+inline constexpr int64_t kSavedRegisters = kHeadCount - 32;
 inline constexpr int64_t kFirstSpillSlot = kSavedRegisters - 1;  ///< The others are below it.
 
 }  // namespace alate::loops::workspace

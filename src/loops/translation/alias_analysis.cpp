@@ -31,13 +31,18 @@ class AliasAnalysis {
       }
     }
     for (const ScratchArray& array : model_.scratch_arrays) isolate_scratch_array(array);
+    for (const Access& access : accesses_) {
+      if (access.is_accumulation) isolate_accumulation(access.address);
+    }
     schedule_.store_stages.assign(accesses_.size(), Stage::kBody);
     for (size_t store = 0; store < accesses_.size(); ++store) {
       if (!accesses_[store].is_store()) continue;
       require_unsearched(accesses_[store].address);
       convert_content(store);
       for (size_t other = 0; other < accesses_.size(); ++other) {
-        if (!may_alias(accesses_[store].address, accesses_[other].address)) continue;
+        if (accesses_[other].is_accumulation ||
+            !may_alias(accesses_[store].address, accesses_[other].address))
+          continue;
         if (!accesses_[other].is_store()) {
           order_load(other, store);
         } else if (other < store) {
@@ -194,6 +199,23 @@ class AliasAnalysis {
     schedule_.sequential_nodes.push_back(accesses_[load_index].load);
     schedule_.observed_stores.push_back(store_index);
     delay_store(store_index, Stage::kTail);
+  }
+
+  /// Nothing but logged additions may reach the vector of `address`.
+  void isolate_accumulation(const Address& address) {
+    constexpr const char* kReason = "has an inner loop that reads what the loop stores";
+    if ((model_.lanes.get_stored_types() & make_type_set(address.type)) != 0)
+      throw Unsupported{kReason};
+    for (const Access& other : accesses_) {
+      if (other.is_accumulation || other.address.type != address.type) continue;
+      if (graph_.is_invariant(address.object)) {
+        check_unequal(other.address.object, address.object);
+      } else if (graph_.is_invariant(other.address.object)) {
+        check_unequal(address.object, other.address.object);
+      } else {
+        throw Unsupported{kReason};
+      }
+    }
   }
 
   /// Nothing may reach a scratch array except through its private copy.

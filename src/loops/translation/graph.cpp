@@ -1,4 +1,5 @@
 #include "loops/translation/graph.h"
+#include "loops/translation/linear_sum.h"
 
 #include <algorithm>
 #include <bit>
@@ -183,6 +184,26 @@ void Graph::add_check(NodeId condition) {
   const bool is_hoisted = is_invariant(condition) && is_profiled_path();
   roots.push_back(intern_node({.opcode = kCheck, .operands = {condition, kNoNode, kNoNode}},
                               is_hoisted ? kInvariant : current));
+}
+
+bool Graph::is_known(NodeId condition) const {
+  for (PredicateId id = current; id > kEachIteration; id = predicates_[id].parent) {
+    if (predicates_[id].condition == condition) return true;
+  }
+  const auto latest = latest_nodes_.find({kCheck, {condition, kNoNode, kNoNode}});
+  return latest != latest_nodes_.end() && implies(current, nodes_[latest->second].predicate);
+}
+
+bool Graph::is_excluded_boundary(NodeId condition, double frequency) const {
+  constexpr double kMaxFrequency = 1.0 / 16;
+  if (!excludes_boundaries || current != kEachIteration || frequency > kMaxFrequency) return false;
+  const NodeId negated = get_negated_operand(condition);
+  const Node& test = nodes_[negated == kNoNode ? condition : negated];
+  const auto is_index = [&](const auto& term) {
+    return is_invariant(term.first) || nodes_[term.first].opcode == kPhi;
+  };
+  return (test.opcode == kEqual || test.opcode == kLess) &&
+         std::ranges::all_of(LinearSum(*this, test.operands[0], test.operands[1]).terms, is_index);
 }
 
 void Graph::replace_node(NodeId id, NodeId replacement) {

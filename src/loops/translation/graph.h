@@ -125,6 +125,12 @@ class Graph {
   }
   /// Fails the lanes in which `condition` is false. Throws Unsupported if that is all of them.
   virtual void add_check(NodeId condition);
+  /// Whether a check or a branch has shown `condition` to be true. That check may have been
+  /// discarded since, so the result can only select what to check.
+  virtual bool is_known(NodeId condition) const;
+  /// Whether the path on which `condition` selects it, `frequency` times per iteration, is left to
+  /// the scalar code of a nest. That holds for a rare test of the index, as at the ends of a grid.
+  bool is_excluded_boundary(NodeId condition, double frequency) const;
 
   /// Makes `id` a copy of `replacement`.
   void replace_node(NodeId id, NodeId replacement);
@@ -161,6 +167,7 @@ class Graph {
   void end_loop(LoopId loop, NodeId repeat_condition);
 
   PredicateId current = kEachIteration;
+  bool excludes_boundaries = false;  ///< See is_excluded_boundary.
   /// While a loop is unrolled, the lowest predicate that can belong to its passes.
   PredicateId first_unrolled_predicate = INT32_MAX;
   PredicateId get_predicate_count() const { return static_cast<PredicateId>(predicates_.size()); }

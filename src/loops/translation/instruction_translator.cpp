@@ -181,8 +181,7 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
       if (RecordType::from_value(code.constants[c]).has_qualified_form())
         throw Unsupported{"tests for a record type that a macro also names"};
       model_.check_no_qualified_form(operands[1].get_node());
-      return Term::make_boolean(
-          model_.test_first_slot(state, operands[0], ObjectType::kRecord, operands[1].get_node()));
+      return Term::make_boolean(model_.test_record_type(state, operands[0], code.constants[c]));
     case Opcode::kRecordRef:
       return distribute_choices(state, operands, [&](State& path, std::span<const Term> terms) {
         return model_.load_slot(path, terms[0], ObjectType::kRecord, 1 + c, site.types);

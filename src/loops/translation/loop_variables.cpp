@@ -56,7 +56,7 @@ std::vector<Variable> find_changed_variables(const State& header, const State& l
         (!header.fields[owner] || header.fields[owner] == last.fields[owner])) {
       continue;
     }
-    const auto& terms = owner == kRegisterOwner ? header.registers : *header.fields[owner];
+    const auto& terms = owner == kRegisterOwner ? header.registers : header.get_fields(owner);
     for (Variable variable{owner, 0}; variable.index < std::ssize(terms); ++variable.index) {
       if (variable.read_term(last) != terms[variable.index]) variables.push_back(variable);
     }

@@ -47,7 +47,8 @@ Term ObjectModel::translate_call(const Profile::Site& site,
 }
 
 void State::set_field(size_t object_index, size_t field, const Term& content) {
-  auto copy = std::make_shared<Fields>(*fields[object_index]);
+  boost::intrusive_ptr<SharedFields> copy =
+      new SharedFields(static_cast<const Fields&>(*fields[object_index]));
   (*copy)[field] = content;
   fields[object_index] = std::move(copy);
 }
@@ -61,7 +62,7 @@ Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields 
   }
   objects.push_back(std::move(object));
   state.fields.resize(objects.size());
-  state.fields.back() = std::make_shared<State::Fields>(std::move(fields));
+  state.fields.back() = new State::SharedFields(std::move(fields));
   return {.representation = Representation::kVirtual,
           .types = kOtherType,
           .index = static_cast<int>(objects.size() - 1)};
@@ -130,6 +131,20 @@ NodeId ObjectModel::test_first_slot(const State& state, const Term& term, Object
                                                            Graph::kFalseNode, has_type),
                            expected);
   });
+}
+
+NodeId ObjectModel::test_record_type(const State& state, const Term& term, Value type) {
+  const NodeId condition =
+      test_first_slot(state, term, ObjectType::kRecord, graph_.add_constant(type.get_bits()));
+  if (!term.is_tagged()) return condition;
+  const auto [begin, end] = record_tests_.equal_range(term.get_node());
+  if (std::none_of(begin, end,
+                   [&](const auto& test) { return test.second.condition == condition; })) {
+    record_tests_.emplace(
+        term.get_node(),
+        RecordTest{condition, 1 + RecordType::from_value(type).get_field_names().size()});
+  }
+  return condition;
 }
 
 void ObjectModel::check_no_qualified_form(NodeId type) {
@@ -228,6 +243,17 @@ NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectT
                                  NodeId index) {
   if (has_layout(object, kPrivateList))
     throw_for_objects("changes a list that it builds", {object});
+  if (type == ObjectType::kRecord && object.is_tagged()) {
+    // The type of a record implies its length.
+    for (auto [entry, end] = record_tests_.equal_range(object.get_node()); entry != end; ++entry) {
+      const auto [condition, slot_count] = entry->second;
+      if (static_cast<size_t>(graph_.get_constant(index).value_or(-1)) < slot_count &&
+          graph_.is_known(condition)) {
+        graph_.add_check(condition);
+        return condition;
+      }
+    }
+  }
   NodeId is_valid = test_type(state, object, type);
   if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
       type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
@@ -280,7 +306,8 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   const NodeId load = lanes.add_read(load_instruction, make_type_set(type));
   Term content = make_content(load);
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
-  const Access access{address, graph_.current, load, content};
+  if (const auto pending = accumulations.try_load(state, address, content)) return *pending;
+  const Access access{address, graph_.current, load, content, current_site};
   for (const Access& store : accesses) {
     if (!store.is_store() || store.address != address) continue;
     if (graph_.implies(graph_.current, store.predicate)) {
@@ -325,6 +352,12 @@ NodeId ObjectModel::test_unshared(NodeId object) {
 void ObjectModel::store_field(State& state, const Term& object, ObjectType type, NodeId index,
                               Term content) {
   const NodeId is_valid = check_access(state, object, type, index);
+  if (Accumulations::is_pending(content) && object.is_tagged()) {
+    const Address address{type, object.get_node(), index};
+    lanes.check_postponed_store(address);
+    graph_.add_check(test_unshared(address.object));
+    return accumulations.store_term(state, address, content);
+  }
   if (type == ObjectType::kF64Vector)
     content = Term::make_float(convert_to_float_node(graph_, content));
   if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
@@ -352,8 +385,10 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
   const NodeId is_unshared = test_unshared(address.object);
   graph_.add_check(is_unshared);
   if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {
-    if (graph_.is_in_inner_loop())
+    if (graph_.is_in_inner_loop()) {
+      if (content.is_untagged_number() && accumulations.try_add_site(address)) return;
       throw Unsupported{"has an inner loop that stores into existing objects"};
+    }
     accesses.push_back({address, graph_.current, kNoNode, content});
   } else if (const auto promotion = find_promotion(address)) {
     promotions[*promotion].is_written = true;

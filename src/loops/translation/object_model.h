@@ -1,11 +1,15 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "loops/fallback/fallback_sites.h"
 #include "loops/fallback/lane_heap.h"
 #include "loops/intrinsics/callbacks.h"
+#include "loops/translation/accumulations.h"
 
 namespace alate::loops {
 
@@ -51,14 +55,20 @@ struct VirtualObject {
 /// The values on one path.
 struct State {
   using Fields = std::vector<Term>;
+  /// States are copied at each branch, and atomic reference counts would take most of that time.
+  struct SharedFields : Fields,
+                        boost::intrusive_ref_counter<SharedFields, boost::thread_unsafe_counter> {
+    explicit SharedFields(Fields terms) : Fields(std::move(terms)) {}
+  };
 
   const Fields& get_fields(const Term& object) const { return *fields[object.index]; }
+  const Fields& get_fields(int object_index) const { return *fields[object_index]; }
   void set_field(size_t object_index, size_t field, const Term& content);
 
   PredicateId predicate = Graph::kEachIteration;
   std::vector<Term> registers;
   /// For each virtual object; null if this path has not created it.
-  std::vector<std::shared_ptr<const Fields>> fields;
+  std::vector<boost::intrusive_ptr<const SharedFields>> fields;
 };
 
 /// A word of an object that existed before the iteration.
@@ -72,11 +82,14 @@ struct Address {
 
 struct Access {
   bool is_store() const { return load == kNoNode; }
+  bool is_write() const { return is_store() || is_accumulation; }
 
   Address address;
   PredicateId predicate;
   NodeId load = kNoNode;
-  Term content;  ///< Its `types` include those that the profile saw.
+  Term content;                         ///< Its `types` include those that the profile saw.
+  const Profile::Site* site = nullptr;  ///< Of a load.
+  bool is_accumulation = false;         ///< It counts as a load of the constant 0.
 };
 
 /// A word at an invariant address that the loop writes. It is a loop-carried variable during a
@@ -104,7 +117,8 @@ struct IntrinsicCall;
 /// Translates the operations on objects, whether they are virtual or in the heap.
 class ObjectModel {
  public:
-  explicit ObjectModel(Graph& graph) : lanes(graph, *this), graph_(graph) {}
+  explicit ObjectModel(Graph& graph)
+      : lanes(graph, *this), accumulations(graph, *this), graph_(graph) {}
   virtual ~ObjectModel() = default;
 
   virtual Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call);
@@ -167,6 +181,8 @@ class ObjectModel {
   NodeId test_truth(const State& state, const Term& term);
   /// Tests the type of a record or the code of a closure. `expected` is not 0.
   NodeId test_first_slot(const State& state, const Term& term, ObjectType type, NodeId expected);
+  /// As test_first_slot, for the constant record type `type`.
+  NodeId test_record_type(const State& state, const Term& term, Value type);
   /// Checks at each run of the loop that the node has no qualified form of the record type `type`.
   void check_no_qualified_form(NodeId type);
   /// Whether `term` is a record of the type `expected`, or of a qualified or unqualified form of
@@ -204,6 +220,7 @@ class ObjectModel {
   /// The fields of the virtual object that follows those of the promotions. Each starts as Term{}.
   enum IterationField : uint8_t {
     kPassCount,  ///< Of all inner loops.
+    kLogLength,  ///< In words; see Accumulations.
     // The first DynamicRegisters, while the iteration has changed them.
     kHandlers,
     kParameters,
@@ -246,6 +263,7 @@ class ObjectModel {
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
   LaneHeap lanes;
+  Accumulations accumulations;
 
  protected:
   /// Checks the access, and returns the condition.
@@ -266,6 +284,11 @@ class ObjectModel {
 
   Graph& graph_;
   int choice_test_count_ = 0;
+  struct RecordTest {
+    NodeId condition;
+    size_t slot_count;
+  };
+  std::multimap<NodeId, RecordTest> record_tests_;  ///< By object.
 };
 
 }  // namespace alate::loops

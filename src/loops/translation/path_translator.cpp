@@ -172,7 +172,7 @@ Edges PathTranslator::translate_branch(const Frame& frame, State state, NodeId c
                                             : graph_.get_predicate(state.predicate).frequency -
                                                   get_frequency(frame, next);
     return !is_viable(frame, target) || (is_viable(frame, if_true + if_false - target) &&
-                                         is_negligible_branch(condition, frequency));
+                                         graph_.is_excluded_boundary(condition, frequency));
   };
   if (condition == Graph::kTrueNode || (condition != Graph::kFalseNode && is_pruned(if_false))) {
     graph_.add_check(condition);

@@ -71,10 +71,6 @@ class PathTranslator {
   virtual State merge_paths(const Frame& /*frame*/, int /*index*/, std::vector<State> states) {
     return merge_states(std::move(states));
   }
-  /// Whether a branch on `condition` that a path takes `frequency` times should be a check.
-  virtual bool is_negligible_branch(NodeId /*condition*/, double /*frequency*/) const {
-    return false;
-  }
   virtual bool supports_continuations() const { return true; }
   /// Precedes the translation of instruction `index`.
   virtual void begin_instruction(const Frame& /*frame*/, int /*index*/, const State& /*state*/) {}

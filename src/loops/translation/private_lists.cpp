@@ -328,6 +328,14 @@ Term PrivateLists::drop_elements(State& state, const Term& list, NodeId count) {
                     locate_element(view, count), view.step, view.last});
 }
 
+Term PrivateLists::take_elements(State& state, const Term& list, NodeId count) {
+  View view = get_view(state, list);
+  graph_.add_check(graph_.add_not(graph_.add_node(kLessUnsigned, view.length, count)));
+  view.length = count;
+  view.last = locate_element(view, graph_.add_with_constant(kSubtract, count, 1));
+  return make_view(state, list, view);
+}
+
 Term PrivateLists::reverse_list(State& state, const Term& list) {
   const View view = get_view(state, list);
   return make_view(state, list,

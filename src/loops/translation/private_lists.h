@@ -42,6 +42,7 @@ class PrivateLists {
 
   Term load_element(State& state, const Term& list, NodeId index);
   Term drop_elements(State& state, const Term& list, NodeId count);
+  Term take_elements(State& state, const Term& list, NodeId count);
   Term reverse_list(State& state, const Term& list);
 
  private:

@@ -25,8 +25,8 @@ class StepBudget {
   }
 
  private:
-  /// About 0.25 s. The largest successful translation in the benchmarks takes 96,000.
-  static constexpr int64_t kMaxStepCount = 150'000;
+  /// About 0.15 s. The largest successful translation in the benchmarks takes 104,000.
+  static constexpr int64_t kMaxStepCount = 300'000;
 
   static inline thread_local constinit int64_t remaining_count_ = INT64_MAX;
 };

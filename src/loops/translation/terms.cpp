@@ -19,14 +19,15 @@ NodeId untag_fixnum(Graph& graph, NodeId value) {
 }
 
 PartialResult untag_float(Graph& graph, NodeId value, TypeSet types) {
+  if ((types & kBoxedFloatType) != 0) {
+    const NodeId number = graph.add_node(kDecodeFloat, value);
+    return {number, graph.add_not(graph.add_with_constant(kEqual, number, simd::kNoFloat))};
+  }
   const NodeId is_immediate = test_tag(graph, value, kFloatTag, kFloatTag);
-  const NodeId number = graph.add_with_constant(
-      kSubtract, graph.add_with_constant(kRotateLeft, value, 64 - Value::kFloatRotation),
-      Value::kFloatBias);
-  if ((types & kBoxedFloatType) == 0) return {number, is_immediate};
-  const NodeId is_boxed = test_object_type(graph, value, ObjectType::kFloat);
-  const NodeId content = load_word(graph, value, Value::kObjectTag, Graph::kFalseNode, is_boxed);
-  return {graph.add_select(is_immediate, number, content), graph.add_or(is_immediate, is_boxed)};
+  return {graph.add_with_constant(
+              kSubtract, graph.add_with_constant(kRotateLeft, value, 64 - Value::kFloatRotation),
+              Value::kFloatBias),
+          is_immediate};
 }
 
 PartialResult tag_float(Graph& graph, NodeId number) {
@@ -106,7 +107,8 @@ void throw_for_objects(std::string reason, std::initializer_list<Term> terms) {
 
 void require_inspectable(const Term& term) {
   if (term.representation == Representation::kOpaque) {
-    throw Unsupported{"reads an object that the previous iteration allocated"};
+    throw Unsupported{term.index < 0 ? "has an inner loop that stores into existing objects"
+                                     : "reads an object that the previous iteration allocated"};
   }
 }
 

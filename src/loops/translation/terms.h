@@ -15,7 +15,9 @@ enum class Representation : uint8_t {
   /// positive denominator and no negative zero. An inexact one has the denominator 1.
   kNumber,
   kVirtual,  ///< An object that the iteration creates, and that is allocated only if it escapes.
-  kOpaque,   ///< A loop-carried Value that exists only when the batch is committed.
+  /// A Value that exists only when the batch is committed: a loop variable, or with a negative
+  /// index an element that the batch adds to (accumulations.h).
+  kOpaque,
 };
 
 inline constexpr uint64_t kFloatTag = 3;

@@ -28,12 +28,12 @@ class Translator final : PathTranslator {
       if (++attempt_count > 2 * kMaxAttemptCount)
         throw Unsupported{"has variables whose structure keeps changing"};
       State entry = make_initial_state();
-      const size_t scratch_count = model_.scratch_arrays.size();
+      const auto array_counts = count_special_arrays();
       variables.convert_initial_values(entry);
       std::vector<NodeId> phis;
       State header = variables.add_phis(entry, variables.flatten_variables(entry), phis);
       Edges exits = translate_region(frame, region, header);
-      if (model_.scratch_arrays.size() != scratch_count) {
+      if (count_special_arrays() != array_counts) {
         model_.promotions.resize(model_.promoted_count);
         continue;
       }
@@ -69,6 +69,11 @@ class Translator final : PathTranslator {
  private:
   // The outer loop.
 
+  /// An attempt that changes these must be repeated.
+  std::pair<size_t, size_t> count_special_arrays() const {
+    return {model_.scratch_arrays.size(), model_.accumulations.get_site_count()};
+  }
+
   /// Also forgets the previous attempt.
   State make_initial_state() {
     restore_checkpoint({.private_word_count = Graph::kFalseNode});
@@ -90,6 +95,7 @@ class Translator final : PathTranslator {
     model_.make_object(state, ObjectType::kBox, State::Fields(ObjectModel::kIterationFieldCount));
     make_registers_(state);
     model_.initialize_scratch_arrays(state);
+    model_.accumulations.begin_attempt();
     return state;
   }
 
@@ -107,7 +113,7 @@ class Translator final : PathTranslator {
     };
     if (std::ranges::any_of(model_.promotions, is_copied, &Promotion::address) ||
         std::ranges::any_of(model_.accesses, [&](const Access& access) {
-          return access.is_store() && is_copied(access.address);
+          return access.is_write() && is_copied(access.address);
         })) {
       throw blame_copies();
     }
@@ -135,21 +141,6 @@ class Translator final : PathTranslator {
       if (promotion.initial.types == 0) promotion.initial.types = kOtherType;
     }
     return std::erase_if(promotions, std::not_fn(&Promotion::is_written)) > 0 || has_new_promotions;
-  }
-
-  bool is_negligible_branch(NodeId condition, double frequency) const override {
-    constexpr double kMaxFrequency = 1.0 / 16;
-    if (!translation_.excludes_boundaries || graph_.current != Graph::kEachIteration ||
-        frequency > kMaxFrequency)
-      return false;
-    const NodeId negated = graph_.get_negated_operand(condition);
-    const Node& test = graph_[negated == kNoNode ? condition : negated];
-    const auto is_index = [&](const auto& term) {
-      return graph_.is_invariant(term.first) || graph_[term.first].opcode == Operation::kPhi;
-    };
-    return (test.opcode == Operation::kEqual || test.opcode == Operation::kLess) &&
-           std::ranges::all_of(LinearSum(graph_, test.operands[0], test.operands[1]).terms,
-                               is_index);
   }
 
   // Loops in general.
@@ -185,6 +176,12 @@ class Translator final : PathTranslator {
 
   // Inner loops.
 
+  auto begin_unrolling() {
+    return assign_temporarily(
+        graph_.first_unrolled_predicate,
+        std::min(graph_.first_unrolled_predicate, graph_.get_predicate_count()));
+  }
+
   Variable get_pass_counter() const {
     return {static_cast<int>(model_.promoted_count), ObjectModel::kPassCount};
   }
@@ -202,6 +199,7 @@ class Translator final : PathTranslator {
     const auto translate_pass = [&](State header) {
       return translate_region(frame, region, std::move(header));
     };
+    if (searches_lane_list(frame, region, entry)) return peel_loop(frame, region, entry);
     LoopVariables variables = predict_variables(frame, region, entry);
     try {
       return translate_passes({site, head, get_frequency(frame, head), translate_pass}, entry,
@@ -331,12 +329,48 @@ class Translator final : PathTranslator {
     for (State* state : states) state->predicate = predicate++;
   }
 
+  /// Whether a short loop without allocation walks a list that is the same in all passes of the
+  /// enclosing loop, but differs by lane. The loads of its peeled passes leave that loop.
+  bool searches_lane_list(const Frame& frame, const Region& region, const State& entry) const {
+    constexpr int kMaxPassCount = 8;
+    const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
+    if (!graph_.is_in_inner_loop() || (pass_counts & 1) != 0 || pass_counts >> kMaxPassCount > 1)
+      return false;
+    bool has_cursor = false;
+    for (const int index : list_written_registers(frame, region)) {
+      const Term& term = entry.registers[index];
+      if (term.is_untagged_number()) continue;
+      if (!term.is_tagged() || graph_.get_loop(term.get_node()) != Graph::kEachIteration)
+        return false;
+      has_cursor |= term.types == kOtherType;
+    }
+    return has_cursor;
+  }
+
+  /// Unrolls the passes that the profile has seen, and leaves any others to a loop.
+  Edges peel_loop(const Frame& frame, const Region& region, State state) {
+    const Profile::Site& site = frame.scope.sites[region.start];
+    const auto translate_pass = [&](State header) {
+      return translate_region(frame, region, std::move(header));
+    };
+    const auto unrolling_scope = begin_unrolling();
+    Edges exits;
+    for (uint32_t remaining = site.pass_counts >> 1; remaining != 0; remaining >>= 1) {
+      append_edges(exits, translate_pass(std::move(state)));
+      auto back_edges = exits.extract(region.start);
+      if (!back_edges) return exits;
+      state = merger_.merge_states(std::move(back_edges.mapped()));
+    }
+    LoopVariables variables = predict_variables(frame, region, state);
+    append_edges(exits,
+                 translate_passes({site, region.start, 0, translate_pass}, state, variables));
+    return exits;
+  }
+
   /// For a loop whose variables change their structure, such as `map` over a short list.
   Edges unroll_loop(const Frame& frame, const Region& region, State state) {
     const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
-    const auto unrolling_scope =
-        assign_temporarily(graph_.first_unrolled_predicate,
-                           std::min(graph_.first_unrolled_predicate, graph_.get_predicate_count()));
+    const auto unrolling_scope = begin_unrolling();
     Edges exits;
     for (uint32_t remaining = pass_counts >> 1; remaining != 0; remaining >>= 1) {
       Edges edges = translate_region(frame, region, std::move(state));

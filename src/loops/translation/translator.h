@@ -18,8 +18,6 @@ struct Translation {
   Graph graph;
   ObjectModel model{graph};
   std::vector<CarriedVariable> variables;
-  /// Whether a nest runs the few iterations that a test of the index selects, as at a grid's ends.
-  bool excludes_boundaries = false;
   State final_state;
   /// The passes of inner loops in an iteration, and their mean number in the profile.
   NodeId pass_count = Graph::kFalseNode;

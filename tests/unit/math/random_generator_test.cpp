@@ -1,4 +1,5 @@
 #include "math/random_generator.h"
+#include "math/functions.h"
 
 #include <gtest/gtest.h>
 
@@ -15,6 +16,25 @@ TEST(RandomGenerator, MatchesThePhiloxKnownAnswer) {
 
 TEST(RandomGenerator, SeedAndStreamAreNotInterchangeable) {
   EXPECT_NE(RandomGenerator(1, 2).draw_word(), RandomGenerator(2, 1).draw_word());
+}
+
+TEST(RandomGenerator, InterleavedDrawsDependOnlyOnTheirPosition) {
+  RandomGenerator generators[] = {{1, 0}, {1, 1}, {2, 0}};
+  RandomGenerator selector(9, 9);
+  for (int run = 0; run < 400; ++run) {
+    RandomGenerator& generator = generators[selector.draw_integer(3)];
+    const uint64_t normal_period = 1 + selector.draw_integer(200);
+    for (uint64_t count = selector.draw_integer(500); count > 0; --count) {
+      const auto state = generator.get_state();
+      const uint64_t word =
+          compute_philox_block(state[0], state[1], state[2] / 4).words[state[2] % 4];
+      if (count % normal_period == 0) {
+        ASSERT_EQ(generator.draw_normal(), normal_quantile(convert_to_uniform(word)));
+      } else {
+        ASSERT_EQ(generator.draw_word(), word);
+      }
+    }
+  }
 }
 
 TEST(RandomGenerator, IntegersAreUnbiasedForALargeBound) {

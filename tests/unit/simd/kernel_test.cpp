@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "simd/float_layout.h"
 #include "unit/simd/program_generator.h"
 #include "unit/simd/reference_evaluator.h"
 
@@ -272,6 +273,39 @@ TEST(KernelTest, DividesAtBoundariesOfEachMethod) {
       for (const int64_t divisor : operands)
         ASSERT_NO_FATAL_FAILURE(check_division(opcode, dividend, divisor));
     }
+  }
+}
+
+TEST(KernelTest, DecodesImmediateAndBoxedFloats) {
+  alignas(16) const uint64_t boxed[] = {kFloatHeader, std::bit_cast<uint64_t>(1e-300)};
+  alignas(16) const uint64_t box[] = {Header(ObjectType::kBox, 1).get_word().get_bits(), 0};
+  const std::pair<uint64_t, uint64_t> cases[] = {
+      {std::bit_cast<uint64_t>(&boxed[0]) + Value::kObjectTag, boxed[1]},
+      {std::bit_cast<uint64_t>(&box[0]) + Value::kObjectTag, kNoFloat},
+      {Value::encode_float(-2.5).get_bits(), std::bit_cast<uint64_t>(-2.5)},
+      {Value::encode_float(1.5).get_bits(), std::bit_cast<uint64_t>(1.5)},
+      {Value::from_fixnum(7).get_bits(), kNoFloat}};
+  std::vector<uint64_t> inputs;
+  std::vector<uint64_t> expected;
+  for (size_t index = 0; index < 99; ++index) {
+    const auto [input, output] = cases[index < 40 ? 2 : index % std::size(cases)];
+    inputs.push_back(input);
+    expected.push_back(output);
+  }
+  std::vector<uint64_t> outputs(inputs.size());
+  Program program;
+  const ValueId source = program.append({.opcode = kArgument, .immediate = 0});
+  const ValueId destination = program.append({.opcode = kArgument, .immediate = 1});
+  program.append(kBody);
+  program.append(kStoreConsecutive, destination,
+                 program.append(kDecodeFloat, program.append(kLoadConsecutive, source)));
+  for (const auto& kernel : create_kernels(program)) {
+    std::ranges::fill(outputs, 1);
+    uint64_t arguments[] = {std::bit_cast<uint64_t>(inputs.data()),
+                            std::bit_cast<uint64_t>(outputs.data())};
+    Invocation invocation{.arguments = arguments, .end = std::ssize(inputs)};
+    ASSERT_EQ(kernel->run(invocation), Outcome::kFinished);
+    EXPECT_EQ(outputs, expected);
   }
 }
 
