@@ -10,6 +10,7 @@ void add_all_commands(Command root) {
   add_cluster_commands(root);
   add_drain_commands(root);
   add_decommission_command(root);
+  add_backup_commands(root);
   add_monitoring_commands(root);
   root.add_subcommand("helper", "").set_action([]() -> int { run_helper(); });
 }

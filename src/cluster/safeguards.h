@@ -127,6 +127,9 @@ enum class Safeguard : uint8_t {
   kRetirementFence,    ///< A put commits only while no retirement record covers its name.
   kRetirementRecheck,  ///< The owners are checked after that record has committed.
   kRetirementResumption,  ///< A store leader completes a retirement that its caller has left.
+  kBackupHold,            ///< No replica is removed during a backup.
+  kBackupRevision,        ///< A backup applies the changes that overlap its listing.
+  kRestoredJobFailure,    ///< A restored job runs again only if it is idempotent.
   kRetirementOverride,    ///< A recovery adopts no dataset that a final retirement covers.
   kLoadBalancing,         ///< A task goes to the less loaded node.
   kTaskBatching,          ///< The tasks of a group for one node share a frame.

@@ -83,6 +83,13 @@ void add_outcome(CatalogTransaction& transaction, const JobRecord& record,
 
 }  // namespace
 
+void add_job_end(CatalogTransaction& transaction, const JobRecord& running, const JobRecord& ended,
+                 const JobUploads& uploads) {
+  add_outcome(transaction, ended, uploads);
+  if (!running.inline_value)
+    add_file_removal(transaction, get_job_file_key(JobFile::kThunk, running.name));
+}
+
 void JobStore::look_up_job(const std::string& name, const Callback& on_done) {
   catalog_.commit_transaction(make_transaction(name), [on_done](const CatalogResult& result) {
     JobEntry entry = decode_conflict(result);
@@ -118,9 +125,7 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
     for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})
       add_file_removal(transaction, get_job_file_key(file, name));
   } else {
-    add_outcome(transaction, record, uploads);
-    if (!expected.record.value().inline_value)
-      add_file_removal(transaction, get_job_file_key(JobFile::kThunk, name));
+    add_job_end(transaction, expected.record.value(), record, uploads);
   }
   // If the record of a rerun without effects is lost, the job only runs once more.
   transaction.needs_second_disk = is_new || record.state != JobState::kRunning || record.is_claimed;

@@ -26,6 +26,10 @@ struct JobEntry {
   Revision revision = kAbsentRevision;
 };
 
+/// Makes `transaction` replace the record and the files of a running job with its outcome.
+void add_job_end(CatalogTransaction& transaction, const JobRecord& running, const JobRecord& ended,
+                 const JobUploads& uploads = {});
+
 /// The jobs in the catalog and the file store. A running job's record has the key job/NAME. That of
 /// an ended job is the metadata of the file job/outcome/NAME, so that commit markers have it, and a
 /// dropped job leaves only a tombstone.

@@ -29,6 +29,7 @@ class StorageService final : public Service {
   /// For a client that has met another cluster.
   void discard_caches();
 
+  const StorageContext& get_context() const { return context_; }
   FileStore& get_files() { return files_; }
   ServerRegistry& get_server_registry() { return server_registry_; }
   AdoptionRegistry& get_adoption_registry() { return adoption_registry_; }

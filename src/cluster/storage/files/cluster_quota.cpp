@@ -5,6 +5,8 @@ namespace {
 
 /// One entry for each user who exceeds a limit.
 constexpr char kExceededKeyPrefix[] = "quota/";
+/// No user has this name.
+constexpr char kRestoreLockName[] = "";
 
 }  // namespace
 
@@ -20,10 +22,19 @@ ClusterQuota::ClusterQuota(const StorageContext& context)
 
 std::optional<Failure> ClusterQuota::check_addition(const std::string& subject,
                                                     const std::string& user) const {
+  if (exceeding_users_.contains(kRestoreLockName)) {
+    return Failure{FailureKind::kNodeDownNotApplied,
+                   "cannot store " + subject + " until `alate restore` has been completed"};
+  }
   const auto entry = exceeding_users_.find(user);
   if (entry == exceeding_users_.end()) return std::nullopt;
   return Failure{FailureKind::kMemoryLimit,
                  "cannot store " + subject + ": user " + user + " has filled " + entry->second};
+}
+
+void ClusterQuota::add_restore_lock(CatalogTransaction& transaction, bool is_locked) {
+  transaction.writes.push_back({std::string(kExceededKeyPrefix) + kRestoreLockName,
+                                is_locked ? std::optional<Bytes>("restore") : std::nullopt});
 }
 
 QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex& index,
@@ -67,6 +78,7 @@ void QuotaAccounting::handle_tick() {
   for (const auto& [user, byte_count] : tombstone_bytes_) usages[user].catalog_bytes += byte_count;
   const auto& published = quota_.get_exceeding_users();
   for (const auto& entry : published) usages.try_emplace(entry.first);
+  usages.erase(kRestoreLockName);
 
   int64_t disk_capacity = 0;
   bool has_free_space = false;  // Otherwise a write fails with an error that names the full disks.

@@ -3,10 +3,12 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "cluster/safeguards.h"
 #include "cluster/storage/catalog_follower.h"
 #include "cluster/storage/files/marker_log.h"
 #include "cluster/storage/incremental_scan.h"
@@ -84,8 +86,16 @@ class FileIndex {
     return history_.get_start_revision() != kAbsentRevision &&
            record.first_revision > history_.get_revision_base();
   }
-  /// A later release has written a record, so a replica that seems unreferenced may not be.
-  bool has_unreadable_record() const { return has_unreadable_record_; }
+  /// Whether a replica that seems unreferenced may go. It may not be, if a backup is running or a
+  /// later release has written a record.
+  bool allows_replica_removal() const {
+    return is_synchronized() && !has_unreadable_record_ &&
+           (list_backup_holds().empty() || !is_enabled(Safeguard::kBackupHold));
+  }
+  std::ranges::subrange<EntryMap::const_iterator> list_backup_holds() const {
+    return {entries_.lower_bound(kBackupHoldPrefix),
+            entries_.lower_bound(std::string(kBackupHoldPrefix) + '\xFF')};
+  }
 
   const EntryMap& get_entries() const { return entries_; }
   const std::map<std::string, UserUsage>& get_usage_by_user() const { return usages_; }

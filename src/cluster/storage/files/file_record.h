@@ -22,6 +22,8 @@ inline constexpr char kFileKeyPrefix[] = "file/";
 inline constexpr char kUploadKeyPrefix[] = "upload/";
 /// An entry with this prefix and the key of a file records that the file was removed on purpose.
 inline constexpr char kTombstoneKeyPrefix[] = "tombstone/";
+/// While a file with this prefix exists, no replica is removed. See BackupWriter.
+inline constexpr char kBackupHoldPrefix[] = "backup/";
 inline constexpr char kReplicaDirectory[] = "replicas";
 
 /// Content up to this size is stored in the record, so writing it takes a single transaction.

@@ -47,7 +47,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   if (old_path.empty()) return;
   replicas_.erase(old_path);
   used_bytes_ -= old_record->size;
-  if (!index_.is_synchronized() || index_.has_unreadable_record()) return;
+  if (!index_.allows_replica_removal()) return;
   if (new_record != nullptr) return remover_.remove_replaced_replica(old_path, key);
   context_.disk.remove_file(old_path, [](const DiskResult&) {});
 }
@@ -92,6 +92,10 @@ void ReplicaCollector::compare_entries(const std::shared_ptr<std::vector<DiskEnt
 
 void ReplicaCollector::list_uploads() {
   const auto upload_keys = std::make_shared<std::set<std::string>>();
+  // The upload record of a hold that is known now is listed, unless it has been removed.
+  std::map<std::string, std::string> hold_keys_by_upload;
+  for (const auto& hold : index_.list_backup_holds())
+    hold_keys_by_upload[get_upload_key(index_.find_record(hold.first).value().id)] = hold.first;
   const auto visit_upload = [=, this](const CatalogEntry& entry) {
     upload_keys->insert(entry.key);
     if (is_enabled(Safeguard::kUploadRecords)) {
@@ -100,8 +104,14 @@ void ReplicaCollector::list_uploads() {
     if (previous_upload_keys_.contains(entry.key)) collect_upload(entry);
   };
   const auto commit_barrier = [=, this](const std::optional<CatalogFailure>& failure) {
+    for (const auto& [upload_key, hold_key] : hold_keys_by_upload) {
+      if (failure || upload_keys->contains(upload_key)) continue;
+      context_.catalog.commit_transaction({.writes = {{kFileKeyPrefix + hold_key, std::nullopt}}},
+                                          [](const CatalogResult&) {});
+    }
     previous_upload_keys_ = std::move(*upload_keys);
-    if (failure || unreferenced_paths_.empty()) return finish_sweep();
+    if (failure || unreferenced_paths_.empty() || !hold_keys_by_upload.empty())
+      return finish_sweep();
     context_.catalog.commit_transaction(FileIndex::make_barrier(),
                                         guard_.wrap([this](const CatalogResult& result) {
                                           if (result.failure) return finish_sweep();

@@ -65,7 +65,7 @@ void ReplicaRemover::check_next_candidate() {
   };
   Candidate& candidate = candidates_.front();
   if (candidate.keys.empty()) {
-    if (index_.is_synchronized() && !index_.has_unreadable_record())
+    if (index_.allows_replica_removal())
       context_.disk.remove_file(candidate.path, [](const DiskResult&) {});
     candidates_.pop_front();
     return finish_step();

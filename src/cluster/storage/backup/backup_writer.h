@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/storage/backup/archive_operation.h"
+
+namespace alate {
+
+/// Makes an archive a copy of the cluster's records and files at one revision. A failure leaves the
+/// previous backup whole.
+///
+/// First it commits a *hold*, which is a file with the id of an upload. Store leaders see changes
+/// in order, and remove no replica while a hold exists. They remove a hold whose upload has ended.
+/// If that was a mistake, a read fails, and another attempt copies only what the archive lacks.
+class BackupWriter final : public ArchiveOperation {
+ public:
+  using ArchiveOperation::ArchiveOperation;
+
+ private:
+  void start_attempt() override;
+  void check_last_manifest(const DiskResult& listing);
+  void commit_hold();
+  void copy_files(const BackupManifest& manifest);
+  void copy_file(const ArchivedFile& file, const CompletionCallback& on_done);
+  void write_file(const std::string& path, const SharedBytes& content, const ContentHash& hash,
+                  const CompletionCallback& on_done);
+  void write_manifest(const SharedBytes& content);
+  void remove_other_files(const std::string& directory, const CompletionCallback& on_done);
+  void release_hold(const std::optional<Failure>& failure);
+  CompletionCallback get_attempt_end() {
+    return std::bind_front(&BackupWriter::release_hold, this);
+  }
+
+  ManifestName manifest_name_;
+  UploadPtr hold_;
+  std::set<std::string> verified_paths_;
+  std::set<std::string> kept_paths_;  // Those of this attempt's manifest.
+};
+
+}  // namespace alate
