@@ -142,7 +142,9 @@ class HelperSupervisor {
   }
 
   /// A helper whose growth does not fit is killed, so that no Scheme process is stopped for it.
+  /// Its charge ends first, so that the next call fits although the process may still be exiting.
   void meter_helper(Helper& helper) {
+    if (helper.has_exceeded_share) return;
     Account& account = *helper.pool.account;
     const Duration cpu_time = std::max(helper.cpu_time, helper.process->measure_cpu_time());
     if (helper.is_cpu_metered) account.charge_cpu(cpu_time - helper.cpu_time, Clock::now());
@@ -150,6 +152,7 @@ class HelperSupervisor {
     const int64_t growth =
         static_cast<int64_t>(helper.process->measure_memory_bytes()) - helper.charged_bytes;
     if (growth > 0 && account.get_share().get_used_bytes() + growth > account.get_memory_limit()) {
+      account.charge_memory(-std::exchange(helper.charged_bytes, 0));
       const std::lock_guard guard(mutex);
       helper.has_exceeded_share = true;
       helper.process->kill();
