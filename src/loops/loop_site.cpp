@@ -342,10 +342,12 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
   if (batch.iteration_count == 0 || get_settings().is_eager) return batch;
   if (duration.count() < batch.scalar_time * kFastFactor) {
     slow_count_.store(0, kRelaxed);
-  } else if (batch.outcome != Outcome::kContinues &&
+  } else if (batch.outcome != Outcome::kContinues && !has_large_gain(costs) &&
              duration.count() > batch.scalar_time * kSlowFactor + 2 * costs.entry) {
     batch.gain = 0;
-    record_slow_batch();  // A trial might include much time outside this loop.
+    // A trial might include much time outside this loop. With a large gain, the cause is more
+    // likely a slow or busy machine, on which the scalar tier would be slower still.
+    record_slow_batch();
   } else if (add_approximately(trial_delay_, -1) < 0) {
     batch.gain = std::min(batch.gain, 0.0);
     start_trial(machine.get_loop_countdown(), this, batch.iteration_count, duration.count());

@@ -375,7 +375,7 @@ void DatasetHolder::decline_substitution(const std::string& name) {
 }
 
 void DatasetHolder::handle_tick() {
-  memory_.evict_values();
+  if (!slots_.empty()) memory_.evict_values();  // It reads the machine's memory.
   limiter_.collect_excess_garbage();
   const bool is_oversubscribed = memory_.is_oversubscribed();
   if (std::exchange(was_oversubscribed_, is_oversubscribed) && !is_oversubscribed)
