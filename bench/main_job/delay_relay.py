@@ -1,4 +1,4 @@
-"""Relays TCP connections between two loopback addresses and delays both directions.
+"""Relays TCP and UDP between two loopback addresses and delays both directions.
 
 Usage: delay_relay.py ROUND_TRIP_SECONDS PORT...
 
@@ -10,13 +10,17 @@ import functools
 import os
 import select
 import selectors
+import socket
 import sys
-from contextlib import closing
+from collections.abc import Callable
+from contextlib import closing, suppress
 
 SERVER_HOST = "127.0.0.1"
 RELAY_HOST = "127.0.0.2"
 CHUNK_SIZE = 1 << 18
 MAX_QUEUED_CHUNK_COUNT = 64
+
+Address = tuple[str, int]
 
 
 class MicrosecondSelector(selectors.EpollSelector):
@@ -69,8 +73,36 @@ async def relay_connection(port: int, delay: float, reader: asyncio.StreamReader
                          copy_stream(server_reader, writer, delay), return_exceptions=True)
 
 
+def relay_datagrams(port: int, delay: float) -> None:
+    """Without datagrams, each connection would start with a smaller window than on a network."""
+    loop = asyncio.get_running_loop()
+    upstream_sockets: dict[Address, socket.socket] = {}
+
+    def send_datagram(sender: socket.socket, datagram: bytes, destination: Address) -> None:
+        with suppress(OSError):
+            sender.sendto(datagram, destination)
+
+    def open_socket(address: Address, handle: Callable[[bytes, Address], object]) -> socket.socket:
+        opened = socket.socket(type=socket.SOCK_DGRAM)
+        opened.setblocking(False)
+        opened.bind(address)
+        loop.add_reader(opened, lambda: handle(*opened.recvfrom(CHUNK_SIZE)))
+        return opened
+
+    def forward_datagram(datagram: bytes, source: Address) -> None:
+        if source not in upstream_sockets:
+            upstream_sockets[source] = open_socket(
+                (SERVER_HOST, 0),
+                lambda answer, _: loop.call_later(delay, send_datagram, listener, answer, source))
+        loop.call_later(delay, send_datagram, upstream_sockets[source], datagram,
+                        (SERVER_HOST, port))
+
+    listener = open_socket((RELAY_HOST, port), forward_datagram)
+
+
 async def serve_ports(ports: list[int], delay: float) -> None:
     for port in ports:
+        relay_datagrams(port, delay)
         await asyncio.start_server(functools.partial(relay_connection, port, delay),
                                    RELAY_HOST, port, backlog=4096)
 

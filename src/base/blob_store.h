@@ -37,6 +37,10 @@ class BlobStore {
   enum class Admission : uint8_t { kAccept, kWait, kRefuse };
   /// Whether there is memory for a blob that has waited `wait_time`. Only one with a body may wait.
   virtual Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time) = 0;
+  /// Whether the body may be sent unrequested, so that the blob cannot wait.
+  virtual bool may_push_body(const BlobManifest& /*manifest*/) { return true; }
+  /// As admit_blob, for such a blob. Never returns kWait.
+  virtual Admission admit_pushed_blob(NodeId sender) = 0;
   /// The size of the blobs pinned for `sender` above which it is asked to release them.
   virtual uint64_t get_pin_limit(NodeId sender) = 0;
   /// `manifest` must outlive the result. Throws DecodeError if it is malformed.

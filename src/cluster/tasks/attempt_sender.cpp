@@ -10,6 +10,8 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxFanOut = 16;
+/// Per destination and flush. Further bodies wait for the admission of their receiver.
+constexpr size_t kMaxPushedSize = 1 << 20;
 
 }  // namespace
 
@@ -65,12 +67,12 @@ std::set<NodeId> AttemptSender::list_awaited_nodes() const {
   return nodes;
 }
 
-bool AttemptSender::prepare_arguments(NodeId node, const AttemptRange& range) {
+bool AttemptSender::prepare_arguments(NodeId node, const AttemptRange& range, size_t& push_budget) {
   bool is_ready = true;
   const Payload no_argument;
   for (const Payload* previous = &no_argument; const RangeElement& element : range.elements) {
     if (!have_same_dependencies(element.argument, *std::exchange(previous, &element.argument)))
-      is_ready &= transfer_.prepare_dependencies(node, element.argument.dependencies);
+      is_ready &= transfer_.prepare_dependencies(node, element.argument.dependencies, &push_budget);
   }
   return is_ready;
 }
@@ -93,15 +95,17 @@ bool AttemptSender::send_ranges(NodeId node, std::vector<AttemptRange>& ranges) 
   };
   std::pair<GlobalId, NodeId> current_key;
   bool is_procedure_ready = false;
+  size_t push_budget = kMaxPushedSize;
   for (AttemptRange& range : std::exchange(ranges, {})) {
     if (!callbacks_.remove_cancelled_attempts(range)) continue;
     const AttemptBatch& batch = *range.batch;
     const std::pair key(batch.group, batch.first_hop);
     if (std::exchange(current_key, key) != key || !is_enabled(Safeguard::kTaskBatching)) {
       send_frame();
-      is_procedure_ready = transfer_.prepare_dependencies(node, batch.procedure.dependencies);
+      is_procedure_ready =
+          transfer_.prepare_dependencies(node, batch.procedure.dependencies, &push_budget);
     }
-    if (!is_procedure_ready || !prepare_arguments(node, range)) {
+    if (!is_procedure_ready || !prepare_arguments(node, range, push_budget)) {
       ranges.push_back(std::move(range));
       continue;
     }

@@ -35,7 +35,7 @@ class AttemptSender {
   void handle_epoch_end(NodeId peer);
 
  private:
-  bool prepare_arguments(NodeId node, const AttemptRange& range);
+  bool prepare_arguments(NodeId node, const AttemptRange& range, size_t& push_budget);
   bool send_ranges(NodeId node, std::vector<AttemptRange>& ranges);
 
   Endpoint& endpoint_;

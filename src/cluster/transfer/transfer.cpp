@@ -33,11 +33,12 @@ Transfer::~Transfer() {
   endpoint_.cancel_timer(sweep_timer_);
 }
 
-bool Transfer::prepare_dependencies(NodeId destination, const Dependencies& dependencies) {
+bool Transfer::prepare_dependencies(NodeId destination, const Dependencies& dependencies,
+                                    size_t* push_budget) {
   if (dependencies.blobs.empty() || destination == endpoint_.get_node_id()) return true;
   bool is_ready = true;
   for (const BlobPtr& blob : dependencies.blobs)
-    is_ready &= sender_.prepare_blob(destination, blob);
+    is_ready &= sender_.prepare_blob(destination, blob, push_budget);
   if (!is_ready && watched_peers_.insert(destination).second) endpoint_.watch_peer(destination);
   schedule_sweep();
   return is_ready || !is_enabled(Safeguard::kTransferWait);
@@ -159,7 +160,8 @@ void Transfer::handle_frame(NodeId source, ByteView payload) {
       [&](const FetchChunksFrame& frame) { receiver_.handle_fetch(source, frame); },
       [&](const ChunkFrame& frame) { receiver_.handle_chunk(source, frame); },
       [&](const BlobMissingFrame& frame) { receiver_.handle_missing(source, frame); },
-      [&](ReclaimBlobsFrame) { handle_reclaim(source); });
+      [&](ReclaimBlobsFrame) { handle_reclaim(source); },
+      [&](PushBlobFrame frame) { receiver_.handle_push(source, frame); });
   update_watched_peers();
 }
 

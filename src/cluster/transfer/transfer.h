@@ -21,7 +21,8 @@ class Membership;
 ///
 /// A small blob is sent just ahead of the first frame that needs it, at no cost in latency. A large
 /// one is fetched by the destination in verified chunks on the bulk lane, while the frame waits at
-/// the sender. The destination pins each blob until the sender releases it or the epoch ends.
+/// the sender. That takes two round trips, so tasks *push* blobs of medium size like small ones.
+/// The destination pins each blob until the sender releases it or the epoch ends.
 ///
 /// A destination that is short of memory delays a download and asks for releases. If it refuses a
 /// blob, the frames that need it still arrive, with Dependencies::is_refused.
@@ -53,7 +54,9 @@ class Transfer final : public Service, private TransferHost {
   /// Starts sending what `destination` lacks, and returns whether a normal-lane frame that is sent
   /// now will find all of `dependencies` there. After false, either the ready listeners or
   /// Service::handle_epoch_end will be called for `destination`; then call this again.
-  bool prepare_dependencies(NodeId destination, const Dependencies& dependencies);
+  /// It may push bodies of up to `*push_budget` bytes in all, and subtracts them from it.
+  bool prepare_dependencies(NodeId destination, const Dependencies& dependencies,
+                            size_t* push_budget = nullptr);
   /// Whether `destination` has answered that it refuses one of the prepared `dependencies`.
   bool are_dependencies_refused(NodeId destination, const Dependencies& dependencies);
   void add_ready_listener(std::function<void(NodeId)> listener);

@@ -42,8 +42,12 @@ struct BlobMissingFrame {
 };
 /// Asks for the release of every blob that no held frame needs.
 struct ReclaimBlobsFrame {};
+/// Defines a blob whose dependencies are settled, together with its body. It gets no answer.
+struct PushBlobFrame {
+  TrailingView definition;  ///< The manifest, the references and the body.
+};
 using TransferFrames =
     ServiceFrames<ServiceId::kTransfer, DefineBlobFrame, BlobSettledFrame, ReleaseBlobsFrame,
-                  FetchChunksFrame, ChunkFrame, BlobMissingFrame, ReclaimBlobsFrame>;
+                  FetchChunksFrame, ChunkFrame, BlobMissingFrame, ReclaimBlobsFrame, PushBlobFrame>;
 
 }  // namespace alate

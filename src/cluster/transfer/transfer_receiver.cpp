@@ -16,17 +16,36 @@ constexpr uint64_t kPinOverheadSize = 256;
 
 }  // namespace
 
-void TransferReceiver::handle_define(NodeId peer, DefineBlobFrame frame) {
-  ByteReader reader(frame.definition);
+TransferReceiver::Download TransferReceiver::read_definition(NodeId peer, ByteReader& reader) {
   Download definition{.manifest = BlobManifest::read(reader), .position = {.origin = peer}};
   for (size_t count = reader.read_count(); count > 0; --count) {
     definition.dependencies.references.push_back(store_.read_reference(reader, peer));
   }
+  return definition;
+}
+
+void TransferReceiver::handle_define(NodeId peer, DefineBlobFrame frame) {
+  ByteReader reader(frame.definition);
+  Download definition = read_definition(peer, reader);
   const bool needs_answer = reader.read_byte() != 0;
   if (definition.manifest.body_size > 0) {
     definition.source = reader.read_fixed<NodeId>();
     definition.position.rank = reader.read_varint();
   }
+  accept_definition(peer, std::move(definition), needs_answer);
+}
+
+void TransferReceiver::handle_push(NodeId peer, PushBlobFrame frame) {
+  ByteReader reader(frame.definition);
+  Download definition = read_definition(peer, reader);
+  definition.pushed_body = reader.get_remaining();
+  if (definition.pushed_body->size() != definition.manifest.body_size ||
+      !store_.may_push_body(definition.manifest))
+    throw DecodeError("a pushed body does not match its blob's manifest");
+  accept_definition(peer, std::move(definition), /*needs_answer=*/false);
+}
+
+void TransferReceiver::accept_definition(NodeId peer, Download definition, bool needs_answer) {
   if (definition.source == kNoNode) definition.source = peer;
   definition.dependencies.blobs.resize(definition.manifest.dependency_hashes.size());
 
@@ -37,7 +56,9 @@ void TransferReceiver::handle_define(NodeId peer, DefineBlobFrame frame) {
     return;
   }
   definition.start_time = host_.get_time();
+  const std::optional<ByteView> pushed_body = definition.pushed_body;
   const auto entry = downloads_.try_emplace(hash, std::move(definition)).first;
+  entry->second.pushed_body = pushed_body;
   entry->second.senders[peer] = needs_answer;
   if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
   advance_downloads({hash});
@@ -133,15 +154,19 @@ void TransferReceiver::handle_chunk(NodeId peer, const ChunkFrame& frame) {
       chunk_index >= download.requested_chunk_count) {
     return;  // It answers a request that has been abandoned.
   }
-  const ByteView bytes = frame.bytes;
+  write_next_chunk(download, frame.bytes);
+  advance_uploads();
+  advance_downloads({entry->first});
+}
+
+void TransferReceiver::write_next_chunk(Download& download, ByteView bytes) {
+  const size_t chunk_index = download.received_chunk_count;
   if (bytes.size() != download.manifest.get_chunk_size(chunk_index) ||
       compute_content_hash(bytes) != download.manifest.chunk_hashes[chunk_index]) {
     throw DecodeError("a chunk does not match the hash in its blob's manifest");
   }
   download.assembler->write_chunk(chunk_index, bytes);
   ++download.received_chunk_count;
-  advance_uploads();
-  advance_downloads({entry->first});
 }
 
 void TransferReceiver::handle_missing(NodeId peer, const BlobMissingFrame& frame) {
@@ -179,7 +204,9 @@ BlobStore::Admission TransferReceiver::admit_download(const ContentHash& hash, D
   if (download.assembler) return kAccept;
   const NodeId sender = download.senders.begin()->first;
   const auto admission =
-      store_.admit_blob(sender, download.manifest, host_.get_time() - download.start_time);
+      download.pushed_body
+          ? store_.admit_pushed_blob(sender)
+          : store_.admit_blob(sender, download.manifest, host_.get_time() - download.start_time);
   if (admission == kAccept) download.assembler = store_.begin_blob(sender, hash, download.manifest);
   if (admission == kWait) {
     resolve_dependencies(hash, download);  // The requested releases may end their pins.
@@ -191,6 +218,18 @@ BlobStore::Admission TransferReceiver::admit_download(const ContentHash& hash, D
 }
 
 BlobPtr TransferReceiver::assemble_blob(const ContentHash& hash, Download& download) {
+  if (const std::optional<ByteView> body = download.pushed_body) {
+    if (!resolve_dependencies(hash, download))
+      throw DecodeError("a dependency of a pushed blob is still downloading");
+    while (download.received_chunk_count < download.manifest.chunk_hashes.size()) {
+      write_next_chunk(download,
+                       body->substr(download.received_chunk_count * BlobManifest::kChunkSize,
+                                    BlobManifest::kChunkSize));
+    }
+    BlobPtr blob;
+    while (!blob) blob = download.assembler->advance_completion(download.dependencies);
+    return blob;
+  }
   request_chunks(hash, download);
   if (!resolve_dependencies(hash, download) ||
       download.received_chunk_count < download.manifest.chunk_hashes.size()) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -28,6 +29,7 @@ class TransferReceiver {
 
   // Each may throw DecodeError.
   void handle_define(NodeId peer, DefineBlobFrame frame);
+  void handle_push(NodeId peer, PushBlobFrame frame);
   void handle_release(NodeId peer, const ReleaseBlobsFrame& frame);
   void handle_fetch(NodeId peer, const FetchChunksFrame& frame);
   void handle_chunk(NodeId peer, const ChunkFrame& frame);
@@ -70,6 +72,8 @@ class TransferReceiver {
     Instant start_time;
     bool awaits_dependencies = false;
     bool is_completing = false;
+    /// Set only during handle_push, which must end the download.
+    std::optional<ByteView> pushed_body;
   };
   struct Upload {
     TreePosition requester_position;
@@ -84,6 +88,11 @@ class TransferReceiver {
   };
   using UploadKey = std::pair<ContentHash, NodeId>;
 
+  Download read_definition(NodeId peer, ByteReader& reader);
+  /// `definition` becomes a download, unless this node has or is downloading the blob.
+  void accept_definition(NodeId peer, Download definition, bool needs_answer);
+  /// Throws DecodeError unless `bytes` is the next chunk.
+  static void write_next_chunk(Download& download, ByteView bytes);
   void send_settled(NodeId sender, const ContentHash& hash);
   void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob);
   /// Calls BlobStore::begin_blob if the result is kAccept.

@@ -22,7 +22,7 @@ TransferSender::Recipient* TransferSender::find_recipient(NodeId peer, const Con
   return &recipient->second;
 }
 
-bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
+bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob, size_t* push_budget) {
   const Recipient* known = find_recipient(peer, blob->get_hash());
   if (known != nullptr && is_enabled(Safeguard::kBlobDictionary)) return !known->pending_blob;
 
@@ -41,7 +41,7 @@ bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
         deferred_peers_.insert(peer);
         return false;
       }
-      define_blob(peer, visit.blob, visit.dependencies);
+      define_blob(peer, visit.blob, visit.dependencies, push_budget);
       stack.pop_back();
       continue;
     }
@@ -63,25 +63,36 @@ size_t TransferSender::count_downloads(NodeId peer, const ContentHash& hash) {
   });
 }
 
-void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
-                                 const Dependencies& dependencies) {
+void TransferSender::define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies,
+                                 size_t* push_budget) {
   const BlobManifest& manifest = blob->get_manifest();
-  const bool is_pending = manifest.body_size > 0 ||
-                          std::ranges::any_of(manifest.dependency_hashes, [&](const auto& hash) {
-                            return find_recipient(peer, hash)->pending_blob != nullptr;
-                          });
-  Bytes frame = TransferFrames::encode(DefineBlobFrame());
-  frame.reserve(manifest.head.size() + kTypicalFieldsSize);
+  const bool has_pending_dependency = std::ranges::any_of(
+      manifest.dependency_hashes,
+      [&](const auto& hash) { return find_recipient(peer, hash)->pending_blob != nullptr; });
+  const bool is_pushed = push_budget != nullptr && manifest.body_size > 0 &&
+                         !has_pending_dependency &&
+                         manifest.body_size <= std::min(*push_budget, kMaxPushedBodySize) &&
+                         store_.may_push_body(manifest);
+  const bool is_pending = has_pending_dependency || (manifest.body_size > 0 && !is_pushed);
+  Bytes frame = is_pushed ? TransferFrames::encode(PushBlobFrame())
+                          : TransferFrames::encode(DefineBlobFrame());
+  frame.reserve(manifest.head.size() + (is_pushed ? manifest.body_size : 0) + kTypicalFieldsSize);
   ByteWriter writer(frame);
   manifest.write(writer);
   writer.write_varint(dependencies.references.size());
   for (const auto& reference : dependencies.references) {
     store_.write_reference(writer, peer, reference);
   }
-  writer.write_byte(is_pending);
   Distribution& distribution = distributions_[blob->get_hash()];
   ++last_rank_;
-  if (manifest.body_size > 0) {
+  if (is_pushed) {
+    *push_budget -= manifest.body_size;
+    for (size_t index = 0; index < manifest.chunk_hashes.size(); ++index)
+      blob->read_chunk(index, frame);
+  } else {
+    writer.write_byte(is_pending);
+  }
+  if (manifest.body_size > 0 && !is_pushed) {
     writer.write_fixed(choose_source(peer, distribution));
     writer.write_varint(last_rank_);
   }

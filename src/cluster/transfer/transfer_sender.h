@@ -20,6 +20,8 @@ namespace alate {
 class TransferSender {
  public:
   static constexpr uint32_t kFanOut = 3;
+  /// About as large as the head of a blob without a body can be.
+  static constexpr size_t kMaxPushedBodySize = 512 << 10;
   /// Further nodes of a machine wait for a blob. Hundreds of downloads at once would make each node
   /// wait for a core for longer than the failure timeout.
   static constexpr size_t kMaxDownloadsPerMachine = 32;
@@ -33,8 +35,8 @@ class TransferSender {
   TransferSender(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
 
   /// Defines `blob` and its dependencies at `peer`. Returns whether a frame that is sent now will
-  /// find them there.
-  bool prepare_blob(NodeId peer, const BlobPtr& blob);
+  /// find them there. For `push_budget`, which may be null, see Transfer::prepare_dependencies.
+  bool prepare_blob(NodeId peer, const BlobPtr& blob, size_t* push_budget);
   bool is_refused(NodeId peer, const ContentHash& hash);
   void handle_settled(NodeId peer, const BlobSettledFrame& frame);
   void handle_epoch_end(NodeId peer);
@@ -74,7 +76,8 @@ class TransferSender {
   void remove_recipient(NodeId peer, const ContentHash& hash);
   /// The recipients on the machine of `peer` that have not answered for the blob yet.
   size_t count_downloads(NodeId peer, const ContentHash& hash);
-  void define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies);
+  void define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies,
+                   size_t* push_budget);
   /// Returns kNoNode if `peer` is to fetch from this node.
   NodeId choose_source(NodeId peer, Distribution& distribution);
 

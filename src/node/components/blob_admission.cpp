@@ -87,10 +87,10 @@ void BlobAdmission::request_census() {
 
 BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest& manifest,
                                                Duration wait_time) {
+  if (manifest.body_size == 0) return admit_pushed_blob(sender);
   const auto copy_size = static_cast<int64_t>(read_receipt_copy_size(manifest));
   const auto size = static_cast<int64_t>(manifest.get_size()) + copy_size;
   const MemorySharePtr share = find_client_share(sender);
-  if (manifest.body_size == 0) return share ? admit_small_blob(sender, *share) : kAccept;
   // A wait also makes the sender release its pins.
   if (copy_size > 0 && uncollected_copy_size_ >= kMaxUncollectedCopySize &&
       wait_time < kMaxWaitTime) {
@@ -101,6 +101,11 @@ BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest
       share ? admit_large_blob(*share, size, wait_time) : admit_from_server(size, wait_time);
   if (admission == kAccept) uncollected_copy_size_ += copy_size;
   return admission;
+}
+
+BlobStore::Admission BlobAdmission::admit_pushed_blob(NodeId sender) {
+  const MemorySharePtr share = find_client_share(sender);
+  return share ? admit_small_blob(sender, *share) : kAccept;
 }
 
 BlobStore::Admission BlobAdmission::admit_from_server(int64_t size, Duration wait_time) {

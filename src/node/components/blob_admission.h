@@ -18,6 +18,7 @@ class BlobAdmission {
 
   // See BlobStore.
   BlobStore::Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time);
+  BlobStore::Admission admit_pushed_blob(NodeId sender);
   uint64_t get_pin_limit(NodeId sender);
   std::unique_ptr<BlobAssembler> begin_blob(NodeId sender, const ContentHash& hash,
                                             const BlobManifest& manifest);

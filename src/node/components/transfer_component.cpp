@@ -1,6 +1,7 @@
 #include "node/components/transfer_component.h"
 
 #include "codec/wire/node_blob.h"
+#include "codec/wire/receipt_copy.h"
 #include "node/node.h"
 #include "node/proxy/reference_component.h"
 
@@ -21,6 +22,11 @@ bool TransferComponent::contains_blob(const ContentHash& hash) {
 
 bool TransferComponent::may_be_in_cycle(const ContentHash& hash) {
   return NodeBlob::is_cycle_candidate(hash);
+}
+
+// The body of a receipt's copy is tiny, and the copy is not.
+bool TransferComponent::may_push_body(const BlobManifest& manifest) {
+  return read_receipt_copy_size(manifest) == 0;
 }
 
 std::unique_ptr<BlobAssembler> TransferComponent::begin_blob(NodeId sender, const ContentHash& hash,

@@ -25,6 +25,10 @@ class TransferComponent final : private BlobStore {
   Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time) override {
     return admission_.admit_blob(sender, manifest, wait_time);
   }
+  bool may_push_body(const BlobManifest& manifest) override;
+  Admission admit_pushed_blob(NodeId sender) override {
+    return admission_.admit_pushed_blob(sender);
+  }
   uint64_t get_pin_limit(NodeId sender) override { return admission_.get_pin_limit(sender); }
   std::unique_ptr<BlobAssembler> begin_blob(NodeId sender, const ContentHash& hash,
                                             const BlobManifest& manifest) override;

@@ -136,7 +136,12 @@ SegmentSet list_held_segments(CallContext& call) {
     const Value object = pending.back();
     pending.pop_back();
     const SegmentInstance* segment = SegmentInstance::find_containing(object);
-    if (segment == nullptr || (!object.is_closure() && !segment->get_reach().has_closure) ||
+    // A dataset's Reach always has a closure, and a dataset refers to no other data.
+    const auto may_reach_closure = [&] {
+      return segment->get_kind() == SegmentKind::kDataset ? segment->has_closure()
+                                                          : segment->get_reach().has_closure;
+    };
+    if (segment == nullptr || (!object.is_closure() && !may_reach_closure()) ||
         !visited.insert(object).second)
       continue;
     if (is_continuation(object)) segments.insert(segment);

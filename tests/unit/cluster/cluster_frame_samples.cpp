@@ -261,6 +261,8 @@ void add_transfer_samples(FrameSamples& samples) {
   samples.add_frame(ServiceId::kTransfer, TransferFrames::get_index<DefineBlobFrame>(),
                     make_tuple(manifest, make_references(), true,
                                SourceAndRank(make_tuple(kNode, Varint(kSerial)))));
+  samples.add_frame(ServiceId::kTransfer, TransferFrames::get_index<PushBlobFrame>(),
+                    make_tuple(manifest, make_references(), TrailingView("body")));
 }
 
 void add_group_samples(FrameSamples& samples) {

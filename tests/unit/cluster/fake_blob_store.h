@@ -40,6 +40,7 @@ class FakeBlobStore : public BlobStore {
                        Duration /*wait_time*/) override {
     return manifest.body_size == 0 ? small_blob_admission : body_admission;
   }
+  Admission admit_pushed_blob(NodeId /*sender*/) override { return small_blob_admission; }
   uint64_t get_pin_limit(NodeId /*sender*/) override { return pin_limit; }
   Admission small_blob_admission = Admission::kAccept;
   Admission body_admission = Admission::kAccept;

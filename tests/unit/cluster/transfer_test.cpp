@@ -95,6 +95,56 @@ TEST_F(TransferTest, SendsSmallBlobsOnceWithNoRoundTrip) {
   EXPECT_LT(nodes_[0].get_counters().sent_byte_count, 40000);
 }
 
+TEST_F(TransferTest, PushesBodiesWithinTheBudgetWithNoRoundTrip) {
+  start_nodes(2);
+  const Bytes body = body_.substr(0, 2 * BlobManifest::kChunkSize + 5);
+  const BlobPtr first = nodes_[0].store.create_blob("first", body);
+  const BlobPtr second = nodes_[0].store.create_blob("second", body);
+  const NodeId destination = nodes_[1].node.get_id();
+  size_t push_budget = body.size() + 1;
+  EXPECT_TRUE(
+      nodes_[0].transfer.prepare_dependencies(destination, {.blobs = {first}}, &push_budget));
+  EXPECT_FALSE(
+      nodes_[0].transfer.prepare_dependencies(destination, {.blobs = {second}}, &push_budget));
+  nodes_[1].store.body_admission = BlobStore::Admission::kWait;
+  nodes_[0].send_blob(nodes_[1], "pushed", first);
+  ASSERT_TRUE(run_until_received(nodes_[1], 1));
+  EXPECT_EQ(nodes_[1].last_body_hash, compute_content_hash(body));
+}
+
+TEST_F(TransferTest, PushEndsTheDownloadFromAnotherSenderAtAnyStage) {
+  start_nodes(3);
+  const NodeId destination = nodes_[2].node.get_id();
+  for (size_t round = 0; round < 40; ++round) {
+    const Bytes body = body_.substr(round, 3 * BlobManifest::kChunkSize);
+    const bool is_delayed = round % 2 == 0;
+    nodes_[2].store.body_admission =
+        is_delayed ? BlobStore::Admission::kWait : BlobStore::Admission::kAccept;
+    nodes_[0].send_blob(nodes_[2], "fetched", nodes_[0].store.create_blob("head", body));
+    network_.run_for(round * 200us);
+    const BlobPtr blob = nodes_[1].store.create_blob("head", body);
+    size_t push_budget = SIZE_MAX;
+    ASSERT_TRUE(
+        nodes_[1].transfer.prepare_dependencies(destination, {.blobs = {blob}}, &push_budget));
+    nodes_[1].send_blob(nodes_[2], "pushed", blob);
+    ASSERT_TRUE(run_until_received(nodes_[2], 2 * round + 2));
+    EXPECT_EQ(nodes_[2].last_body_hash, compute_content_hash(body));
+  }
+  EXPECT_TRUE(nodes_[2].ended_epochs.empty());
+}
+
+TEST_F(TransferTest, RefusedPushEndsNoEpoch) {
+  start_nodes(2);
+  nodes_[1].store.small_blob_admission = BlobStore::Admission::kRefuse;
+  const BlobPtr blob = nodes_[0].store.create_blob("head", body_.substr(0, 5000));
+  size_t push_budget = SIZE_MAX;
+  nodes_[0].transfer.prepare_dependencies(nodes_[1].node.get_id(), {.blobs = {blob}}, &push_budget);
+  nodes_[0].send_blob(nodes_[1], "pushed", blob);
+  ASSERT_TRUE(run_until_received(nodes_[1], 1));
+  EXPECT_THAT(nodes_[1].labels, ElementsAre("refused"));
+  EXPECT_TRUE(nodes_[1].ended_epochs.empty());
+}
+
 TEST_F(TransferTest, HoldsOnlyFramesWithTheSameOrderKey) {
   start_nodes(2);
   const BlobPtr large = nodes_[0].store.create_blob("large", body_);
