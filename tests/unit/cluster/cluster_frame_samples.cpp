@@ -252,7 +252,7 @@ void add_transfer_samples(FrameSamples& samples) {
                       .requester_position = {.origin = kNode, .rank = 1},
                       .first_chunk_index = 2,
                       .end_chunk_index = kSerial},
-                     {.hash = kHash, .chunk_index = kSerial, .bytes = "chunk"}, {kHash}, {});
+                     {.hash = kHash, .chunk_index = kSerial, .bytes = "chunk"}, {kHash}, {}, {});
   const BlobManifest manifest{.dependency_hashes = {kHash},
                               .head = "head",
                               .body_size = kSerial,
