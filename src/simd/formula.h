@@ -20,8 +20,12 @@ class Formula {
   static bool run_call(const Step& step, Frame& frame);
 
  private:
+  static bool run_steps(const Step& step, Frame& frame);
+
   Program program_;
-  std::vector<uint64_t> constants_;
+  using Chunk = std::array<uint64_t, kChunkLaneCount>;
+  std::vector<Chunk> constants_;   ///< Each in all lanes of a chunk.
+  Primitive run_steps_ = nullptr;  ///< For the instruction set.
   std::vector<Step> steps_;
   std::array<std::optional<Location>, 2> arguments_;
   Location result_;

@@ -13,6 +13,7 @@ inline constexpr int kMaxUniformCount = 16384;
 inline constexpr int kMaxVaryingSlotCount = 512;
 inline constexpr int kPlanWordCount = kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount;
 inline constexpr size_t kMaxFormulaSize = 96;
+inline constexpr int kFormulaConstantWordCount = (kMaxFormulaSize + 2) * kChunkLaneCount;
 /// No power of two, so that the first lanes of the slots are in different cache sets.
 inline constexpr int kFormulaSlotSize = kMaxLaneCount + 2 * kChunkLaneCount;
 
@@ -61,7 +62,8 @@ struct Frame {
   int64_t lane_count = 0;
   /// One word for each uniform value, and then a slot of Plan::lane_count words for each varying
   /// value that is live. The constants and slots of the running Formula follow.
-  alignas(64) uint64_t words[kPlanWordCount + (1 + kMaxFormulaSize) * kFormulaSlotSize];
+  alignas(64) uint64_t
+      words[kPlanWordCount + kFormulaConstantWordCount + kMaxFormulaSize * kFormulaSlotSize];
   /// For each slot, a register that machine code has spilled.
   uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
   /// A register whose lanes machine code processes one at a time.

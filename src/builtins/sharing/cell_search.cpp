@@ -34,6 +34,20 @@ Value find_searched_object(Value value, size_t min_large_size = kMinLargeSegment
   return is_large ? segment->get_value() : value;
 }
 
+/// Follows a private list past some elements that are no pointers. The pairs in between need no
+/// record of their visit, because the search stops at one of the next that have one.
+Value skip_atomic_elements(Value list) {
+  constexpr int kMaxSkippedCount = 31;
+  const auto is_private_pair = [](Value value) {
+    return value.is_pair() && !is_in_shared_space(value);
+  };
+  for (int count = 0; count < kMaxSkippedCount && is_private_pair(list) &&
+                      !get_car(list).is_pointer() && is_private_pair(get_cdr(list));
+       ++count)
+    list = get_cdr(list);
+  return list;
+}
+
 }  // namespace
 
 bool is_small_without_cells(Value value) {
@@ -51,6 +65,7 @@ bool is_small_without_cells(Value value) {
 }
 
 void CellSearch::add_value(Value value) {
+  if (!value.is_pointer()) return;
   value = find_searched_object(value, visitors_.visit_stub ? kMinLargeSegmentSize : 0);
   if (value.is_false()) return;
   if (visited_.insert(value).second) pending_.push_back(value);
@@ -68,7 +83,7 @@ void CellSearch::run_search(Heap& heap) {
       if (visitors_.visit_stub) visitors_.visit_stub(object);
     } else {
       if (has_type(object, ObjectType::kPromise)) add_value(resolve_promise_state(object));
-      for (const Value slot : get_sent_slots(object)) add_value(slot);
+      for (const Value slot : get_sent_slots(skip_atomic_elements(object))) add_value(slot);
     }
   }
   heap.charge_fuel(visited_.size());
