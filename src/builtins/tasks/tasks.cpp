@@ -72,6 +72,19 @@ struct AwaitedGroup : TaskGroup {
                               : decode_value(heap, tasks[index].result);
   }
 
+  /// For an `async`. A process that has started further tasks probably collects all results before
+  /// it uses any, and each collection would copy them.
+  Value decode_awaited_result(Heap& heap, const Process& process) const {
+    constexpr size_t kMaxExpectedLiveSize = 16 << 20;
+    if (has_result_message || process.get_pid() != caller || process.child_count <= child_count)
+      return decode_result(heap, 0);
+    size_t live_size =
+        std::min<size_t>(2 * tasks[0].result.bytes.size() * (process.child_count - child_count),
+                         kMaxExpectedLiveSize);
+    return decode_surviving_value(heap, tasks[0].result, live_size);
+  }
+
+  uint64_t child_count = 0;                ///< Of the caller, including this group.
   std::atomic<bool> has_finished = false;  ///< `is_done`, for readers without the NodeLock.
   TaskReads reads;
   bool has_reads = false;
@@ -158,6 +171,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
       encode_task_procedure(call, procedure, call.get_dynamic(DynamicRegister::kParameters));
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
+  group->child_count = get_process(call).child_count;
   group->is_idempotent = is_idempotent;
   group->procedure_name = format_procedure_name(procedure, is_idempotent);
   // All results of `idempotent` have the same code.
@@ -342,7 +356,7 @@ Value await_task(CallContext& call, Value task, Value timeout, Value remaining_t
                       {timeout});
   }
   CellAccessLog::import_reads(call, group.reads);
-  if (!group.failed_index) return group.decode_result(call.get_heap(), 0);
+  if (!group.failed_index) return group.decode_awaited_result(call.get_heap(), get_process(call));
   if (kill_if_cancelled(get_process(call))) return call.suspend();
   const auto [raised, index] = get_task_error(call, group);
   return raise_for_task(call, raised, index);
