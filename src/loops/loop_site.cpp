@@ -348,7 +348,8 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
     // A trial might include much time outside this loop. With a large gain, the cause is more
     // likely a slow or busy machine, on which the scalar tier would be slower still.
     record_slow_batch();
-  } else if (add_approximately(trial_delay_, -1) < 0) {
+  } else if (add_approximately(trial_delay_, -std::min(batch.iteration_count, kMinTrialLength)) <
+             0) {
     batch.gain = std::min(batch.gain, 0.0);
     start_trial(machine.get_loop_countdown(), this, batch.iteration_count, duration.count());
   } else {
@@ -365,8 +366,9 @@ bool LoopSite::finish_trial(Machine& machine) {
   } else {
     // Trials then take under 1% of the time, up to a speedup of 10.
     constexpr double kMaxTrialDelay = 16;
-    trial_delay_.store(static_cast<int64_t>(std::min(2 * (*speedup - 1), kMaxTrialDelay)),
-                       kRelaxed);
+    trial_delay_.store(
+        static_cast<int64_t>(kMinTrialLength * std::min(2 * (*speedup - 1), kMaxTrialDelay)),
+        kRelaxed);
     slow_count_.store(0, kRelaxed);
   }
   return true;

@@ -134,7 +134,7 @@ class LoopSite {
   std::atomic<int64_t> warm_up_start_ = 0;  ///< See ProfileBudget::get_scalar_time.
   /// Of consecutive batches. Each batch is timed unless it is 0.
   std::atomic<int64_t> slow_count_ = 0;
-  std::atomic<int64_t> trial_delay_ = 0;    ///< In timed batches.
+  std::atomic<int64_t> trial_delay_ = 0;    ///< In iterations of timed batches.
   std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
   /// In nanoseconds: what batches have recently saved, and what compilation has yet to earn back.
   std::atomic<int64_t> credit_ = 0;

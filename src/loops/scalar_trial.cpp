@@ -10,7 +10,6 @@ using Clock = std::chrono::steady_clock;
 
 /// After a batch, one iteration is interpreted, and the next has native code of its own.
 constexpr int64_t kUntimedIterationCount = 2;
-constexpr int64_t kMinIterationCount = 32;
 constexpr int64_t kMaxIterationCount = 1024;
 /// Of counting one iteration, in nanoseconds.
 constexpr double kCountingCost = 0.6;
@@ -31,7 +30,7 @@ void start_trial(LoopCountdown& countdown, const void* site, int64_t iteration_c
                  double nanoseconds) {
   countdown = {site, kUntimedIterationCount};
   trial = {nanoseconds / static_cast<double>(iteration_count),
-           std::clamp(iteration_count, kMinIterationCount, kMaxIterationCount)};
+           std::clamp(iteration_count, kMinTrialLength, kMaxIterationCount)};
 }
 
 std::optional<double> advance_trial(LoopCountdown& countdown) {

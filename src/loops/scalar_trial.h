@@ -10,6 +10,8 @@
 // only understate the speed of the scalar tier.
 namespace alate::loops {
 
+inline constexpr int64_t kMinTrialLength = 32;  ///< In iterations.
+
 /// The batch has run `iteration_count` iterations of the loop of `site` in `nanoseconds`.
 void start_trial(LoopCountdown& countdown, const void* site, int64_t iteration_count,
                  double nanoseconds);

@@ -69,7 +69,7 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 
 /// As attach_views, with no call in a process that can have none.
 inline Value attach_any_views(CallContext& call, Value message) {
-  return has_process_locals(call) ? attach_views(call, message) : message;
+  return message.is_pointer() && has_process_locals(call) ? attach_views(call, message) : message;
 }
 
 /// The common case of a send. Returns false, having sent nothing, if the general one is needed.
@@ -172,11 +172,11 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
   }
   constexpr size_t kRequestIndex = 1;
   if (has_sent_request(get_process(call))) {
-    CellAccessLog::prepare_import(call);
+    if (has_process_locals(call)) CellAccessLog::prepare_import(call);
     Value reply = await_reply(call, target);
     FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
     if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
-    if (reply == kSignal) return kSignal;
+    if (reply == kSignal || !is_carrier(reply)) return reply;
     install_message_views(call, reply);
     while (is_carrier(reply)) reply = detach_reads(call, reply);  // See attach_reply_reads.
     return reply;
@@ -203,7 +203,7 @@ Value send_reply(CallContext& call, Value from, Value value) {
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
   const Value payload = attach_any_views(call, attach_reply_reads(call, value));
   if (send_payload(call, signal, payload) == SendStatus::kBufferFull) return call.suspend();
-  CellAccessLog::record_reply(call);
+  if (has_process_locals(call)) CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);
   process.remove_watch(signal.ref);
   return kUnspecified;
