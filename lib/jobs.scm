@@ -25,6 +25,21 @@
 (define (%call-job-thunk seed thunk)
   (%attach-reads (%call-seeded seed thunk)))
 
+;; Returns the finished group of a map of a job's main process. A checkpoint has the process as it
+;; waits here. A resumption ends that wait, and the run gives the stored results to the next group.
+(define (%run-job-map caller proc lists add-task! sum?)
+  (let* ((position (%get-job-position))
+         (group (%make-map-group caller proc lists add-task!)))
+    (%begin-job-map! group)
+    (%run-task-group! group sum?)
+    (if (%end-job-map! position)
+        (%run-job-map caller proc lists add-task! sum?)
+        group)))
+
+(define (%resume-job)
+  (%open-job-log)
+  (%restore-job-process (%make-task-group list #f #f)))
+
 ;; Submits the program in the file `path` as the job `name`, with `arguments` as the rest of its
 ;; command line. Its result is the value of its last form. The files that it includes, imports or
 ;; loads by a literal path go with it; any other relative path raises.

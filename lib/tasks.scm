@@ -88,36 +88,51 @@
   (let* ((group (%make-map-group caller proc lists add-task!))
          (task-count (apply min (map length lists))))
     (%run-task-group! group #f)
-    (do ((count task-count (- count 1))
-         (results '() (cons (%take-last-task-result! group) results)))
-        ((zero? count) results))))
+    (%take-task-results! group task-count)))
+
+(define (%take-task-results! group task-count)
+  (do ((count task-count (- count 1))
+       (results '() (cons (%take-last-task-result! group) results)))
+      ((zero? count) results)))
+
+;; As `%map-tasks` and `%sum-tasks`, but the main process of a job can be resumed in these.
+(define (%run-map caller proc lists add-task!)
+  (if (%get-job-position)
+      (let ((group (%run-job-map caller proc lists add-task! #f)))
+        (%take-task-results! group (apply min (map length lists))))
+      (%map-tasks caller proc lists add-task!)))
+
+(define (%run-sum caller proc lists add-task!)
+  (if (%get-job-position)
+      (%complete-sum (%take-task-sum! (%run-job-map caller proc lists add-task! #t)))
+      (%sum-tasks caller proc lists add-task!)))
 
 ;; As `map`, with one task per position, spread over the servers by load. What `proc` captures is
 ;; read-only. The first error cancels the other tasks and is raised; see `error-task-index`.
 (define (parallel-map proc elements . other-lists)
-  (%map-tasks 'parallel-map proc (cons elements other-lists) %add-task!))
+  (%run-map 'parallel-map proc (cons elements other-lists) %add-task!))
 
 ;; As `parallel-map`, but each task runs on a holder of the dataset at its position in `names`, and
 ;; the dataset's value is the first argument of `proc`.
 (define (dataset-map proc names . other-lists)
-  (%map-tasks 'dataset-map proc (cons names other-lists) %add-dataset-task!))
+  (%run-map 'dataset-map proc (cons names other-lists) %add-dataset-task!))
 
 ;; As `parallel-map`, but returns the sum of the results: numbers; lists, vectors or f64vectors of
 ;; one length, by position; hash tables, by key; and nestings of those. Exact 0 is the identity of
 ;; every shape. A sum of floats is rounded once, so it does not depend on placement or timing.
 (define (parallel-sum proc elements . other-lists)
-  (%sum-tasks 'parallel-sum proc (cons elements other-lists) %add-task!))
+  (%run-sum 'parallel-sum proc (cons elements other-lists) %add-task!))
 
 ;; As `dataset-map`, but adds the results as `parallel-sum` does.
 (define (dataset-sum proc names . other-lists)
-  (%sum-tasks 'dataset-sum proc (cons names other-lists) %add-dataset-task!))
+  (%run-sum 'dataset-sum proc (cons names other-lists) %add-dataset-task!))
 
 (define (%add-dataset-task! group elements)
   (%add-task! group (cdr elements) (car elements)))
 
 ;; Applies `proc` to the value of the dataset `name` on one of its holders, and returns the result.
 (define (with-dataset name proc)
-  (car (%map-tasks 'with-dataset proc (list (list name)) %add-dataset-task!)))
+  (car (%run-map 'with-dataset proc (list (list name)) %add-dataset-task!)))
 
 ;; One port serves all names, because each port is work for the node's collector.
 (define (%read-names texts)

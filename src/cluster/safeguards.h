@@ -160,6 +160,16 @@ enum class Safeguard : uint8_t {
   kScopeEnclosure,           ///< A scope is cancelled with the one that it replaces in a path.
   kScopeAbandonment,         ///< The loss of its caller kills the processes of a running map.
 
+  // Checkpoints of jobs.
+  kCheckpointEffectCheck,     ///< None is taken after the first outside effect.
+  kCheckpointProcessCheck,    ///< Nor while the job has a process or task that it would lose.
+  kCheckpointReferenceCheck,  ///< Nor while the job reaches an object that it would lose.
+  kCheckpointMergeWait,       ///< The parts of a sum are copied only between two merges.
+  kCheckpointVersion,         ///< One of another wire version is not used.
+  kCheckpointFallback,        ///< A resumed run starts from the beginning instead of failing.
+  kCheckpointRemoval,         ///< The next record of the job removes its file.
+  kDrainCheckpoint,           ///< A drain takes one before it hands the job over.
+
   // Relays and sums.
   kTaskEntry,              ///< A client sends a map to one server.
   kRelayTree,              ///< A node sends a map to a bounded number of others.

@@ -24,6 +24,13 @@ struct Timing {
   Duration job_cancellation_timeout = Milliseconds(3000);
   /// A node or a file system that hangs delays the end of a job by at most this time.
   Duration job_file_check_timeout = Milliseconds(5000);
+  /// Before a run's first checkpoint, and between the starts of two, unless they are slow.
+  Duration job_checkpoint_interval = Milliseconds(5000);
+  /// A run that can read no replica of its checkpoint for this long starts from the beginning.
+  Duration job_checkpoint_read_timeout = Milliseconds(15'000);
+  /// How long a drain waits for a job to begin a map, and for a checkpoint that it is taking.
+  Duration drain_map_timeout = Milliseconds(1000);
+  Duration drain_checkpoint_timeout = Milliseconds(15'000);
 
   /// A paused sender of blobs must not delay the writes of other nodes to a full share for longer.
   Duration pin_release_timeout = Milliseconds(2000);

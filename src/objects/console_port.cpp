@@ -37,6 +37,46 @@ bool ConsolePort::try_write_once(ByteView text, int64_t writer, int64_t ordinal,
   return true;
 }
 
+Bytes ConsolePort::save_writers(const std::function<void()>& on_saved) {
+  Bytes encoding;
+  ByteWriter output(encoding);
+  const std::lock_guard lock(mutex_);
+  for (const auto* writers : {&recent_writers_, &older_writers_}) {
+    output.write_varint(writers->size());
+    for (const auto& [writer, next_ordinal] : *writers) {
+      output.write_fixed(writer);
+      output.write_varint(next_ordinal);
+    }
+  }
+  for (const GapMap* gaps : {&recent_gaps_, &older_gaps_}) {
+    output.write_varint(gaps->size());
+    for (const auto& [end, first_ordinal] : *gaps) {
+      output.write_fixed(end.first);
+      output.write_varint(end.second);
+      output.write_varint(first_ordinal);
+    }
+  }
+  on_saved();
+  return encoding;
+}
+
+void ConsolePort::load_writers(ByteView encoding) {
+  ByteReader input(encoding);
+  const std::lock_guard lock(mutex_);
+  for (auto* writers : {&recent_writers_, &older_writers_}) {
+    for (size_t count = input.read_count(); count > 0; --count) {
+      const auto writer = input.read_fixed<int64_t>();
+      writers->emplace(writer, input.read_varint());
+    }
+  }
+  for (GapMap* gaps : {&recent_gaps_, &older_gaps_}) {
+    for (size_t count = input.read_count(); count > 0; --count) {
+      const GapMap::key_type end{input.read_fixed<int64_t>(), input.read_varint()};
+      gaps->emplace(end, input.read_varint());
+    }
+  }
+}
+
 std::optional<Value> ConsolePort::transfer(const OperationContext& context,
                                            const Operation& operation) {
   if (operation.kind != OperationKind::kWriteOnce) return OutputPort::transfer(context, operation);

@@ -48,6 +48,11 @@ class ConsolePort : public OutputPort {
   /// try_write_bytes does.
   bool try_write_once(ByteView text, int64_t writer, int64_t ordinal, bool may_wait);
 
+  /// Encodes which writes the port has seen. Calls `on_saved` before any further write.
+  Bytes save_writers(const std::function<void()>& on_saved);
+  /// Makes a new port ignore those writes too. Throws DecodeError.
+  void load_writers(ByteView encoding);
+
   /// Whether the last write did not end its line.
   bool has_unfinished_line() const { return has_unfinished_line_; }
   /// Likewise, for a caller that then ends it.

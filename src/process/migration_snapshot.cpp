@@ -1,10 +1,12 @@
-// The functions of process/migration.h that convert a process to and from a graph of Values.
+// The functions of process/migration.h and process/checkpoint.h that convert a process to and from
+// a graph of Values.
 
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/receipts.h"
 #include "heap/condition.h"
 #include "heap/unlimited_allocation.h"
+#include "process/checkpoint.h"
 #include "process/messaging/watch_quota.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
@@ -240,6 +242,15 @@ void restore_mailbox(Process& process, RestoredState& restored, const Scalars& s
   flow.last_progress = Clock::now();
 }
 
+/// Restores what does not depend on the pid of `process`, which must be locked or unpublished.
+void restore_own_state(Process& process, const Scalars& scalars) {
+  process.lineage = scalars.lineage;
+  process.child_count = scalars.child_count;
+  process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
+  process.flags.traps_exits = scalars.traps_exits;
+  process.flags.uses_client_files = scalars.uses_client_files;
+}
+
 }  // namespace
 
 void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot) {
@@ -278,15 +289,11 @@ void restore_process(Value pid, const OwnerId& owner, RestoredState restored) {
   restore_mailbox(process, restored, scalars);
   for (const auto& [key, watch] : watches) process.add_watch(key, watch);
   process.request = std::move(request);
-  process.lineage = scalars.lineage;
-  process.child_count = scalars.child_count;
+  restore_own_state(process, scalars);
   process.get_extension().has_had_loss = !losses.empty();
   process.get_extension().losses = std::move(losses);
-  process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
   if (result_ref.is_ref()) process.get_extension().result_ref = result_ref;
   process.has_interrupt = true;
-  process.flags.traps_exits = scalars.traps_exits;
-  process.flags.uses_client_files = scalars.uses_client_files;
   process.flags.has_name = true;  // From an earlier stay on this node, possibly.
   process.flags.accepts_direct_delivery = false;
   process.flags.migration_phase = MigrationPhase::kPaused;
@@ -315,6 +322,31 @@ void import_snapshot(Value state) {
     const std::lock_guard guard(process.lock);
     worker.get_runtime().request_exit(process, ExitKind::kRaised, std::move(reason));
   }
+}
+
+std::string_view find_checkpoint_obstacle() {
+  Process& process = Worker::get_current().get_process();
+  if (!get_runtime().names.list_names(process.get_pid()).empty()) return "has a registered name";
+  const std::lock_guard guard(process.lock);
+  if (!process.watches.is_empty()) return "has a link or monitor";
+  const Mailbox& mailbox = process.mailbox;
+  if (process.has_incoming_messages() || mailbox.has_taken() || !mailbox.get_heap_root().is_null())
+    return "has a message that it has not received";
+  return {};
+}
+
+Value export_checkpoint_state() {
+  Worker& worker = Worker::get_current();
+  return export_process(worker.get_machine(), worker.get_process()).state;
+}
+
+void import_checkpoint_state(Value state) {
+  check_slot_count(state);
+  const Scalars scalars = read_scalars(load_slot(state, kScalars));
+  import_snapshot(state);
+  Process& process = Worker::get_current().get_process();
+  const std::lock_guard guard(process.lock);
+  restore_own_state(process, scalars);
 }
 
 }  // namespace alate

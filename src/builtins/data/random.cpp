@@ -163,6 +163,15 @@ void advance_child_seed(CallContext& call) {
     call.get_heap().store_cdr(seeds, Value::from_fixnum(get_cdr(seeds).get_fixnum() + 1));
 }
 
+Value copy_child_seeds(CallContext& call) {
+  const Value seeds = call.get_process_local(get_child_seed_key());
+  return seeds.is_pair() ? call.get_heap().make_pair(get_car(seeds), get_cdr(seeds)) : kFalse;
+}
+
+void restore_child_seeds(CallContext& call, Value seeds) {
+  call.set_process_local(get_child_seed_key(), seeds);
+}
+
 Value save_default_generator(CallContext& call) {
   const GeneratorRef generator(get_default_generator(call));
   Heap::ensure_writable(generator);

@@ -13,6 +13,11 @@ Value peek_child_seed(const CallContext& call);
 /// Call it once the child has been created, because a built-in procedure may be executed again.
 void advance_child_seed(CallContext& call);
 
+/// Returns what determines the seeds of the running process's later children.
+Value copy_child_seeds(CallContext& call);
+/// `seeds` is a result of copy_child_seeds, and must not be used again.
+void restore_child_seeds(CallContext& call, Value seeds);
+
 /// `seed` is a result of peek_child_seed other than #f.
 void seed_default_generator(CallContext& call, Value seed);
 

@@ -6,6 +6,7 @@
 #include "data/lists.h"
 #include "heap/condition.h"
 #include "node/components/job_component.h"
+#include "node/components/job_process.h"
 #include "node/race_checks/carried_reads.h"
 
 namespace alate {
@@ -79,13 +80,20 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   return is_done ? name : call.suspend();
 }
 
-Value open_job_log() {
+Value open_job_log(CallContext& call) {
   const NodeLock lock;
-  return get_node().get_component<JobComponent>().create_log_port(get_current_owner().get_id().job);
+  const Value port =
+      get_node().get_component<JobComponent>().create_log_port(get_current_owner().get_id().job);
+  call.set_process_local(get_job_log_key(), port);
+  return port;
 }
 
 Value make_job_time(Heap& heap, JobTime time) {
   return time == JobTime() ? kFalse : heap.make_float(Seconds(time).count());
+}
+
+Value make_optional_text(Heap& heap, const std::string& text) {
+  return text.empty() ? kFalse : Value(heap.make_string(text));
 }
 
 Value get_job_status(CallContext& call, Value name) {
@@ -102,9 +110,12 @@ Value get_job_status(CallContext& call, Value name) {
              {"run-count", Value::from_fixnum(job.run_number)},
              {"tasks-completed", Value::from_fixnum(job.progress.completed)},
              {"tasks-total", Value::from_fixnum(job.progress.total)},
-             {"failure", job.failure.empty() ? kFalse : Value(heap.make_string(job.failure))},
+             {"failure", make_optional_text(heap, job.failure)},
              {"submit-time", make_job_time(heap, job.submit_time)},
-             {"end-time", make_job_time(heap, job.end_time)}});
+             {"end-time", make_job_time(heap, job.end_time)},
+             {"resume-count", Value::from_fixnum(job.resume_count)},
+             {"checkpoint-time", make_job_time(heap, job.checkpoint_time)},
+             {"checkpoint-obstacle", make_optional_text(heap, job.checkpoint_obstacle)}});
 }
 
 /// The entries from `map-count` to `slowest-tasks`, followed by `rest`.
@@ -226,8 +237,9 @@ Value list_job_names(CallContext& call) {
 constexpr Builtin kJobBuiltins[] = {
     {"(job-status name)",
      "Returns an alist with the job's `state` (running, done, failed or cancelled), `user`, "
-     "`node`, `run-count`, `tasks-completed`, `tasks-total`, `failure` (a string or #f), and "
-     "`submit-time` and `end-time` (seconds since the epoch, or #f).",
+     "`node`, `run-count`, `resume-count`, `tasks-completed`, `tasks-total`, `failure` and "
+     "`checkpoint-obstacle` (a string or #f), and `submit-time`, `end-time` and `checkpoint-time` "
+     "(seconds since the epoch, or #f).",
      invoke_builtin<get_job_status>},
     {"(job-trace name)",
      "Returns an alist with the seconds that the tasks of the job's maps have spent `queued`, "

@@ -2,7 +2,7 @@
 
 #include "cluster/jobs/job_record.h"
 #include "cluster/jobs/job_requests.h"
-#include "cluster/storage/files/file_store.h"
+#include "cluster/jobs/job_store.h"
 #include "cluster/storage/job_keys.h"
 
 namespace alate {
@@ -48,8 +48,7 @@ void add_running_job_removal(CatalogTransaction& transaction, const CatalogEntry
   const std::optional<JobRecord> job = decode_running_job(entry);
   if (!job) return;
   transaction.writes.push_back({entry.key, std::nullopt});
-  if (!job->inline_value)
-    add_file_removal(transaction, get_job_file_key(JobFile::kThunk, job->name));
+  add_running_job_file_removal(transaction, *job);
 }
 
 void notify_superseded_run(Endpoint& endpoint, const CatalogEntry& entry) {

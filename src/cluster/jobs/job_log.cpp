@@ -22,6 +22,12 @@ size_t JobLog::collect_text() {
   return text.size();
 }
 
+void JobLog::restore_text(Bytes text, bool is_closed) {
+  text_ = std::move(text);
+  if (is_closed || text_.size() >= kMaxJobLogSize) take_text_ = nullptr;
+  charge_ = quota_.charge_value(user_, text_.capacity());
+}
+
 void JobLog::close_log() {
   collect_text();
   take_text_ = nullptr;

@@ -23,6 +23,10 @@ class JobLog {
   /// Collects for the last time, and ends the charge, which passes to the log's file.
   void close_log();
   const Bytes& get_text() const { return text_; }
+  /// Whether further output is dropped.
+  bool is_closed() const { return !take_text_; }
+  /// Continues the log of an earlier run. Call it after set_source(), and before any output.
+  void restore_text(Bytes text, bool is_closed);
 
  private:
   StorageQuota& quota_;

@@ -18,6 +18,10 @@ uint64_t read_trailing_varint(ByteReader& reader) {
   return reader.is_at_end() ? 0 : reader.read_varint();
 }
 
+Bytes read_trailing_bytes(ByteReader& reader) {
+  return reader.is_at_end() ? Bytes() : Bytes(reader.read_bytes());
+}
+
 }  // namespace
 
 std::string_view get_job_state_name(JobState state) {
@@ -44,12 +48,20 @@ Bytes JobRecord::encode() const {
     writer.write_byte(content->has_value());
     if (*content) writer.write_bytes(**content);
   }
-  if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime() && trace.empty())
+  const bool has_checkpoint_fields = checkpoint_number != 0 || !checkpoint_obstacle.empty();
+  const bool has_trace_field = !trace.empty() || has_checkpoint_fields;
+  if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime() && !has_trace_field)
     return bytes;
   writer.write_varint(retry_count);
   writer.write_varint(submit_time.count());
   writer.write_varint(end_time.count());
-  if (!trace.empty()) writer.write_bytes(trace);
+  if (has_trace_field) writer.write_bytes(trace);
+  if (!has_checkpoint_fields) return bytes;
+  writer.write_varint(resume_count);
+  writer.write_varint(checkpoint_number);
+  writer.write_varint(checkpoint_version);
+  writer.write_bytes(checkpoint_obstacle);
+  writer.write_varint(checkpoint_time.count());
   return bytes;
 }
 
@@ -72,7 +84,12 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .retry_count = read_trailing_varint(reader),
           .submit_time = JobTime(read_trailing_varint(reader)),
           .end_time = JobTime(read_trailing_varint(reader)),
-          .trace = reader.is_at_end() ? Bytes() : Bytes(reader.read_bytes())};
+          .trace = read_trailing_bytes(reader),
+          .resume_count = read_trailing_varint(reader),
+          .checkpoint_number = read_trailing_varint(reader),
+          .checkpoint_version = read_trailing_varint(reader),
+          .checkpoint_obstacle = read_trailing_bytes(reader),
+          .checkpoint_time = JobTime(read_trailing_varint(reader))};
 }
 
 JobRecord make_ended_record(JobRecord record, JobState state, JobTime now, std::string failure) {

@@ -70,6 +70,12 @@ struct JobRecord {
   JobTime submit_time{};
   JobTime end_time{};
   Bytes trace;  ///< An encoded TaskTrace. The catalog has it only once the job has ended.
+  uint64_t resume_count = 0;        ///< The number of runs that have started from a checkpoint.
+  uint64_t checkpoint_number = 0;   ///< Names the file of a running job's checkpoint, unless zero.
+  uint64_t checkpoint_version = 0;  ///< The wire version of that file. Zero if no run may use it.
+  // The catalog has these only once the job has ended.
+  std::string checkpoint_obstacle;
+  JobTime checkpoint_time{};  ///< The run's checkpoint has all results that had arrived by then.
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.

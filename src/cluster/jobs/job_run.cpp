@@ -20,7 +20,10 @@ JobRun::JobRun(const JobServices& services, TaskDispatcher& dispatcher, JobRefer
       on_end_(std::move(on_end)),
       record_(std::move(record)),
       revision_(revision),
-      log_(services.quota, record_.user) {}
+      log_(services.quota, record_.user),
+      counts_as_resumption_(has_usable_checkpoint()) {
+  record_.resume_count += counts_as_resumption_;
+}
 
 void JobRun::set_phase(Phase phase) {
   phase_ = phase;
@@ -63,14 +66,19 @@ void JobRun::verify_record() {
 void JobRun::reconcile_record() {
   if (is_request_in_flight_ || phase_ == Phase::kStoringThunk || phase_ == Phase::kEnded) return;
   const bool sends_outcome = phase_ == Phase::kCommittingOutcome;
-  const auto handle_result = [weak_run = weak_from_this(), sends_outcome](const JobEntry& entry) {
-    if (const auto run = weak_run.lock()) run->handle_entry(entry, sends_outcome);
+  const SentChange change = sends_outcome        ? SentChange::kOutcome
+                            : checkpoint_upload_ ? SentChange::kCheckpoint
+                                                 : SentChange::kOther;
+  const auto handle_result = [weak_run = weak_from_this(), change](const JobEntry& entry) {
+    if (const auto run = weak_run.lock()) run->handle_entry(entry, change);
   };
   is_request_in_flight_ = true;
   if (phase_ == Phase::kAcquiring || sends_outcome) {
     services_.store.commit_record(sends_outcome ? outcome_ : record_,
                                   {.record = record_, .revision = revision_}, uploads_,
                                   handle_result);
+  } else if (checkpoint_upload_) {
+    commit_checkpoint(handle_result);
   } else if (phase_ == Phase::kRunning && needs_claim_ && !record_.is_claimed) {
     JobRecord claimed = record_;
     claimed.is_claimed = true;
@@ -83,7 +91,7 @@ void JobRun::reconcile_record() {
   }
 }
 
-void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
+void JobRun::handle_entry(const JobEntry& entry, SentChange sent_change) {
   is_request_in_flight_ = false;
   Endpoint& endpoint = services_.endpoint;
   endpoint.cancel_timer(verification_timer_);
@@ -107,9 +115,15 @@ void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
   if (current.run != record_.run) return end_run(nullptr);
 
   const bool is_newly_claimed = current.is_claimed && !record_.is_claimed;
-  const bool is_upload_collected = was_outcome_sent && entry.revision == revision_;
+  const bool is_upload_collected =
+      sent_change == SentChange::kOutcome && entry.revision == revision_;
+  const bool has_new_checkpoint = current.checkpoint_number > record_.checkpoint_number;
   record_ = current;
   revision_ = entry.revision;
+  if (checkpoint_upload_ && sent_change == SentChange::kCheckpoint) {
+    checkpoint_upload_ = nullptr;
+    checkpointer_->handle_commit_end(has_new_checkpoint);
+  }
   if (phase_ == Phase::kAcquiring && is_cancellation_prepared_) {
     uploads_ = {};
     set_phase(Phase::kAwaitingCancellation);
@@ -139,7 +153,8 @@ void JobRun::load_thunk(Instant start_time) {
   const auto start = bind_to_phase([this](const std::variant<Payload, Failure>& thunk) {
     if (const auto* failure = std::get_if<Failure>(&thunk))
       return finish_job(JobState::kAborted, "its thunk cannot be decoded: " + failure->message);
-    start_thunk(std::get<Payload>(thunk));
+    counts_as_resumption_ ? load_checkpoint(std::get<Payload>(thunk), services_.endpoint.get_now())
+                          : start_thunk(std::get<Payload>(thunk));
   });
   const auto decode = bind_to_phase([=, this](const auto& content) {
     thunk_failure_.clear();
@@ -160,30 +175,41 @@ void JobRun::start_thunk(Payload thunk) {
     initial_servers_.push_back(server->id);
   const auto group = group_ = std::make_shared<TaskGroup>();
   group->context = services_.host.encode_job_context(record_);
-  group->procedure = std::move(thunk);
+  start_checkpointer(thunk);
+  group->procedure =
+      checkpoint_file_ ? services_.host.make_resumption_procedure(thunk) : std::move(thunk);
   group->lineage = record_.submission_id[0];
   group->pinned_node = record_.run.node;
   group->parent = AttemptId{record_.run};  // No task has an attempt numbered zero.
-  if (!record_.is_idempotent && is_enabled(Safeguard::kJobClaim)) {
-    group->request_parent_claim = bind_to_phase([this] {
-      if (is_claim_withheld_) return;
-      needs_claim_ = true;
-      reconcile_record();
-    });
+  if (is_enabled(Safeguard::kJobClaim))
+    group->request_parent_claim = bind_to_phase([this] { handle_claim_request(); });
+  if (!record_.is_idempotent) {
+    group->on_process_loss =
+        bind_to_phase([this] { schedule_stall_check(services_.endpoint.get_now()); });
   }
-  group->on_process_loss =
-      bind_to_phase([this] { schedule_stall_check(services_.endpoint.get_now()); });
   group->on_done = bind_to_phase([this] { handle_thunk_exit(); });
   group->add_task({}, "");
   dispatcher_.submit_group(group);
 }
 
+// An idempotent job needs no committed claim. It only reports its first effect in this way.
+void JobRun::handle_claim_request() {
+  if (is_claim_withheld_ && !record_.is_idempotent) return;
+  if (is_enabled(Safeguard::kCheckpointEffectCheck)) stop_checkpointer();
+  checkpoint_obstacle_ = "it has begun an outside effect";
+  if (record_.is_idempotent) return dispatcher_.apply_parent_decision({record_.run}, true);
+  needs_claim_ = true;
+  reconcile_record();
+}
+
 void JobRun::stop_thunk() {
+  stop_checkpointer();
   log_.close_log();
   if (group_) dispatcher_.cancel_group(std::exchange(group_, nullptr));
 }
 
 bool JobRun::is_repeatable() const {
+  if (record_.is_idempotent) return true;
   if (!was_thunk_repeatable_) return false;
   return !needs_claim_ && !(group_ && group_->tasks[0].exclusivity == Exclusivity::kDatasetPut);
 }
@@ -203,7 +229,13 @@ void JobRun::request_takeover() {
   });
   const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode) return retry(std::nullopt);
-  services_.requests.send_request(server, TakeOverJobRequest{revision_, record_}, retry);
+  TakeOverJobRequest request{revision_, record_};
+  if (discards_checkpoint_) {
+    // The takeover that started this run has counted it as a resumption.
+    if (counts_as_resumption_ && !has_resumed_) --request.record.resume_count;
+    request.record.checkpoint_version = 0;
+  }
+  services_.requests.send_request(server, request, retry);
 }
 
 JobRecord JobRun::get_status() const {
@@ -213,6 +245,8 @@ JobRecord JobRun::get_status() const {
   TaskTrace trace = trace_;
   services_.host.add_running_maps(record_.name, trace);
   status.trace = trace.encode();
+  status.checkpoint_obstacle = checkpoint_obstacle_;
+  status.checkpoint_time = checkpoint_time_;
   status.failure = phase_ == Phase::kRunning ? thunk_failure_ : space_failure_;
   return status;
 }

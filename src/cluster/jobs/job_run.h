@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/jobs/job_checkpointer.h"
 #include "cluster/jobs/job_file_check.h"
 #include "cluster/jobs/job_log.h"
 #include "cluster/jobs/job_references.h"
@@ -26,6 +27,8 @@ namespace alate {
 /// 3. An outcome is disclosed only as the catalog has reported it.
 /// 4. The run ends only when the record can no longer name it. It repeats a transaction whose
 ///    outcome is unknown, so a live node has every run that the catalog assigns to it.
+/// 5. A checkpoint is from before the first effect, and commits only while the record names the
+/// run.
 class JobRun : public std::enable_shared_from_this<JobRun> {
  public:
   /// Gets the job's last record if the job has ended, and else null.
@@ -56,6 +59,15 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
   bool is_repeatable() const;
 
+  // In job_run_checkpoint.cpp.
+  /// Null unless the thunk is executing, and has begun no effect.
+  JobCheckpointer* find_checkpointer() const { return checkpointer_.get(); }
+  /// Null unless the run waits for restore_checkpoint().
+  const SharedBytes& get_checkpoint_file() const { return checkpoint_file_; }
+  void restore_checkpoint(const JobCheckpoint& checkpoint);
+  /// As hand_over_job(), but the next run does not use the checkpoint.
+  void restart_from_beginning();
+
   const std::string& get_name() const { return record_.name; }
   /// The record of a running job, with its current progress and without its thunk.
   JobRecord get_status() const;
@@ -65,6 +77,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   JobLog& get_log() { return log_; }
   JobFileCheck& get_file_check() { return file_check_; }
   bool is_executing() const { return group_ != nullptr; }
+  /// The outermost task of the job's processes. Needs is_executing().
+  GlobalId get_job_task() const { return {record_.run.node, group_->first_serial}; }
   uint64_t get_run_number() const { return record_.run_number; }
 
  private:
@@ -93,7 +107,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   /// Sends the next request to the catalog, if one is needed and none is in flight.
   void reconcile_record();
-  void handle_entry(const JobEntry& entry, bool was_outcome_sent);
+  enum class SentChange : uint8_t { kOther, kCheckpoint, kOutcome };
+  void handle_entry(const JobEntry& entry, SentChange sent_change);
   void handle_catalog_failure(Failure failure);
   void report_start(const std::optional<Failure>& failure);
   void refuse_start(const Failure& failure);
@@ -102,7 +117,15 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   void load_thunk(Instant start_time);
   void start_thunk(Payload thunk);
+  void handle_claim_request();
   void stop_thunk();
+
+  // In job_run_checkpoint.cpp.
+  bool has_usable_checkpoint() const;
+  void load_checkpoint(const Payload& thunk, Instant start_time);
+  void start_checkpointer(const Payload& thunk);
+  void stop_checkpointer();
+  void commit_checkpoint(const JobStore::Callback& on_done);
 
   // In job_run_restart.cpp.
   /// Returns false if `raised` is the outcome of the job.
@@ -157,6 +180,16 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   JobLog log_;
   JobFileCheck file_check_;
   std::map<TimerId, Responder<QueryRunRequest>> waiters_;
+
+  const bool counts_as_resumption_;
+  bool has_thunk_objects_ = false;
+  SharedBytes checkpoint_file_;
+  bool has_resumed_ = false;
+  bool discards_checkpoint_ = false;
+  std::string checkpoint_obstacle_;
+  JobTime checkpoint_time_{};
+  std::shared_ptr<JobCheckpointer> checkpointer_;
+  UploadPtr checkpoint_upload_;  // Until its commit has ended.
 
   JobRecord outcome_;
   bool was_thunk_repeatable_ = true;  // When it ended.

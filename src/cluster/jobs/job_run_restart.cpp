@@ -64,19 +64,28 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   const bool names_failed_node = !raised.is_dataset_error && is_node_down(raised.node_name) &&
                                  services_.servers.reaches_majority();
   if (names_failed_node && raised.is_lost_job_error) return false;
+  // The process may have chosen that node before its checkpoint, and a new one may not.
+  discards_checkpoint_ = names_failed_node;
   // The outage that has ended an earlier run may also have stopped a server that the job names.
   const bool is_in_outage = has_failed_during_run(raised.node_name) ||
                             (record_.run_number > 1 && !raised.node_name.empty());
   const bool awaits_named_node = names_failed_node && !group_->has_lost_joined_node &&
                                  is_in_outage && services_.membership.get_self().store_id != 0 &&
-                                 list_references(group_->procedure).empty();
-  if (names_failed_node && !group_->has_lost_joined_node && !awaits_named_node) return false;
+                                 !has_thunk_objects_;
   const bool waits_for_servers =
       names_failed_node
           ? awaits_named_node
           : has_down_server() || !services_.files.get_store_table().has_read_catalog();
-  if (record_.retry_count + 1 >= (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage))
-    return false;
+  const bool may_retry =
+      (!names_failed_node || group_->has_lost_joined_node || awaits_named_node) &&
+      record_.retry_count + 1 < (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage);
+  // So a checkpoint never fails a job that a run from the beginning would have finished.
+  if (has_resumed_ && (!may_retry || names_failed_node) &&
+      is_enabled(Safeguard::kCheckpointFallback)) {
+    restart_from_beginning();
+    return true;
+  }
+  if (!may_retry) return false;
 
   services_.server_registry.read_records([] {});
   ++record_.retry_count;
@@ -96,7 +105,7 @@ void JobRun::schedule_stall_check(Instant last_active_time) {
   const auto handle_result = bind_to_phase([=, this, was_overdue = is_overdue()](bool is_idle) {
     // After an outside effect, the job may get a message from any process.
     if (needs_claim_ || group_->tasks[0].is_claimed) return;
-    if (is_idle && was_overdue && is_overdue()) return hand_over_job();
+    if (is_idle && was_overdue && is_overdue()) return restart_from_beginning();
     schedule_stall_check(is_idle ? last_active_time : services_.endpoint.get_now());
   });
   services_.endpoint.start_timer(kStallCheckInterval, bind_to_phase([this, handle_result] {

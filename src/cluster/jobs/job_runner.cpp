@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/membership/frame_barrier.h"
 
 namespace alate {
 
@@ -24,6 +25,11 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
   });
   requests.register_method<CheckJobFilesRequest>([this](const auto& request, auto respond) {
     services_.host.check_job_files(request.job_task, respond);
+  });
+  requests.register_method<ListJobTasksRequest>([this](const auto& request, auto respond) {
+    call_when_frames_are_applied(services_.endpoint, services_.membership, [=, this] {
+      respond(services_.host.list_job_tasks(request.job_task));
+    });
   });
 }
 
@@ -162,7 +168,9 @@ void JobRunner::continue_drain(std::vector<std::string>& remaining) {
       services_.servers.is_available(services_.servers.select_random_server());
   for (const auto& [serial, run] : runs_) {
     const bool is_repeatable = run->is_repeatable();
-    if (is_repeatable && has_destination) run->hand_over_job();
+    JobCheckpointer* checkpointer = is_repeatable ? run->find_checkpointer() : nullptr;
+    const bool is_prepared = checkpointer == nullptr || checkpointer->prepare_handover();
+    if (is_repeatable && is_prepared && has_destination) run->hand_over_job();
     remaining.push_back("job " + run->get_name() +
                         (is_repeatable ? ", which is running" : ", which cannot be rerun"));
   }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_services.h"
+#include "cluster/jobs/job_checkpoint.h"
 #include "cluster/jobs/job_store.h"
 #include "cluster/storage/files/cluster_quota.h"
 #include "cluster/storage/recovery/adoption_registry.h"
@@ -24,12 +26,26 @@ struct RaisedValue {
   std::string node_name;  ///< The node that is down, if the error names one, or else its origin.
 };
 
+inline constexpr std::string_view kOtherProcessObstacle = "it has another process";
+
+/// The main process of a job, for a JobCheckpoint.
+struct CapturedJobProcess {
+  std::string obstacle;    ///< If it is set, no other field is.
+  bool is_in_map = false;  ///< If it is false, no later field is set.
+  Payload state;
+  /// The node-bound objects of the run itself, for which a resumed run has its own.
+  std::vector<GlobalId> replaced_objects;
+  Bytes log_writers;
+};
+
 using JobUsers = std::map<std::string, std::string>;  ///< By the name of the job.
 using FileCheckCallback = std::function<void(const std::string& message)>;
 
 /// What jobs need from the layers that know values and processes.
 class JobHost {
  public:
+  using CaptureCallback = std::function<void(const CapturedJobProcess&)>;
+
   virtual ~JobHost() = default;
 
   // Conversion to and from the stored format. `on_done` runs like a timer callback.
@@ -55,6 +71,23 @@ class JobHost {
   /// Reports why a file that the processes of `job_task` have left open here could not be flushed,
   /// or an empty message. `on_done` may run during the call.
   virtual void check_job_files(GlobalId job_task, FileCheckCallback on_done) = 0;
+
+  /// Not zero. Nodes with the same version can resume each other's checkpoints.
+  virtual uint64_t get_checkpoint_version() = 0;
+  /// Copies the first process of `job_attempt`. Just before `on_done`, which may run during the
+  /// call, it calls `collect_log` at an instant for which `log_writers` is exact.
+  virtual void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
+                                   CaptureCallback on_done) = 0;
+  /// For each live process here of the run with the task `job_task`, other than its main process:
+  /// the outermost task below `job_task` that encloses it, or else `job_task`.
+  virtual std::vector<GlobalId> list_job_tasks(GlobalId job_task) = 0;
+  /// The message of a failure is an obstacle. `on_done` runs like a timer callback.
+  virtual void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
+                                 std::vector<GlobalId> replaced_objects,
+                                 StorageHost::EncodeCallback on_done) = 0;
+  /// Returns the procedure that a resumed run starts in place of `thunk`. It decodes
+  /// JobRun::get_checkpoint_file(), and calls restore_checkpoint() or restart_from_beginning().
+  virtual Payload make_resumption_procedure(const Payload& thunk) = 0;
 };
 
 /// What the classes in this directory are built on. It must outlive them.

@@ -81,6 +81,11 @@ void add_outcome(CatalogTransaction& transaction, const JobRecord& record,
   if (uploads.log) uploads.log->add_commit(transaction, get_job_file_key(JobFile::kLog, name));
 }
 
+void add_checkpoint_removal(CatalogTransaction& transaction, const JobRecord& record) {
+  if (record.checkpoint_number != 0 && is_enabled(Safeguard::kCheckpointRemoval))
+    add_file_removal(transaction, get_checkpoint_file_key(record.name, record.checkpoint_number));
+}
+
 }  // namespace
 
 void add_job_end(CatalogTransaction& transaction, const JobRecord& running, const JobRecord& ended,
@@ -88,6 +93,7 @@ void add_job_end(CatalogTransaction& transaction, const JobRecord& running, cons
   add_outcome(transaction, ended, uploads);
   if (!running.inline_value)
     add_file_removal(transaction, get_job_file_key(JobFile::kThunk, running.name));
+  add_checkpoint_removal(transaction, running);
 }
 
 void JobStore::look_up_job(const std::string& name, const Callback& on_done) {
@@ -120,6 +126,11 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
     transaction.writes.push_back({get_record_key(kRunningKey, name), record.encode()});
     if (uploads.value)
       uploads.value->add_commit(transaction, get_job_file_key(JobFile::kThunk, name));
+    if (uploads.checkpoint) {
+      uploads.checkpoint->add_commit(transaction,
+                                     get_checkpoint_file_key(name, record.checkpoint_number));
+      add_checkpoint_removal(transaction, expected.record.value());
+    }
   } else if (record.state == JobState::kDropped) {
     transaction.writes.push_back({get_record_key(kDroppedKey, name), encode_tombstone(record)});
     for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})
@@ -138,9 +149,11 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
 }
 
 void JobStore::read_content(const JobRecord& record, JobFile file, const ContentCallback& on_done) {
-  if (const auto& content = file == JobFile::kLog ? record.inline_log : record.inline_value)
-    return on_done(share_bytes(*content));
-  files_.read_file(get_job_file_key(file, record.name),
+  const bool is_checkpoint = file == JobFile::kCheckpoint;
+  const auto& content = file == JobFile::kLog ? record.inline_log : record.inline_value;
+  if (content && !is_checkpoint) return on_done(share_bytes(*content));
+  files_.read_file(is_checkpoint ? get_checkpoint_file_key(record.name, record.checkpoint_number)
+                                 : get_job_file_key(file, record.name),
                    [on_done](const FileStore::ReadResult& result) {
                      if (const auto* failure = std::get_if<Failure>(&result))
                        return on_done(*failure);

@@ -17,6 +17,7 @@ namespace alate {
 struct JobUploads {
   UploadPtr value;
   UploadPtr log;
+  UploadPtr checkpoint;
 };
 
 /// A job as of one request to the catalog. The other fields are meaningful only without `failure`.
@@ -57,7 +58,7 @@ class JobStore {
   void commit_record(const JobRecord& record, const JobEntry& expected, const JobUploads& uploads,
                      const Callback& on_done);
 
-  /// Reads the thunk, result or log of `record`, from the record itself if it is inline.
+  /// Reads a file of `record`, from the record itself if it is inline.
   void read_content(const JobRecord& record, JobFile file, const ContentCallback& on_done);
 
   /// `visit` gets at least each job that runs throughout.

@@ -78,7 +78,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   counters_.submitted_count += task_count;
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
-  if (task_count == 0) return finish_group(group);
+  if (group->completed_count == task_count) return finish_group(group);
   if (may_coalesce(*group)) return coalesce_group(*group);
   group->batch = create_batch(*group, false);
   supply_attempts(group->first_serial);

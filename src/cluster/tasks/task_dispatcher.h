@@ -57,6 +57,16 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   /// Whether that call would affect any group or process.
   bool has_dependents(const AttemptId& parent) const { return dependents_.contains(parent); }
 
+  // In task_checkpoints.cpp.
+  /// Completes tasks of `group` before submit_group(), which then starts only the others.
+  static void restore_results(TaskGroup& group, std::vector<FinishedTask> finished_tasks);
+  /// Whether `parent` has an unfinished group other than `group`.
+  bool has_other_group(const AttemptId& parent, const TaskGroup& group) const;
+  /// Whether a finished task of `parent`, or `task`, may have left processes behind, which wait for
+  /// the decision on the parent.
+  bool has_undecided_attempts(const AttemptId& parent) const;
+  bool is_task_undecided(GlobalId task) const;
+
   /// Cancels the other attempts of the task of `id`, and stops hedging it. Returns the attempt that
   /// the task belongs to, unless that is known to be exclusive too.
   std::optional<AttemptId> make_exclusive(const AttemptId& id, Exclusivity reason);

@@ -69,6 +69,11 @@ struct Task {
   Exclusivity exclusivity = Exclusivity::kNone;  ///< Unless none, it is not hedged.
 };
 
+struct FinishedTask {
+  size_t index = 0;
+  Payload result;  ///< As Task::result.
+};
+
 /// The tasks of one `async` or map, which apply one procedure. The first error ends the group.
 struct TaskGroup {
   // Set by the caller before TaskDispatcher::submit_group.
@@ -144,6 +149,8 @@ struct TaskGroup {
   size_t unmerged_size = 0;
   size_t max_summand_size = 0;
   bool is_merging = false;
+  /// Runs once, before the next merge can start. May be null.
+  std::function<void()> on_merge_end;
 };
 
 using TaskGroupPtr = std::shared_ptr<TaskGroup>;

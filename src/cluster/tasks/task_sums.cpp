@@ -74,6 +74,7 @@ void TaskDispatcher::merge_results(const TaskGroupPtr& group) {
     }
     for (size_t position = 0; position < parts->size(); ++position)
       group->tasks[indexes[position]].result.bytes = std::move((*parts)[position]);
+    if (group->on_merge_end) std::exchange(group->on_merge_end, nullptr)();
     handle_progress(group);
   });
 }

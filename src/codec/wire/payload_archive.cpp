@@ -77,6 +77,12 @@ BlobPtr read_blob(ByteView head, ByteView body, const Dependencies& dependencies
                   ArchivedBlobs mode) {
   constexpr size_t kChunkSize = BlobManifest::kChunkSize;
   BlobManifest manifest{.head = Bytes(head), .body_size = body.size()};
+  // The head ends with the ids of the references, some of which may have been replaced.
+  const size_t id_size = dependencies.references.size() * sizeof(GlobalId);
+  if (id_size > head.size()) throw DecodeError("the head of an archived blob is too short");
+  manifest.head.resize(head.size() - id_size);
+  for (const BoundReference& reference : dependencies.references)
+    ByteWriter(manifest.head).write_fixed(get_handle(reference).get_id());
   for (const BlobPtr& blob : dependencies.blobs)
     manifest.dependency_hashes.push_back(blob->get_hash());
   for (size_t offset = 0; offset < body.size(); offset += kChunkSize)
@@ -94,8 +100,9 @@ BlobPtr read_blob(ByteView head, ByteView body, const Dependencies& dependencies
   return mode == ArchivedBlobs::kReuse ? NodeBlob::find_published(hash) : blob;
 }
 
-BoundReference read_reference(ByteReader body) {
+BoundReference read_reference(ByteReader body, const ReferenceReplacements& replacements) {
   const auto id = body.read_fixed<GlobalId>();
+  if (const auto entry = replacements.find(id); entry != replacements.end()) return entry->second;
   return get_bound_store().intern_reference(id, body.get_remaining());
 }
 
@@ -103,11 +110,16 @@ BoundReference read_reference(ByteReader body) {
 
 Bytes write_archive(const Payload& payload) {
   Bytes archive;
-  ArchiveWriter(archive).write_payload(payload);
+  append_archive(archive, payload);
   return archive;
 }
 
-Payload read_archive(ByteView archive, ArchivedBlobs mode) {
+void append_archive(Bytes& output, const Payload& payload) {
+  ArchiveWriter(output).write_payload(payload);
+}
+
+Payload read_archive(ByteView archive, ArchivedBlobs mode,
+                     const ReferenceReplacements& replacements) {
   std::vector<std::variant<BlobPtr, BoundReference>> entries;
   for (ByteReader reader(archive);;) {
     Dependencies dependencies;
@@ -124,7 +136,7 @@ Payload read_archive(ByteView archive, ArchivedBlobs mode) {
     if (head.empty()) return {Bytes(reader.get_remaining()), dependencies};
     const ByteView body = reader.read_bytes();
     if (head == kReferenceHead) {
-      entries.emplace_back(std::in_place_index<1>, read_reference(ByteReader(body)));
+      entries.emplace_back(std::in_place_index<1>, read_reference(ByteReader(body), replacements));
     } else {
       entries.emplace_back(std::in_place_index<0>, read_blob(head, body, dependencies, mode));
     }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/ids.h"
 #include "base/payload.h"
 
 // An archive is a payload together with all that it depends on, in the encodings of this wire
@@ -14,13 +17,18 @@ namespace alate {
 
 /// The result names each node-bound object by its id, and does not keep it alive.
 Bytes write_archive(const Payload& payload);
+void append_archive(Bytes& output, const Payload& payload);
 
 enum class ArchivedBlobs : uint8_t {
   kReuse,    ///< Takes the node's blob with the same hash, if there is one, as a transfer does.
   kRebuild,  ///< Decodes every blob, as a node that has none of them would.
 };
 
-/// Throws DecodeError.
-Payload read_archive(ByteView archive, ArchivedBlobs mode = ArchivedBlobs::kRebuild);
+/// By the id of the node-bound object that each one replaces.
+using ReferenceReplacements = std::map<GlobalId, BoundReference>;
+
+/// A blob that reaches a replaced object gets another hash. Throws DecodeError.
+Payload read_archive(ByteView archive, ArchivedBlobs mode = ArchivedBlobs::kRebuild,
+                     const ReferenceReplacements& replacements = {});
 
 }  // namespace alate

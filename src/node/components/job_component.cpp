@@ -10,11 +10,15 @@
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
 #include "heap/condition.h"
+#include "net/routed_frame.h"
 #include "node/components/fence_component.h"
+#include "node/components/job_checkpoint_file.h"
 #include "node/components/job_log_buffer.h"
+#include "node/components/job_process.h"
 #include "node/components/task_component.h"
 #include "node/profiling/trace_component.h"
 #include "node/proxy/reference_component.h"
+#include "node/storage/background_call.h"
 #include "node/storage/storage_component.h"
 #include "objects/console_port.h"
 #include "objects/file_output_port.h"
@@ -61,10 +65,29 @@ JobComponent::JobComponent(Node& node)
     : protocol_(get_task_component().get_services(), get_storage_component().get_service(),
                 get_task_component().get_dispatcher(), *this),
       stall_detector_(node) {
-  node.get_component<TaskComponent>().set_job_progress_lookup([this](const std::string& name) {
-    const JobRun* run = protocol_.get_runner().find_executing_run(name);
-    return run != nullptr ? run->get_progress() : nullptr;
-  });
+  node.get_component<TaskComponent>().set_job_listener(*this);
+}
+
+JobRun* JobComponent::find_run(const OwnerId& owner) {
+  JobRun* run = protocol_.get_runner().find_executing_run(owner.job);
+  return run != nullptr && run->get_job_task() == owner.task ? run : nullptr;
+}
+
+JobCheckpointer* JobComponent::find_checkpointer(const OwnerId& owner) {
+  const JobRun* run = find_run(owner);
+  return run != nullptr ? run->find_checkpointer() : nullptr;
+}
+
+void JobComponent::handle_job_group(const OwnerId& caller, const TaskGroupPtr& group) {
+  if (const JobRun* run = protocol_.get_runner().find_executing_run(caller.job))
+    group->shared_counts = run->get_progress();
+  JobCheckpointer* checkpointer = group->ends_with_caller ? find_checkpointer(caller) : nullptr;
+  if (checkpointer != nullptr) checkpointer->attach_map(group);
+}
+
+void JobComponent::handle_remote_job_process(const OwnerId& owner) {
+  if (JobCheckpointer* checkpointer = find_checkpointer(owner))
+    checkpointer->record_remote_process();
 }
 
 void JobComponent::encode_job_value(Payload value, StorageHost::EncodeCallback on_done) {
@@ -144,6 +167,36 @@ bool JobComponent::can_start_job(const std::string& user) {
 
 void JobComponent::check_job_files(GlobalId job_task, FileCheckCallback on_done) {
   poll_job_files(job_task, Clock::now(), on_done);
+}
+
+uint64_t JobComponent::get_checkpoint_version() { return kWireVersion; }
+
+void JobComponent::capture_job_process(const AttemptId& job_attempt,
+                                       std::function<void()> collect_log, CaptureCallback on_done) {
+  alate::capture_job_process(job_attempt, std::move(collect_log), std::move(on_done));
+}
+
+std::vector<GlobalId> JobComponent::list_job_tasks(GlobalId job_task) {
+  return alate::list_job_tasks(job_task);
+}
+
+void JobComponent::encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
+                                     std::vector<GlobalId> replaced_objects,
+                                     StorageHost::EncodeCallback on_done) {
+  const auto encode_file =
+      [checkpoint = std::move(checkpoint),
+       ids = std::move(replaced_objects)]() -> std::variant<SharedBytes, Failure> {
+    try {
+      return share_bytes(encode_checkpoint_file(*checkpoint, ids));
+    } catch (const std::exception& error) {
+      return Failure{FailureKind::kMemoryLimit, error.what()};
+    }
+  };
+  call_in_background(get_runtime().background, encode_file, std::move(on_done));
+}
+
+Payload JobComponent::make_resumption_procedure(const Payload& /*thunk*/) {
+  return alate::make_resumption_procedure();
 }
 
 // A port's sink may not take the NodeLock, so the run reads the text from a buffer.

@@ -5,6 +5,7 @@
 
 #include "cluster/jobs/job_protocol.h"
 #include "node/components/job_stall_detector.h"
+#include "node/components/task_component.h"
 #include "node/node.h"
 #include "value/value.h"
 
@@ -12,13 +13,15 @@ namespace alate {
 
 /// Owns the job protocol, and converts its values and collects its output for it. Every method
 /// needs a NodeLock.
-class JobComponent final : private JobHost {
+class JobComponent final : private JobHost, private TaskComponent::JobListener {
  public:
   explicit JobComponent(Node& node);
 
   JobProtocol& get_protocol() { return protocol_; }
   /// Returns a console port that appends to the log of the job `name`, which runs on this node.
   Value create_log_port(const std::string& name);
+  /// The executing run on this node whose own attempt is that of `owner`, or null.
+  JobRun* find_run(const OwnerId& owner);
 
  private:
   void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) override;
@@ -32,6 +35,18 @@ class JobComponent final : private JobHost {
   void add_running_maps(const std::string& name, TaskTrace& trace) override;
   bool can_start_job(const std::string& user) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
+  uint64_t get_checkpoint_version() override;
+  void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
+                           CaptureCallback on_done) override;
+  std::vector<GlobalId> list_job_tasks(GlobalId job_task) override;
+  void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
+                         std::vector<GlobalId> replaced_objects,
+                         StorageHost::EncodeCallback on_done) override;
+  Payload make_resumption_procedure(const Payload& thunk) override;
+
+  void handle_job_group(const OwnerId& caller, const TaskGroupPtr& group) override;
+  void handle_remote_job_process(const OwnerId& owner) override;
+  JobCheckpointer* find_checkpointer(const OwnerId& owner);
 
   /// Thread-safe. Makes the run of `name` collect its output soon.
   void schedule_log_collection(const std::string& name);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/completion_barrier.h"
+#include "cluster/membership/frame_barrier.h"
 #include "node/components/task_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
@@ -107,13 +107,9 @@ void JobStallDetector::check_idleness(const std::string& job, std::function<void
 
 void JobStallDetector::handle_request(DescribeJobWaitsRequest request,
                                       Responder<DescribeJobWaitsRequest> respond) {
-  Endpoint& endpoint = node_.get_endpoint();
-  std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
-  std::erase_if(peers, [this](NodeId peer) { return node_.get_membership().is_down(peer); });
-  const auto arrive = make_completion_barrier(
-      peers.size(),
+  call_when_frames_are_applied(
+      node_.get_endpoint(), node_.get_membership(),
       [respond, job = std::string(request.job)] { respond(describe_local_waits(job)); });
-  for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
 }
 
 }  // namespace alate

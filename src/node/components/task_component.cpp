@@ -196,7 +196,7 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
   group->enclosing_scope = shorten_path(context.enclosing_scopes, services_.endpoint.get_node_id());
   group->context = encode_task_context(context, true);
   group->caller_owner = caller;
-  if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
+  if (!owner.job.empty()) job_listener_->handle_job_group(owner, group);
   group->parent = find_parent_attempt(owner);
   if (!caller->may_cause_effects()) {
     if (!caller->is_killed()) {
@@ -220,6 +220,7 @@ void TaskComponent::add_permitted_process(const OwnerPtr& owner) {
 
 void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid) {
   if (!owner->may_cause_effects()) owner->add_remote_process(pid);
+  if (!owner->get_id().job.empty()) job_listener_->handle_remote_job_process(owner->get_id());
   join_attempt(owner);
 }
 

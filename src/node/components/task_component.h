@@ -25,9 +25,18 @@ class TaskComponent final : private TaskHost {
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
   const ClusterServices& get_services() const { return services_; }
 
-  /// Returns the counts that the tasks of the job `name` add to on this node, or null.
-  using JobProgressLookup = std::function<std::shared_ptr<TaskCounts>(const std::string& name)>;
-  void set_job_progress_lookup(JobProgressLookup lookup) { find_job_progress_ = std::move(lookup); }
+  /// Is told what the processes of jobs do on this node.
+  class JobListener {
+   public:
+    /// Called just before `group` is submitted.
+    virtual void handle_job_group(const OwnerId& caller, const TaskGroupPtr& group) = 0;
+    /// Called as add_remote_process() is.
+    virtual void handle_remote_job_process(const OwnerId& owner) = 0;
+
+   protected:
+    ~JobListener() = default;
+  };
+  void set_job_listener(JobListener& listener) { job_listener_ = &listener; }
 
   /// Submits `group` for a process of `caller`, whose client, job and attempt the tasks inherit.
   void submit_group(const TaskGroupPtr& group, const OwnerPtr& caller);
@@ -72,7 +81,7 @@ class TaskComponent final : private TaskHost {
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
   JobPresenceReporter job_presence_{services_.endpoint};
-  JobProgressLookup find_job_progress_;
+  JobListener* job_listener_ = nullptr;
 };
 
 inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }

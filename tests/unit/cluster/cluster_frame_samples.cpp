@@ -383,6 +383,7 @@ void add_job_samples(FrameSamples& samples) {
   samples.add_request(ListUnrepeatableJobsRequest(), {{.name = "name", .user = "user"}});
   samples.add_request(JobFileNoticeRequest{.job_task = kPid, .job_name = "name"});
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
+  samples.add_request(ListJobTasksRequest{kPid}, {kPid});
   add_payload_request(
       samples, HoldJobReferencesRequest{.state = JobState::kRaised, .job_name = "name"}, true);
   samples.add_method(FetchJobReferencesRequest::kMethod,

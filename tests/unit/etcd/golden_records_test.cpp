@@ -3,6 +3,7 @@
 #include "cluster/catalog/store_registry.h"
 #include "cluster/jobs/job_record.h"
 #include "cluster/storage/datasets/dataset_record.h"
+#include "cluster/storage/job_keys.h"
 #include "cluster/storage/retirement/retirement_record.h"
 #include "etcd/etcd_encoding.h"
 #include "etcd/store_json.h"
@@ -72,6 +73,13 @@ TEST(GoldenRecords, OfJobs) {
   record.submit_time = JobTime(8);
   record.end_time = JobTime(9);
   check_record("timed_job", record, JobRecord::decode);
+  record.resume_count = 1;
+  record.checkpoint_number = 2;
+  record.checkpoint_version = 13;
+  record.checkpoint_obstacle = "pid";
+  record.checkpoint_time = JobTime(10);
+  check_record("resumed_job", record, JobRecord::decode);
+  EXPECT_EQ(get_checkpoint_file_key("eod", 2), "job/checkpoint/eod/2");
 }
 
 TEST(GoldenRecords, OfEtcdAndItsSupervisor) {

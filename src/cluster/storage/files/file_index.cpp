@@ -24,7 +24,7 @@ struct FileGroup {
   std::vector<std::string> conflicting_keys;
 };
 
-/// A thunk is in no group, because the markers lack the record of its running job.
+/// A thunk or checkpoint is in no group, because the markers lack the record of its running job.
 FileGroup get_file_group(const std::string& key) {
   for (const std::string_view prefix : kJobFilePrefixes) {
     if (!key.starts_with(prefix)) continue;

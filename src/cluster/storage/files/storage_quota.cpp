@@ -4,9 +4,7 @@
 #include <utility>
 
 namespace alate {
-namespace {
 
-/// Every blob that `value` reaches, once each.
 std::vector<BlobPtr> list_blobs(const Payload& value) {
   std::vector<BlobPtr> blobs;
   boost::unordered_flat_set<const Blob*> visited;
@@ -20,8 +18,6 @@ std::vector<BlobPtr> list_blobs(const Payload& value) {
     add_blobs(blobs[index]->get_dependencies());
   return blobs;
 }
-
-}  // namespace
 
 uint64_t compute_memory_size(const Payload& value) {
   uint64_t size = value.bytes.size();

@@ -11,6 +11,8 @@
 
 namespace alate {
 
+/// Every blob that `value` reaches, once each.
+std::vector<BlobPtr> list_blobs(const Payload& value);
 /// The memory that `value` occupies, with every blob that it reaches.
 uint64_t compute_memory_size(const Payload& value);
 

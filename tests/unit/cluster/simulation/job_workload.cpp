@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "unit/cluster/simulation/workload.h"
+#include "unit/cluster/tasks/model_map_job.h"
 
 namespace alate {
 namespace {
@@ -89,11 +90,21 @@ class JobWorkload final : public Workload {
         "jobs: an operation failed although its caller had a quorum");
   }
 
+  /// The maps take up to about 6 s in all, so that faults interrupt them.
+  void add_maps(TaskScript& script) {
+    script.time_before_effect /= 10;
+    script.nesting_depth = 0;
+    script.map_count = 1 + network_.draw_integer(4);
+    script.nested_count = 1 + network_.draw_integer(12);
+    script.map_task_time = network_.draw_duration(1ms, 6s) / script.map_count;
+  }
+
   void submit_job(ModelNode& node, Name& name) {
     const std::string user = std::to_string(name.submissions.size());
     Submission& job = name.submissions.emplace_back(
         Submission{simulation_.draw_script(3s), network_.draw_boolean(0.2)});
     job.script.job_number = ++world_.job_count;
+    if (job.script.job_number % 2 == 0) add_maps(job.script);
     const Payload thunk = world_.draw_payload(node.get_memory(), job.script.encode().bytes);
     job.thunk = thunk.bytes;
     const Instant start_time = network_.get_now();
@@ -161,6 +172,8 @@ class JobWorkload final : public Workload {
     const Submission& job = name.submissions.at(std::stoul(record.user));
     if (record.state == JobState::kReturned) {
       history_.check(report.result.bytes == job.thunk, "jobs: a result is wrong");
+      history_.check(record.resume_count < record.run_number, "jobs: a first run was resumed");
+      if (job.script.map_count > 0) check_map_job(job.script, record);
     } else if (record.state == JobState::kCancelled) {
       history_.check(name.may_be_cancelled, "jobs: a job was cancelled by nobody");
     } else {
@@ -170,6 +183,15 @@ class JobWorkload final : public Workload {
       history_.check((is_lost || has_lost_task) && job.script.has_effect != 0,
                      "jobs: a job that could be rerun failed");
     }
+  }
+
+  void check_map_job(const TaskScript& script, const JobRecord& record) {
+    if (record.resume_count > 0) world_.resumed_jobs.insert(script.job_number);
+    history_.check(record.inline_log == ModelMapJob::format_log(script.map_count),
+                   "jobs: the log of a resumed job is wrong");
+    const uint64_t task_count = script.map_count * script.nested_count;
+    history_.check(record.progress == TaskCounts{task_count, task_count},
+                   "jobs: the task counts of a resumed job are wrong");
   }
 
   void check_effects(const Name& name) {

@@ -8,6 +8,7 @@
 
 #include "cluster/groups/process_groups.h"
 #include "cluster/migration/migration.h"
+#include "cluster/timing.h"
 #include "unit/cluster/simulated_disk.h"
 #include "unit/cluster/simulation/group_history.h"
 #include "unit/cluster/simulation/model_cells.h"
@@ -47,7 +48,10 @@ class ModelNode;
 
 /// What the model nodes of one run share.
 struct ModelWorld {
-  explicit ModelWorld(uint64_t seed) : network(seed) {}
+  /// The jobs of a scenario take a few seconds.
+  static constexpr Timing kTiming{.job_checkpoint_interval = std::chrono::milliseconds(300)};
+
+  explicit ModelWorld(uint64_t seed) : network(seed, kTiming) {}
 
   /// Whether a node that has not crashed has the process.
   bool is_running(GlobalId pid) const;
@@ -90,6 +94,7 @@ struct ModelWorld {
   uint64_t task_count = 0;
   uint64_t dataset_operation_count = 0;
   uint32_t job_count = 0;
+  std::set<uint32_t> resumed_jobs;  ///< By TaskScript::job_number.
 };
 
 /// The production protocols of one node, under a model of the scheduler.

@@ -14,7 +14,9 @@
 //   Under a single fault also: every read of a confirmed dataset by an unaffected node succeeds.
 // - Jobs: one job per name, one outcome for every caller, no confirmed job or result lost, no
 //   repeated effect, no failure of a job that could be rerun, every job ends, a drop frees its
-//   files. Under a single fault also: no operation fails for a caller that is not cut off.
+//   files. A job that is resumed from a checkpoint has the result, log and task counts of an
+//   uninterrupted one. Under a single fault also: no operation fails for a caller that is not cut
+//   off.
 // - Groups: a lookup lists every process that was a member throughout, and none that never was
 //   during it; a refusal needs an outage of the catalog or of a recorded host; no record leaks.
 //
@@ -56,6 +58,7 @@ class RandomScenario {
     schedule_reconnection();
     FaultInjector faults(simulation_);
     if (options.caches_reads) workloads_.push_back(make_cached_read_workload(simulation_, faults));
+    if (options.runs_jobs) workloads_.push_back(make_job_workload(simulation_, faults));
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
     faults.schedule_faults(load_duration);
@@ -79,7 +82,9 @@ class RandomScenario {
     simulation_.check_losses(/*allows_backlogs=*/false);
     for (const auto& workload : workloads_) workload->check_final_state();
     simulation_.check_cleanup();
-    return make_result();
+    ScenarioResult result = make_result();
+    if (options.runs_jobs) result.event_counts["resumed jobs"] = world_.resumed_jobs.size();
+    return result;
   }
 
  private:

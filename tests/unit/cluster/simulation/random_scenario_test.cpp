@@ -53,6 +53,16 @@ TEST(RandomScenarioTest, CachedReadsKeepEveryPromise) {
     EXPECT_GT(event_counts[name], 100) << name;
 }
 
+TEST(RandomScenarioTest, ResumedJobsKeepEveryPromise) {
+  uint64_t resumed_count = 0;
+  for (uint64_t seed = 0; seed < kSeedsPerCase; ++seed) {
+    const ScenarioResult result = run_random_scenario({.seed = seed, .runs_jobs = true});
+    EXPECT_EQ(result.violation, "") << seed;
+    resumed_count += result.event_counts.at("resumed jobs");
+  }
+  EXPECT_GT(resumed_count, 10);
+}
+
 bool is_detected_without(Safeguard safeguard, std::string_view violation) {
   disabled_safeguard = safeguard;
   bool is_detected = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -29,7 +31,7 @@ class FakeJobHost final : public JobHost {
     return std::chrono::duration_cast<JobTime>(endpoint_.get_now().time_since_epoch());
   }
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
-  RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
+  RaisedValue describe_raised_value(const Payload& /*value*/) override { return raised_value; }
   void fence_job(const std::string& name) override { fenced_names.insert(name); }
   bool has_job_state(const std::optional<JobUsers>& /*jobs*/) override { return false; }
   void check_job_idleness(const std::string&, std::function<void(bool)> on_done) override {
@@ -38,7 +40,33 @@ class FakeJobHost final : public JobHost {
   bool can_start_job(const std::string& /*user*/) override { return true; }
   void check_job_files(GlobalId /*job_task*/, FileCheckCallback on_done) override { on_done(""); }
 
+  uint64_t get_checkpoint_version() override { return checkpoint_version; }
+  void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
+                           CaptureCallback on_done) override {
+    endpoint_.start_timer(std::chrono::microseconds(100), [=, this] {
+      const auto state = process_states.find(job_attempt.task);
+      if (state == process_states.end()) return on_done({});
+      collect_log();
+      on_done({.is_in_map = true, .state = {state->second, {.references = process_references}}});
+    });
+  }
+  std::vector<GlobalId> list_job_tasks(GlobalId /*job_task*/) override { return live_job_tasks; }
+  void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
+                         std::vector<GlobalId> /*replaced_objects*/,
+                         StorageHost::EncodeCallback on_done) override {
+    endpoint_.start_timer(checkpoint_encoding_time,
+                          [=] { on_done(share_bytes(encode_bytes(checkpoint->encode().bytes))); });
+  }
+  Payload make_resumption_procedure(const Payload& thunk) override { return thunk; }
+
   std::set<std::string> fenced_names;
+  RaisedValue raised_value{"an error"};
+  uint64_t checkpoint_version = 1;
+  Duration checkpoint_encoding_time{};
+  /// Of each main process that waits in a map, by its task.
+  std::map<GlobalId, Bytes> process_states;
+  std::vector<BoundReference> process_references;  ///< What each of those reaches.
+  std::vector<GlobalId> live_job_tasks;
 
  private:
   Endpoint& endpoint_;

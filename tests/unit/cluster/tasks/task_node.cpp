@@ -1,6 +1,7 @@
 #include "unit/cluster/tasks/task_node.h"
 
 #include "cluster/wire_format.h"
+#include "unit/cluster/tasks/model_map_job.h"
 
 namespace alate {
 
@@ -120,15 +121,19 @@ bool TaskNode::start_attempt(StartedAttempt attempt) {
                             [=, this] { attempts_.at(process.get()).report_running(); });
   if (omits_effects) process->script.has_effect = 0;
   const Duration extra_time(node.endpoint.generate_random() % (max_extra_time.count() + 1));
-  node.endpoint.start_timer(start_delay + script.time_before_effect + extra_time,
+  Duration run_time = script.time_before_effect;
+  if (script.has_varied_time != 0)
+    run_time = Duration(ByteReader(process->argument.bytes).read_fixed<uint64_t>() %
+                        (run_time.count() + 1));
+  node.endpoint.start_timer(start_delay + run_time + extra_time,
                             [=, this] { run_process(process); });
   return true;
 }
 
 void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
-  node.endpoint.start_timer(
-      std::chrono::microseconds(200),
-      [parts = std::move(parts), on_done = std::move(on_done)] { on_done(add_terms(*parts)); });
+  node.endpoint.start_timer(merge_time, [parts = std::move(parts), on_done = std::move(on_done)] {
+    on_done(add_terms(*parts));
+  });
 }
 
 void TaskNode::kill_member(const ScopeHolder::Member& member) {
@@ -139,6 +144,7 @@ void TaskNode::kill_member(const ScopeHolder::Member& member) {
 void TaskNode::run_process(const std::shared_ptr<Process>& process) {
   const TaskScript& script = process->script;
   if (process->is_killed) return finish_process(process, ResultKind::kKilled);
+  if (script.map_count > 0) return run_maps(process);
   if (script.nesting_depth > 0) return run_nested_task(process);
   if (script.returns_dataset != 0) return read_dataset(process);
   if (script.child_node != kNoNode && script.child_node != get_id()) return spawn_child(process);
@@ -203,21 +209,42 @@ void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
   finish_process(process, ResultKind::kReturned);
 }
 
-void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
-  TaskScript script = process->script;
-  --script.nesting_depth;
-  script.job_number = 0;
+TaskGroupPtr TaskNode::create_nested_group(const std::shared_ptr<Process>& process) {
   const AttemptId id = process->id;
-  const auto group = std::make_shared<TaskGroup>();
-  group->procedure = script.encode();
+  auto group = std::make_shared<TaskGroup>();
   group->context = attempts_.at(process.get()).get_batch().context + '+';
-  for (size_t count = 0; count < script.nested_count; ++count) {
-    group->add_task(process->argument, nested_dataset_name);
-  }
   group->parent = id;
   if (!process->is_permitted) {
     executor.track_attempt(id, std::make_unique<ProcessHandle>(*this, process));
     group->request_parent_claim = [=, this] { executor.request_claim(id); };
+  }
+  return group;
+}
+
+void TaskNode::run_maps(const std::shared_ptr<Process>& process) {
+  const auto continue_script = [=, this](ModelMapJob::Outcome outcome) {
+    if (outcome == ModelMapJob::Outcome::kFailed)
+      return finish_process(process, ResultKind::kRaised);
+    if (outcome == ModelMapJob::Outcome::kWrongResult) process->argument = {"a wrong result"};
+    process->script.map_count = 0;
+    run_process(process);
+  };
+  const auto create_group = [=, this] {
+    return process->is_killed ? nullptr : create_nested_group(process);
+  };
+  std::make_shared<ModelMapJob>(*this, process->id.task, process->script, create_group,
+                                continue_script)
+      ->start_process();
+}
+
+void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
+  TaskScript script = process->script;
+  --script.nesting_depth;
+  script.job_number = 0;
+  const TaskGroupPtr group = create_nested_group(process);
+  group->procedure = script.encode();
+  for (size_t count = 0; count < script.nested_count; ++count) {
+    group->add_task(process->argument, nested_dataset_name);
   }
   group->on_done = [this, process, &nested = *group] {
     finish_process(process,

@@ -31,6 +31,12 @@ struct TaskScript {
   uint32_t returns_dataset = 0;
   /// How many nested tasks it starts, if `nesting_depth` is not zero.
   uint64_t nested_count = 1;
+  /// For a job: it first runs this many maps, with `nested_count` tasks each. See ModelMapJob.
+  uint64_t map_count = 0;
+  Duration map_task_time{};
+  uint64_t map_result_size = sizeof(uint64_t);
+  /// `time_before_effect` is only the maximum, and the argument of each task selects its time.
+  uint64_t has_varied_time = 0;
 
   Payload encode() const;
 };
@@ -89,6 +95,10 @@ class TaskNode final : private TaskHost {
   Duration max_extra_time{};
   /// How long a new process waits for a worker.
   Duration start_delay{};
+  Duration merge_time = std::chrono::microseconds(200);
+  std::weak_ptr<const TaskGroup> latest_job_map;
+  /// A job that is resumed on this node raises at once.
+  bool fails_resumed_jobs = false;
   Duration wall_clock_offset = std::chrono::hours(1);
 
  private:
@@ -124,6 +134,9 @@ class TaskNode final : private TaskHost {
   void join_attempt(const std::shared_ptr<Process>& process);
   void cause_effect(const std::shared_ptr<Process>& process);
   void run_nested_task(const std::shared_ptr<Process>& process);
+  void run_maps(const std::shared_ptr<Process>& process);
+  /// Returns a group whose tasks are nested in `process`.
+  TaskGroupPtr create_nested_group(const std::shared_ptr<Process>& process);
   void finish_process(const std::shared_ptr<Process>& process, ResultKind kind);
 
   std::map<Bytes, int>& effect_counts_;

@@ -1,0 +1,73 @@
+// The part of JobRun that commits checkpoints, and resumes from one.
+#include "base/bound_handle.h"
+#include "cluster/jobs/job_run.h"
+#include "cluster/safeguards.h"
+#include "cluster/timing.h"
+
+namespace alate {
+
+bool JobRun::has_usable_checkpoint() const {
+  return record_.checkpoint_version != 0 &&
+         (record_.checkpoint_version == services_.host.get_checkpoint_version() ||
+          !is_enabled(Safeguard::kCheckpointVersion));
+}
+
+void JobRun::load_checkpoint(const Payload& thunk, Instant start_time) {
+  const auto start = bind_to_phase([=, this](const auto& content) {
+    if (const auto* file = std::get_if<SharedBytes>(&content)) {
+      checkpoint_file_ = *file;
+      return start_thunk(thunk);
+    }
+    Endpoint& endpoint = services_.endpoint;
+    if (endpoint.get_now() - start_time >= endpoint.get_timing().job_checkpoint_read_timeout)
+      return restart_from_beginning();
+    endpoint.start_timer(kRetryDelay,
+                         bind_to_phase([=, this] { load_checkpoint(thunk, start_time); }));
+  });
+  services_.store.read_content(record_, JobFile::kCheckpoint, start);
+}
+
+void JobRun::restore_checkpoint(const JobCheckpoint& checkpoint) {
+  if (!checkpointer_) return;
+  has_resumed_ = true;
+  checkpoint_file_ = nullptr;
+  checkpointer_->restore_checkpoint(checkpoint);
+  if (checkpoint.had_remote_process) schedule_stall_check(services_.endpoint.get_now());
+}
+
+void JobRun::restart_from_beginning() {
+  discards_checkpoint_ = true;
+  hand_over_job();
+}
+
+void JobRun::start_checkpointer(const Payload& thunk) {
+  JobCheckpointer::Run run{record_,         *group_, log_, *progress_, checkpoint_obstacle_,
+                           checkpoint_time_};
+  for (const BoundReference& reference : list_references(thunk))
+    run.thunk_objects.insert(get_handle(reference).get_id());
+  has_thunk_objects_ = !run.thunk_objects.empty();
+  // The jobs of a client that is alone end with it.
+  if (services_.servers.is_on_client()) return;
+  run.commit_upload = [this](UploadPtr upload) {
+    checkpoint_upload_ = std::move(upload);
+    reconcile_record();
+  };
+  checkpointer_ = std::make_shared<JobCheckpointer>(services_, dispatcher_, std::move(run));
+  checkpointer_->start_attempts();
+}
+
+void JobRun::stop_checkpointer() {
+  checkpointer_ = nullptr;
+  checkpoint_upload_ = nullptr;
+  checkpoint_file_ = nullptr;
+}
+
+void JobRun::commit_checkpoint(const JobStore::Callback& on_done) {
+  JobRecord record = record_;
+  ++record.checkpoint_number;
+  record.checkpoint_version = services_.host.get_checkpoint_version();
+  services_.store.commit_record(record, {.record = record_, .revision = revision_},
+                                {.checkpoint = checkpoint_upload_}, on_done);
+}
+
+}  // namespace alate
