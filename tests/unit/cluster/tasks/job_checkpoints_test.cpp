@@ -209,6 +209,8 @@ TEST_F(JobCheckpoints, WaitForDiskSpaceWhileTheJobContinues) {
   set_capacity(0);
   network_.run_for(20s);
   EXPECT_TRUE(get_job().checkpoint_obstacle.starts_with("its checkpoint cannot be stored"));
+  EXPECT_GT(get_job().progress.completed, 20);
+  set_capacity(SimulatedDrive().capacity_bytes);
   expect_right_result();
 }
 
@@ -237,8 +239,9 @@ TEST_F(JobCheckpoints, ThatAreUnreadableAreNotUsed) {
   network_.run_for(22s);
   network_.crash_node(get_runner().node);
   for (auto& [machine, drive] : cluster_.storage.drives)
-    std::erase_if(drive.files,
-                  [](const auto& file) { return file.first.starts_with("replicas/"); });
+    std::erase_if(drive.files, [](const auto& file) {
+      return file.first.starts_with("replicas/") && file.second.size() > 4 * kMaxInlineFileSize;
+    });
   const JobRecord job = expect_right_result();
   EXPECT_EQ(job.run_number, 3);
   EXPECT_EQ(job.resume_count, 0);
