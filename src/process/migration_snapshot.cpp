@@ -326,6 +326,7 @@ void import_snapshot(Value state) {
 
 std::string_view find_checkpoint_obstacle() {
   Process& process = Worker::get_current().get_process();
+  if (process.fiber.has_tape()) return "is inside `gradient`";
   if (!get_runtime().names.list_names(process.get_pid()).empty()) return "has a registered name";
   const std::lock_guard guard(process.lock);
   if (!process.watches.is_empty()) return "has a link or monitor";

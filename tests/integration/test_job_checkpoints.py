@@ -97,6 +97,8 @@ OBSTRUCTED_JOBS = {
     "cell": ("(let ((first (box 0))) (parallel-map (lambda (index) (pass-gate (+ (unbox first) "
              "index))) (iota 8)))", "whose home is its node"),
     "message": ("(send (self) 'note) (let ((flags (run-gated-map))) (recv) flags)", "a message"),
+    "gradient": ("(let ((flags #f)) (gradient (lambda (x) (set! flags (run-gated-map)) x) 1.0) "
+                 "flags)", "gradient"),
     "monitor": ("(monitor-node (current-node)) (run-gated-map)", "link or monitor"),
 }
 
