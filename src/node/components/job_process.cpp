@@ -55,7 +55,7 @@ CapturedJobProcess capture_running_process(Machine& machine) {
 
 /// The task of the job's main process that encloses a process of `owner`, or else the job's own.
 GlobalId get_top_level_task(const OwnerId& owner) {
-  if (owner.enclosing_tasks.size() > 1) return owner.enclosing_tasks[1];
+  if (owner.enclosing_scopes.size() > 1) return owner.enclosing_scopes[1].get_task();
   return owner.is_task() ? owner.task : owner.get_job_task();
 }
 
