@@ -91,6 +91,10 @@ void add_checkpoint_removal(CatalogTransaction& transaction, const JobRecord& re
 void add_job_end(CatalogTransaction& transaction, const JobRecord& running, const JobRecord& ended,
                  const JobUploads& uploads) {
   add_outcome(transaction, ended, uploads);
+  add_running_job_file_removal(transaction, running);
+}
+
+void add_running_job_file_removal(CatalogTransaction& transaction, const JobRecord& running) {
   if (!running.inline_value)
     add_file_removal(transaction, get_job_file_key(JobFile::kThunk, running.name));
   add_checkpoint_removal(transaction, running);

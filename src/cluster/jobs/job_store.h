@@ -30,6 +30,8 @@ struct JobEntry {
 /// Makes `transaction` replace the record and the files of a running job with its outcome.
 void add_job_end(CatalogTransaction& transaction, const JobRecord& running, const JobRecord& ended,
                  const JobUploads& uploads = {});
+/// Makes `transaction` remove the files that the record of a running job refers to.
+void add_running_job_file_removal(CatalogTransaction& transaction, const JobRecord& running);
 
 /// The jobs in the catalog and the file store. A running job's record has the key job/NAME. That of
 /// an ended job is the metadata of the file job/outcome/NAME, so that commit markers have it, and a
