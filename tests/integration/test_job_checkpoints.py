@@ -88,8 +88,8 @@ RESUMABLE_JOBS = {
 # Each thunk, and a part of its obstacle.
 OBSTRUCTED_JOBS = {
     "process": ("(spawn wait-forever) (run-gated-map)", "another process"),
-    "remote": ("(for-each (lambda (node) (unless (eq? node (current-node)) (spawn node wait-forever)))"
-               " (nodes)) (run-gated-map)", "another process"),
+    "remote": ("(for-each (lambda (node) (unless (eq? node (current-node)) "
+               "(spawn node wait-forever))) (nodes)) (run-gated-map)", "another process"),
     "survivor": ("(parallel-map (lambda (_) (spawn wait-forever) #t) '(1)) (run-gated-map)",
                  "another process"),
     "task": ("(async wait-forever) (run-gated-map)", "unfinished task"),
