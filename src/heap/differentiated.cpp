@@ -20,7 +20,9 @@ Value restore_value(Value value) {
     restore_vector(value);
     return value;
   }
-  const Value immediate = Value::encode_float(get_differentiated_float(value).number.value);
+  double& number = get_differentiated_float(value).number.value;
+  number = canonicalize_nan(number);
+  const Value immediate = Value::encode_float(number);
   if (immediate.is_immediate_float()) return immediate;
   Value* const words = value.get_address();
   words[0] = Header(ObjectType::kFloat, sizeof(double)).get_word();

@@ -61,6 +61,24 @@ Adjoints::Adjoints(TapeNode first, TapeNode end)
 Tape::~Tape() {
   for (size_t index = kSmallBlockCount; index < blocks_.size(); ++index)
     BlockPool::get_instance().offer_block(blocks_[index].memory);
+  for (Chunk::Pointer& chunk : storage_) {
+    if (chunk->get_size() == Chunk::kMappedSize) BlockPool::get_instance().offer_block(chunk);
+  }
+}
+
+void* Tape::allocate_storage(size_t size) {
+  constexpr size_t kAlignment = 64;
+  while (!std::align(kAlignment, size, free_storage_, free_storage_size_)) {
+    const size_t word_count = (size + 2 * kAlignment) / sizeof(TapeEdge) * kWordsPerEdge;
+    Chunk& chunk = *storage_.emplace_back(word_count > kFullBlockWords
+                                              ? Chunk::create(word_count)
+                                              : BlockPool::get_instance().take_block());
+    free_storage_ = chunk.get_begin();
+    free_storage_size_ = (chunk.get_limit() - chunk.get_begin()) * sizeof(Value);
+    add_size(chunk.get_size());
+  }
+  free_storage_size_ -= size;
+  return std::exchange(free_storage_, static_cast<char*>(free_storage_) + size);
 }
 
 void Tape::add_block() {

@@ -100,6 +100,8 @@ class Tape {
     return reinterpret_cast<const TapeNumber*>(append_edge(number.node, kPlainNode, number.value));
   }
   void add_step(std::unique_ptr<TapeStep> step);
+  /// Returns `size` bytes for a step, aligned to a cache line, that last as long as the tape.
+  void* allocate_storage(size_t size);
   /// Makes room for `count` consecutive edges, which must be at most kMaxReservedCount.
   void reserve_edges(size_t count) {
     if (static_cast<size_t>(registers.limit - registers.top) < count) [[unlikely]]
@@ -149,6 +151,9 @@ class Tape {
   void propagate_edges(size_t begin, size_t end, Adjoints& adjoints) const;
 
   std::vector<Block> blocks_;
+  std::vector<Chunk::Pointer> storage_;
+  void* free_storage_ = nullptr;
+  size_t free_storage_size_ = 0;
   std::vector<std::pair<size_t, std::unique_ptr<TapeStep>>> steps_;  ///< With their positions.
   size_t size_ = sizeof(Tape);
   size_t* size_counter_ = nullptr;

@@ -31,13 +31,14 @@ const Intrinsic* find_intrinsic(const Builtin& builtin, int argument_count) {
 }
 
 bool compile_intrinsic(Compiler& compiler, const Intrinsic& intrinsic, const Operation& operation) {
-  if (intrinsic.argument_count != Intrinsic::kFolded) return intrinsic.compile(compiler, operation);
+  if (intrinsic.argument_count != Intrinsic::kFolded)
+    return compile_operation(compiler, intrinsic, operation);
   int left = operation[0];
   for (size_t index = 1; index < operation.arguments.size(); ++index) {
     const bool is_last = index + 1 == operation.arguments.size();
     const int result = is_last ? operation.result : compiler.get_temporary();
     compiler.state.unpin_registers();
-    if (!intrinsic.compile(compiler, {{{left, operation[index]}}, result})) return false;
+    if (!compile_operation(compiler, intrinsic, {{{left, operation[index]}}, result})) return false;
     left = result;
   }
   return true;

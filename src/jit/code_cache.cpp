@@ -123,7 +123,7 @@ Stub& CodeCache::emit_stub(Stub new_stub, std::optional<Condition> condition) {
 
   if (stub.loop != nullptr) {
     loop_heads_.emplace(stub.loop, &stub);
-    patch_loop_head(stub, stub.loop->is_armed());
+    patch_loop_head(stub, stub.loop->update_entry_flags());
     emit_countdown(stub);
   }
   if (stub.kind == Stub::Kind::kCall) cold_.pop(address_return_link());
@@ -134,13 +134,27 @@ Stub& CodeCache::emit_stub(Stub new_stub, std::optional<Condition> condition) {
 
 void CodeCache::emit_countdown(const Stub& stub) {
   const asmjit::Label done = cold_.newLabel();
-  cold_.load_address(x86::rax, stub.loop);
-  cold_.cmp(x86::rax, address_machine_field(MachineLayout::kCountedSite));
-  cold_.short_().jne(done);
-  cold_.dec(address_machine_field(MachineLayout::kCountdown));
-  cold_.short_().jle(done);
-  cold_.test(kFuel, kFuel);
-  cold_.jns(asmjit::Imm(stub.jump_end));
+  const auto emit_for_site = [&](const loops::LoopSite& site) {
+    const asmjit::Label skip = cold_.newLabel();
+    cold_.load_address(x86::rax, &site.get_entry_flag());
+    cold_.cmp(x86::byte_ptr(x86::rax), 0);
+    cold_.short_().je(skip);
+    cold_.load_address(x86::rax, &site);
+    cold_.cmp(x86::rax, address_machine_field(MachineLayout::kCountedSite));
+    cold_.short_().jne(done);
+    cold_.dec(address_machine_field(MachineLayout::kCountdown));
+    cold_.short_().jle(done);
+    cold_.bind(skip);
+    cold_.test(kFuel, kFuel);
+    cold_.jns(asmjit::Imm(stub.jump_end));
+  };
+  const asmjit::Label is_plain = cold_.newLabel();
+  cold_.cmp(address_machine_field(MachineLayout::kTape), 0);
+  cold_.short_().je(is_plain);
+  emit_for_site(stub.loop->select_site(/*has_tape=*/true));
+  cold_.short_().jmp(done);
+  cold_.bind(is_plain);
+  emit_for_site(*stub.loop);
   cold_.bind(done);
 }
 
@@ -152,7 +166,8 @@ void CodeCache::patch_loop_head(const Stub& stub, bool is_armed) {
 
 void CodeCache::patch_loop_heads(const loops::LoopSite& loop) {
   const auto [begin, end] = loop_heads_.equal_range(&loop);
-  for (auto head = begin; head != end; ++head) patch_loop_head(*head->second, loop.is_armed());
+  const bool is_armed = loop.update_entry_flags();
+  for (auto head = begin; head != end; ++head) patch_loop_head(*head->second, is_armed);
 }
 
 void CodeCache::resolve_stub(Stub& stub, const uint8_t* address) {

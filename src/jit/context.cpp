@@ -8,12 +8,19 @@ namespace alate::jit {
 namespace {
 
 /// In the order of Type, from kSymbol.
-constexpr ObjectType kObjectTypes[] = {ObjectType::kSymbol,         ObjectType::kVector,
-                                       ObjectType::kRecord,         ObjectType::kString,
-                                       ObjectType::kBytevector,     ObjectType::kF64Vector,
-                                       ObjectType::kMultipleValues, ObjectType::kPromise,
-                                       ObjectType::kVariable,       ObjectType::kBox,
-                                       ObjectType::kRecordType};
+constexpr ObjectType kObjectTypes[] = {ObjectType::kSymbol,
+                                       ObjectType::kVector,
+                                       ObjectType::kRecord,
+                                       ObjectType::kString,
+                                       ObjectType::kBytevector,
+                                       ObjectType::kF64Vector,
+                                       ObjectType::kMultipleValues,
+                                       ObjectType::kPromise,
+                                       ObjectType::kVariable,
+                                       ObjectType::kBox,
+                                       ObjectType::kRecordType,
+                                       ObjectType::kDifferentiatedFloat,
+                                       ObjectType::kDifferentiatedVector};
 constexpr int kFirstObjectType = static_cast<int>(Type::kSymbol);
 
 }  // namespace

@@ -35,6 +35,8 @@ enum class Type : uint8_t {
   kVariable,
   kBox,
   kRecordType,
+  kDifferentiatedFloat,
+  kDifferentiatedVector,
 };
 
 Type classify_value(Value value);

@@ -113,6 +113,11 @@ std::vector<int> list_slots(int first, size_t count);
 /// As FrameState::load_xmm, for a slot that is known to be a float or a fixnum.
 x86::Xmm load_number(Compiler& compiler, int slot);
 
+// differentiated.cpp
+
+/// As Intrinsic::compile, extended to the values that exist inside `gradient`.
+bool compile_operation(Compiler& compiler, const Intrinsic& intrinsic, const Operation& operation);
+
 // integers.cpp
 
 /// Guards that the second fixnum divides the first, and computes their quotient.

@@ -280,21 +280,21 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
   const auto position = std::pair(stack.frame, stack.pc);
   const bool is_due = stub.loop == nullptr || machine.get_heap().registers.fuel < 0;
-  const bool has_tape = machine.get_heap().registers.tape != nullptr;
-  if (is_due && !has_tape) loops::sample_loops(machine);
+  if (is_due) loops::sample_loops(machine);
   if (is_due && machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
   }
   // The poll may have moved the callers to the heap, or raised an error.
   if (position != std::pair(stack.frame, stack.pc)) return {nullptr, NativeTier::Exit::kResume};
-  if (!is_due && !stub.loop->is_armed()) {
+  const bool has_tape = machine.get_heap().registers.tape != nullptr;
+  if (!is_due && !stub.loop->select_site(has_tape).is_armed()) {
     tier->patch_loop_heads(*stub.loop);
     if (tier->is_discarded(stub)) return {nullptr, NativeTier::Exit::kResume};
-  } else if (stub.loop != nullptr && !has_tape) {
+  } else if (stub.loop != nullptr) {
     // After a batch, the frame no longer has the constants and types of the stub's context.
     using loops::Progress;
-    const Progress progress = stub.loop->run_batches(machine);
+    const Progress progress = stub.loop->select_site(has_tape).run_batches(machine);
     if (progress == Progress::kPaused) return {nullptr, NativeTier::Exit::kResume};
     if (progress == Progress::kNeedsScalar) {
       // The interpreter's poll takes no sample.

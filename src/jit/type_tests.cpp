@@ -69,7 +69,8 @@ constexpr uint32_t kTypeMask = ((1U << static_cast<int>(kTypes)) | ...);
 template <uint32_t kTrueMask, uint32_t kUndecidedMask = kTypeMask<Type::kOther>>
 bool compile_type_set_predicate(Compiler& compiler, const Operation& operation) {
   const uint32_t mask = 1U << static_cast<int>(specialize_type(compiler, operation[0]));
-  if ((mask & (kUndecidedMask | kTypeMask<Type::kUnknown>)) != 0) return false;
+  if ((mask & (kUndecidedMask | kTypeMask<Type::kUnknown, Type::kDifferentiatedFloat>)) != 0)
+    return false;
   compiler.define_constant(operation.result, Value::from_boolean((mask & kTrueMask) != 0));
   return true;
 }
@@ -99,7 +100,8 @@ bool compile_eq(Compiler& compiler, const Operation& operation) {
 
 bool compile_f64vector_predicate(Compiler& compiler, const Operation& operation) {
   const Type type = compiler.state[operation[0]].type;
-  if (type == Type::kUnknown || type == Type::kOther) {
+  if (type == Type::kDifferentiatedVector) return false;
+  if (type == Type::kUnknown) {
     emit_object_test(compiler.code, compiler.state.load_gpr(operation[0]),
                      ObjectType::kDifferentiatedVector);
     compiler.generalize_if(Condition::kZ);
@@ -112,7 +114,8 @@ bool compile_equivalence(Compiler& compiler, const Operation& operation) {
     if (!compiler.state[operation[index]].constant.is_immediate_float()) continue;
     // Only a differentiated float can equal it without being identical.
     const Type type = specialize_type(compiler, operation[1 - index]);
-    return type != Type::kUnknown && type != Type::kOther && compile_eq(compiler, operation);
+    return type != Type::kUnknown && type != Type::kDifferentiatedFloat &&
+           compile_eq(compiler, operation);
   }
   return (has_only_identity(compiler.state[operation[1]].type) ||
           has_only_identity(specialize_type(compiler, operation[0]))) &&
@@ -232,7 +235,9 @@ bool expect_type(Compiler& compiler, int slot, Type type) {
   if (compiler.state[slot].type != Type::kUnknown) return compiler.state[slot].type == type;
   if (!compiler.can_speculate()) return false;
   emit_type_test(compiler.code, compiler.state.load_gpr(slot), type);
-  compiler.generalize_if(Condition::kNZ);
+  // Inside `gradient`, the same code may meet a differentiated vector.
+  type == Type::kF64Vector ? compiler.retry_if(Condition::kNZ)
+                           : compiler.generalize_if(Condition::kNZ);
   learn_type(compiler, slot, type);
   return true;
 }

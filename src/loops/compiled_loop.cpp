@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "loops/derivatives/batch_recorder.h"
+#include "loops/derivatives/pass_log.h"
 #include "loops/fallback/claims.h"
 #include "loops/fallback/table_updates.h"
 #include "loops/settings.h"
@@ -146,7 +148,12 @@ void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
         kMaxBatchTime * kFuelPerNanosecond >>
         std::bit_width<uint64_t>(
             std::clamp<int64_t>(batch.iteration_count, kMinLaneCount, loop_.costs.lane_count) - 1);
-    const simd::Outcome outcome = body->run(invocation);
+    if (loop_.derivatives && invocation.begin == 0) PassLog::get_instance().clear_records();
+    simd::Outcome outcome = body->run(invocation);
+    if (loop_.derivatives && PassLog::get_instance().has_overflowed()) {
+      outcome = simd::Outcome::kAbandoned;
+      invocation.begin = 0;
+    }
     if (loop_.has_claims) undo_claimed_stores(invocation.begin);
     // Another run would overwrite the private memory of the iterations that have completed.
     const bool can_run_again = invocation.begin == 0 || !loop_.commit.reads_private_memory;
@@ -215,10 +222,15 @@ CompiledLoop::Batch CompiledLoop::run_stages(CallContext& call, uint64_t* words,
   if (batch.iteration_count < min_iteration_count_) return {Outcome::kStopped, 0, -costs.entry};
   batch.offered_count = batch.iteration_count;
 
-  if (loop_.private_word_count) {
+  const size_t private_word_count =
+      loop_.private_word_count ? loop_.private_word_count->read_word(words, 0) : 0;
+  if (loop_.derivatives) {
+    invocation.private_memory =
+        PassLog::get_instance().begin_batch(private_word_count, costs.lane_count);
+  } else if (loop_.private_word_count) {
     thread_local workspace::Words buffer;
-    invocation.private_memory = workspace::reserve_words(
-        buffer, loop_.private_word_count->read_word(words, 0) * costs.lane_count);
+    invocation.private_memory =
+        workspace::reserve_words(buffer, private_word_count * costs.lane_count);
   }
   run_body(invocation, batch);
   const int64_t body_count = batch.iteration_count;
@@ -245,9 +257,13 @@ CompiledLoop::Batch CompiledLoop::run_stages(CallContext& call, uint64_t* words,
   if (loop_.has_claims) finish_claims(batch.iteration_count);
   if (loop_.updates_tables) finish_table_updates(heap, batch.iteration_count);
   if (batch.iteration_count > 0) {
-    commit_batch(loop_.commit,
-                 {words, invocation.private_memory, static_cast<size_t>(costs.lane_count)},
-                 batch.iteration_count, heap, frame);
+    const BatchMemory memory{words, invocation.private_memory,
+                             static_cast<size_t>(costs.lane_count)};
+    if (loop_.derivatives) {
+      commit_differentiated_batch(loop_, memory, batch.iteration_count, heap, frame);
+    } else {
+      commit_batch(loop_.commit, memory, batch.iteration_count, heap, frame);
+    }
   }
   heap.charge_fuel(
       1 + static_cast<size_t>((costs.lane * static_cast<double>(body_count) + costs.entry) /

@@ -140,18 +140,27 @@ const char* describe_loss(Outcome outcome) {
 
 void forget_unserved_loops() { unserved_sites = {}; }
 
-LoopSite::LoopSite(const Code& code, int head)
+LoopSite::LoopSite(const Code& code, int head, const LoopSite* plain_site)
     : is_armed_(get_settings().is_eager),
-      description_(get_settings().logs_decisions ? describe_site(code.get_definition(), head) : ""),
+      description_(get_settings().logs_decisions ? describe_site(code.get_definition(), head) +
+                                                       (plain_site ? " inside gradient" : "")
+                                                 : ""),
       head_(head),
-      members_(find_loop_members(code, head)) {}
+      members_(plain_site ? plain_site->members_ : find_loop_members(code, head)),
+      plain_site_(plain_site ? plain_site : this),
+      differentiated_site_(plain_site ? nullptr : new LoopSite(code, head, this)) {}
+
+bool LoopSite::update_entry_flags() const {
+  entry_flag_ = is_armed();
+  return (differentiated_site_ && differentiated_site_->update_entry_flags()) || entry_flag_;
+}
 
 void LoopSite::set_arming_listener(void (*listener)(const LoopSite&)) {
   arming_listener = listener;
 }
 
 void LoopSite::notify_if_armed() const {
-  if (is_armed()) arming_listener(*this);
+  if (is_armed()) arming_listener(*plain_site_);
 }
 
 bool LoopSite::record_sample(Sample sample, bool is_waiting) {
@@ -201,7 +210,7 @@ bool LoopSite::is_recompilation_due() const {
 
 Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
-  if (nest_site_.is_active()) {
+  if (has_active_nest()) {
     progress = nest_site_.run_nest(machine, variants_[0].load(),
                                    uses_batches() || is_profitable_.load(kRelaxed));
     if (progress != Progress::kNone) return progress;
@@ -444,6 +453,7 @@ LoopSite::Adaptation LoopSite::adapt_variants(Machine& machine, const CompiledLo
     if (result.has_redefinition) {
       base = nullptr;  // Others may still use the old definition.
       profile.calls_formulas =
+          !profile.is_differentiated &&
           std::ranges::any_of(profile.scopes, &Profile::Scope::is_redefined_formula);
     }
     if (adaptation == Adaptation::kNone && failed_variant == nullptr) {
@@ -636,6 +646,7 @@ void LoopSite::log_decision(std::string_view text) const {
 
 void LoopSite::mark_variants() const {
   nest_site_.mark_nest();
+  if (differentiated_site_) differentiated_site_->mark_variants();
   for (const auto& slot : variants_) {
     if (const CompiledLoop* variant = slot.load()) variant->mark();
   }

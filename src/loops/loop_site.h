@@ -46,12 +46,21 @@ void forget_unserved_loops();
 /// all later definitions, until one has run long enough to repay a variant of its own.
 class LoopSite {
  public:
-  LoopSite(const Code& code, int head);
+  /// `plain_site` is only for the site that serves the same loop inside `gradient`.
+  LoopSite(const Code& code, int head, const LoopSite* plain_site = nullptr);
+
+  /// Inside `gradient` a loop has other types and costs, and so a site of its own, without a nest.
+  LoopSite& select_site(bool has_tape) { return has_tape ? *differentiated_site_ : *this; }
 
   /// `listener` is called, on any thread, after a site has become armed. Not thread-safe.
   static void set_arming_listener(void (*listener)(const LoopSite&));
 
-  bool is_armed() const { return can_run_batches() || nest_site_.is_active(); }
+  bool is_armed() const { return can_run_batches() || has_active_nest(); }
+  /// Sets the entry flags of a plain site and its differentiated site to is_armed. Returns whether
+  /// either is set. The caller serializes the calls.
+  bool update_entry_flags() const;
+  /// Native code calls run_batches only while this is set.
+  const std::atomic<bool>& get_entry_flag() const { return entry_flag_; }
 
   /// The machine's current frame must be at this loop head.
   Progress run_batches(Machine& machine);
@@ -83,6 +92,7 @@ class LoopSite {
   bool can_run_batches() const {
     return uses_batches() && (variants_[0] != nullptr || !is_compiling_);
   }
+  bool has_active_nest() const { return plain_site_ == this && nest_site_.is_active(); }
   void notify_if_armed() const;
   /// Sets `variant` unless the result is a mismatch.
   CompiledLoop::Batch run_matching_variant(Machine& machine, const CompiledLoop*& variant);
@@ -119,6 +129,7 @@ class LoopSite {
   void log_decision(std::string_view text) const;
 
   std::atomic<bool> is_armed_;
+  mutable std::atomic<bool> entry_flag_ = false;
   std::atomic<bool> is_compiling_ = false;
   /// Keeps a nest from replacing the batches while the debt delays their next compilation.
   std::atomic<bool> is_profitable_ = false;
@@ -153,6 +164,8 @@ class LoopSite {
   const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
+  const LoopSite* const plain_site_;
+  const std::unique_ptr<LoopSite> differentiated_site_;
   NestSite nest_site_{this, head_, budget_, [this](std::string_view text) { log_decision(text); },
                       [this] { notify_if_armed(); }};
 

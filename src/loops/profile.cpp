@@ -6,6 +6,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "data/arithmetic.h"
+#include "heap/differentiated.h"
 #include "loops/compiled_formula.h"
 #include "loops/fallback/evaluator.h"
 #include "loops/fallback/object_search.h"
@@ -54,6 +55,7 @@ class Profiler {
       if (!has_same_structure(code, *scope.code)) return {};
       record_bits(scope.has_variable_literals, true);
     }
+    profile_.is_differentiated = heap_.registers.tape != nullptr;
     profile_.register_types.resize(code.register_count);
     const bool starts_at_head = positions.size() == 1 && positions[0].instruction_index == head;
     if (starts_at_head) {
@@ -146,7 +148,8 @@ class Profiler {
 
   bool is_existing_array(Value value) const {
     return value.is_object() && !is_new_object(value) &&
-           (has_type(value, ObjectType::kVector) || has_type(value, ObjectType::kF64Vector));
+           (has_type(value, ObjectType::kVector) || has_type(value, ObjectType::kF64Vector) ||
+            is_differentiated_vector(value));
   }
 
   void record_write(Value object) {
@@ -164,7 +167,7 @@ class Profiler {
     oldest_write_ = std::min(oldest_write_, previous_write);
     site.work += remaining_count - remaining_count_;
     if (result.is_pointer() && result.get_address() >= top && is_new_object(result) &&
-        !is_number(result))
+        !is_number(result) && !is_differentiated_float(result))
       record_bits(site.returns_new_object, true);
     return result;
   }
@@ -273,6 +276,25 @@ class Profiler {
     });
   }
 
+  void record_differentiated_arguments(Profile::Site& site, const Builtin& builtin,
+                                       std::span<const Value> arguments) {
+    const bool is_store = builtin.effect == BuiltinEffect::kWritesElement ||
+                          builtin.effect == BuiltinEffect::kWritesObject;
+    if (is_store && F64VectorRef::matches(arguments[0]) &&
+        std::ranges::any_of(arguments, [](Value value) { return is_differentiated(value); })) {
+      require(is_new_object(arguments[0]), "");  // The scalar tier changes the type of the vector.
+      differentiate_vector(heap_, F64VectorRef(arguments[0]));
+    }
+    for (size_t index = 0; index < std::min<size_t>(arguments.size(), CHAR_BIT); ++index) {
+      if (is_differentiated_vector(arguments[index]))
+        record_bits(site.differentiated_vectors, 1 << index);
+    }
+    if (builtin.effect == BuiltinEffect::kComputes && arguments.size() == 2 &&
+        is_differentiated_vector(arguments[0]) && arguments[1].is_fixnum() &&
+        !is_new_object(arguments[0]))
+      scratch_detector_.record_load(arguments[0], arguments[1].get_fixnum());
+  }
+
   Value call_builtin(Profile::Site& site, const Builtin& builtin,
                      std::span<const Value> arguments) {
     return record_effects(site, [&] { return run_builtin(site, builtin, arguments); });
@@ -289,6 +311,7 @@ class Profiler {
     const bool is_table_access =
         arguments.size() > 2 && has_type(arguments[0], ObjectType::kHashTable);
     if (is_table_access && arguments[1].is_pair()) record_bits(site.has_list_key, true);
+    if (profile_.is_differentiated) record_differentiated_arguments(site, builtin, arguments);
     const bool is_opaque_store = !has_intrinsic && is_mutator(access);
     if (is_opaque_store && !prepare_opaque_store(arguments[0]))
       return access == BuiltinAccess::kWritesTable ? kTrue : kUnspecified;
@@ -321,7 +344,7 @@ class Profiler {
         require(arguments[0].is_object() && arguments[1].is_fixnum());
         const size_t index = arguments[1].get_fixnum();
         save_words(arguments[0], index + 1, index + 2);
-        if (is_existing_array(arguments[0]) && is_float(arguments[2]))
+        if (is_existing_array(arguments[0]) && (classify_type(arguments[2]) & kFloatTypes) != 0)
           scratch_detector_.record_store(site, arguments[0], index, index + 1);
         break;
       }
@@ -840,7 +863,7 @@ size_t Profile::get_memory_size() const {
 TypeSet classify_type(Value value) {
   if (value.is_fixnum()) return kFixnumType;
   if (value.is_immediate_float()) return kImmediateFloatType;
-  if (has_type(value, ObjectType::kFloat)) return kBoxedFloatType;
+  if (has_type(value, ObjectType::kFloat) || is_differentiated_float(value)) return kBoxedFloatType;
   return has_type(value, ObjectType::kRatio) ? kRatioType : kOtherType;
 }
 

@@ -20,6 +20,9 @@ inline constexpr TypeSet kImmediateFloatType = 2;
 inline constexpr TypeSet kBoxedFloatType = 4;
 inline constexpr TypeSet kRatioType = 8;
 inline constexpr TypeSet kOtherType = 16;
+/// Marks the content of a store that the commit must record on a tape. The profile itself counts a
+/// differentiated float as a boxed one.
+inline constexpr TypeSet kDifferentiatedType = 32;
 inline constexpr TypeSet kFloatTypes = kImmediateFloatType | kBoxedFloatType;
 
 TypeSet classify_type(Value value);
@@ -61,6 +64,8 @@ struct Profile {
     uint64_t work = 0;                  ///< The instructions and the fuel of all of its calls.
     uint64_t first_iteration = 0;       ///< Profile::iteration_count when it was first executed.
     ArrayUse array_use = ArrayUse::kUnknown;
+    /// A bit for each of the first arguments that has been a differentiated vector.
+    uint8_t differentiated_vectors = 0;
     bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
     uint32_t pass_counts = 0;
@@ -109,6 +114,7 @@ struct Profile {
   std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.
   std::vector<TypeSet> register_types;
   uint64_t iteration_count = 0;
+  bool is_differentiated = false;  ///< Recorded inside `gradient`.
   bool reads_shared_cell = false;
   bool has_opaque_stores = false;  ///< By a built-in procedure that has no intrinsic.
   bool is_inherited = false;       ///< Partly recorded before a redefinition.

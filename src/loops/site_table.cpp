@@ -134,8 +134,9 @@ void sample_loops(Machine& machine) {
     return ++stack.frame_count < kMaxSampledFrameCount;
   });
   bool is_waiting = false;
+  const bool has_tape = machine.get_heap().registers.tape != nullptr;
   for (LoopSite* site : boost::adaptors::reverse(stack.sites))
-    is_waiting |= site->record_sample(sample, is_waiting);
+    is_waiting |= site->select_site(has_tape).record_sample(sample, is_waiting);
 }
 
 std::vector<ScalarLoop> list_scalar_loops(const Code& code) {

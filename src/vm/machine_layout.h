@@ -19,6 +19,7 @@ struct MachineLayout {
   static constexpr size_t kDynamicRegisters = offsetof(Machine, dynamic_);
   static constexpr size_t kFrame = offsetof(Machine, stack_.frame);
   static constexpr size_t kPc = offsetof(Machine, stack_.pc);
+  static constexpr size_t kTape = offsetof(Machine, heap_.registers.tape);
   static constexpr size_t kStackLimit = offsetof(Machine, stack_.limit);
   static constexpr size_t kStackBottom = offsetof(Machine, stack_.bottom);
   static constexpr size_t kParentFrames = offsetof(Machine, stack_.parent_);

@@ -77,7 +77,8 @@ Term test_equivalence(IntrinsicCall& call) {
   const auto has_only_identity = [&](const Term& term) {
     if (term.is_float()) {
       const std::optional<int64_t> number = call.graph.get_constant(term.get_node());
-      return number && Value::encode_float(std::bit_cast<double>(*number)).is_immediate_float();
+      return number && !call.graph.tape_nodes &&
+             Value::encode_float(std::bit_cast<double>(*number)).is_immediate_float();
     }
     if (!term.is_tagged())
       return term.is_fixnum() || term.representation == Representation::kBoolean;

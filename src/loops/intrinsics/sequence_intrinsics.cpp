@@ -1,6 +1,7 @@
 // The intrinsics for vectors and lists.
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "loops/derivatives/imports.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/generic_arithmetic.h"
 #include "loops/intrinsics/intrinsics.h"
@@ -15,24 +16,41 @@ using enum simd::Opcode;
 
 // Vectors.
 
+/// The type to expect of argument `position`, for a procedure that takes a `type`. A virtual
+/// f64vector becomes a differentiated vector only when it is committed.
+ObjectType select_type(const IntrinsicCall& call, ObjectType type, size_t position = 0) {
+  if (!is_float_vector(type)) return type;
+  return call.arguments[position].is_tagged() && (call.site.differentiated_vectors >> position & 1)
+             ? kDifferentiatedVector
+             : kF64Vector;
+}
+
+/// Whether `term` is expected to be a float that private memory can hold without allocation.
+bool is_unboxed_float(const Graph& graph, const Term& term) {
+  return term.types == kImmediateFloatType ||
+         (graph.tape_nodes && term.types != 0 && (term.types & ~kFloatTypes) == 0);
+}
+
 template <ObjectType kType>
 Term get_length(IntrinsicCall& call) {
-  return Term::make_fixnum(call.model.get_length(call.state, call.arguments[0], kType));
+  return Term::make_fixnum(
+      call.model.get_length(call.state, call.arguments[0], select_type(call, kType)));
 }
 
 template <ObjectType kType>
 Term load_element(IntrinsicCall& call) {
-  return call.model.load_field(call.state, call.arguments[0], kType,
+  return call.model.load_field(call.state, call.arguments[0], select_type(call, kType),
                                convert_to_fixnum_node(call.graph, call.arguments[1]),
                                call.site.types);
 }
 
 template <ObjectType kType>
 Term store_element(IntrinsicCall& call) {
-  call.model.try_add_scratch_array(call.site, call.arguments[0], kType);
+  const ObjectType type = select_type(call, kType);
+  call.model.try_add_scratch_array(call.site, call.arguments[0], type);
   Term content = call.arguments[2];
   if (content.is_float()) content.types |= call.site.types & kBoxedFloatType;
-  call.model.store_field(call.state, call.arguments[0], kType,
+  call.model.store_field(call.state, call.arguments[0], type,
                          convert_to_fixnum_node(call.graph, call.arguments[1]), content);
   return make_constant_term(call.graph, kUnspecified);
 }
@@ -42,7 +60,7 @@ Term make_filled_array(IntrinsicCall& call) {
   Graph& graph = call.graph;
   Term fill = call.arguments.size() == 2 ? call.arguments[1] : Term{};
   if (kType == kF64Vector) fill = Term::make_float(convert_to_float_node(graph, fill));
-  if (fill.types == kImmediateFloatType) fill = untag_number(graph, fill);
+  if (is_unboxed_float(graph, fill)) fill = untag_number(graph, fill);
   // Otherwise no merge may make it a float, which would mean that there is no kFillMarker.
   if (fill.is_tagged()) fill.types |= kOtherType;
   if (!fill.has_nodes()) throw Unsupported{"fills a new vector with values other than floats"};
@@ -65,7 +83,7 @@ Term make_float_array(IntrinsicCall& call, ObjectType type, NodeId length) {
 
 template <ObjectType kType>
 Term make_array_of_arguments(IntrinsicCall& call) {
-  const auto is_float = [](const Term& term) { return term.types == kImmediateFloatType; };
+  const auto is_float = [&](const Term& term) { return is_unboxed_float(call.graph, term); };
   if (kType == kVector && !std::ranges::all_of(call.arguments, is_float))
     return call.model.make_object(call.state, kVector,
                                   {call.arguments.begin(), call.arguments.end()});
@@ -100,8 +118,8 @@ template <ObjectType kType>
 Term fill_array(IntrinsicCall& call) {
   require_whole_array(call);
   const Term fill = untag_number(call.graph, call.arguments[1]);
-  store_elements(call, call.arguments[0], kType, get_length<kType>(call).get_node(),
-                 [&](NodeId /*index*/) { return fill; });
+  store_elements(call, call.arguments[0], select_type(call, kType),
+                 get_length<kType>(call).get_node(), [&](NodeId /*index*/) { return fill; });
   return make_constant_term(call.graph, kUnspecified);
 }
 
@@ -265,6 +283,7 @@ Term find_association(IntrinsicCall& call) {
       graph.add_or(graph.add_not(graph.add_or(test_tag(graph, bits, Value::kPairTag),
                                               test_tag(graph, bits, Value::kObjectTag))),
                    test_object_type(graph, bits, kSymbol)));
+  if (graph.tape_nodes) graph.add_check(graph.add_not(test_tag(graph, bits, kFloatTag, kFloatTag)));
   if (const auto entry = call.model.find_association(call.state, list, key, call.site.last_length))
     return *entry;
   if (!is_private_list(call, list)) {
@@ -389,17 +408,18 @@ Term collect_cars(IntrinsicCall& call) {
 /// A vector, an f64vector or a private list.
 class Sequence {
  public:
-  Sequence(IntrinsicCall& call, const Term& term, ObjectType type)
-      : call_(call), term_(term), type_(type) {
-    if (type == kPairType ? !is_private_list(call, term) : type != kVector && type != kF64Vector) {
+  Sequence(IntrinsicCall& call, size_t position, ObjectType type)
+      : call_(call), term_(call.arguments[position]), type_(select_type(call, type, position)) {
+    if (type == kPairType ? !is_private_list(call, term_)
+                          : type != kVector && !is_float_vector(type)) {
       throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
                         " on a short or existing list"};
     }
-    length = call.model.get_length(call.state, term, type);
+    length = call.model.get_length(call.state, term_, type_);
   }
   /// Argument `position`, with the type that the profile saw.
   Sequence(IntrinsicCall& call, size_t position)
-      : Sequence(call, call.arguments[position], call.site.sequence_types[position]) {}
+      : Sequence(call, position, call.site.sequence_types[position]) {}
 
   Term load_element(NodeId index) const {
     if (type_ == kPairType) return get_lists(call_).load_element(call_.state, term_, index);
@@ -418,7 +438,7 @@ class Sequence {
 template <ObjectType kSource, ObjectType kDestination>
 Term convert_sequence(IntrinsicCall& call) {
   require_whole_array(call);
-  const Sequence source(call, call.arguments[0], kSource);
+  const Sequence source(call, 0, kSource);
   const auto get_element = [&](NodeId index) { return source.load_element(index); };
   if (kDestination == kPairType)
     return get_lists(call).tabulate_list(call.state, source.length, call.site, get_element);
@@ -431,8 +451,8 @@ template <ObjectType kType>
 Term overwrite_array(IntrinsicCall& call) {
   require_whole_array(call);
   call.graph.add_check(call.model.test_identity(call.state, call.arguments[1], Term{}));
-  const Sequence source(call, call.arguments[2], kType);
-  store_elements(call, call.arguments[0], kType, source.length,
+  const Sequence source(call, 2, kType);
+  store_elements(call, call.arguments[0], select_type(call, kType), source.length,
                  [&](NodeId index) { return source.load_element(index); });
   return make_constant_term(call.graph, kUnspecified);
 }

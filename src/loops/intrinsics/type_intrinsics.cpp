@@ -15,6 +15,11 @@ Term test_types(IntrinsicCall& call) {
   return Term::make_boolean(result);
 }
 
+Term test_f64vector(IntrinsicCall& call) {
+  return call.graph.tape_nodes ? test_types<kF64Vector, kDifferentiatedVector>(call)
+                               : test_types<kF64Vector>(call);
+}
+
 Term test_boolean(IntrinsicCall& call) {
   const Term& term = call.arguments[0];
   require_single_value(call, term);
@@ -38,7 +43,7 @@ constexpr Intrinsic kTypeIntrinsics[] = {
     {"symbol?", test_types<kSymbol>},
     {"string?", test_types<kString>},
     {"vector?", test_types<kVector>},
-    {"f64vector?", test_types<kF64Vector>},
+    {"f64vector?", test_f64vector},
     {"procedure?", test_types<kClosure, kParameter>},
     {"box?", test_types<kBox, kSharedBox>},
     {"promise?", test_types<kPromise>},

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "heap/differentiated.h"
 #include "loops/object_block.h"
 #include "loops/translation/accumulations.h"
 #include "math/random_generator.h"
@@ -23,7 +24,8 @@ class Committer {
   void commit_only_store(int64_t iteration_count) {
     const CommitPlan::Store& store = plan_.stores.front();
     const Location mask = store.mask;
-    if (stores_float_column(store)) return store_floats(store, iteration_count);
+    if (stores_float_column(store) && !memory_.derivatives)
+      return store_floats(store, iteration_count);
     for (int64_t iteration = 0; iteration < iteration_count; ++iteration) {
       if (mask.stride == 1) {
         const uint64_t* column = memory_.words + mask.offset;
@@ -43,7 +45,7 @@ class Committer {
     const auto variables = std::span(plan_.variables).first(plan_.opaque_count);
     for (const auto& variable : variables) opaque_values_.push_back(read_value(variable.initial));
     Values next_values(variables.size());
-    if (ObjectBlock::supports_plan(plan_))
+    if (ObjectBlock::supports_plan(plan_) && !memory_.derivatives)
       block_.emplace(plan_, memory_.words, iteration_count, heap_);
     const int64_t first_iteration = block_ && plan_.stores.empty() ? iteration_count - 1 : 0;
     for (iteration_ = first_iteration; iteration_ < iteration_count; ++iteration_) {
@@ -60,15 +62,21 @@ class Committer {
   void commit_scratch_array(const CommitPlan::Destination& destination, int64_t iteration_count) {
     const Value array = read_value(destination.object);
     const bool is_raw = destination.type == ObjectType::kF64Vector;
-    const size_t length = get_header(array).get_length() / (is_raw ? sizeof(double) : 1);
-    const uint64_t* lanes =
-        memory_.private_words + read_word(destination.index) * memory_.lane_count;
+    const size_t length = get_header(array).get_length() /
+                          (destination.type == ObjectType::kVector ? 1 : sizeof(double));
+    const size_t offset = read_word(destination.index);
+    const uint64_t* lanes = memory_.private_words + offset * memory_.lane_count;
     for (size_t index = 0; index < length; ++index, lanes += memory_.lane_count) {
       int64_t lane = iteration_count - 1;
       while (lane >= 0 && lanes[lane] == kFillMarker) --lane;
       if (lane < 0) continue;
-      is_raw ? initialize_slot(array, index, Value::from_bits(lanes[lane]))
-             : heap_.store_slot(array, index, make_float(std::bit_cast<double>(lanes[lane])));
+      if (is_raw) {
+        initialize_slot(array, index, Value::from_bits(lanes[lane]));
+      } else if (destination.type == ObjectType::kVector) {
+        heap_.store_slot(array, index, make_float(read_private_number(offset + index, lane)));
+      } else {
+        store_element(array, index, read_private_number(offset + index, lane));
+      }
     }
   }
 
@@ -185,9 +193,45 @@ class Committer {
     return std::bit_cast<double>(read_word(location));
   }
 
+  /// For a recipe whose first word is a float.
+  TapeNumber read_number(const CommitPlan::Recipe& recipe) const {
+    return {read_float(recipe.words[0]), memory_.derivatives
+                                             ? memory_.derivatives->add_result_node(
+                                                   static_cast<NodeId>(recipe.index), iteration_)
+                                             : kPlainNode};
+  }
+  TapeNumber read_private_number(size_t word_index, int64_t iteration) const {
+    return {
+        std::bit_cast<double>(memory_.private_words[word_index * memory_.lane_count + iteration]),
+        memory_.derivatives ? memory_.derivatives->add_private_node(word_index, iteration)
+                            : kPlainNode};
+  }
+
   Value make_float(double number) { return make_float_unchecked(heap_, number); }
+  [[gnu::always_inline]] Value make_float(TapeNumber number) {
+    if (number.node != kPlainNode) [[unlikely]]
+      return make_differentiated_float(heap_, number);
+    return make_float(number.value);
+  }
+
+  /// Into a differentiated vector.
+  void store_element(Value vector, size_t index, TapeNumber number) {
+    get_element_words(vector)[index] = encode_element(*heap_.registers.tape, number);
+  }
+
+  /// For an f64vector with the private words from `offset` on.
+  void differentiate_array(Value array, size_t offset) {
+    bool has_node = false;
+    for (size_t index = 0; index < F64VectorRef(array).get_length(); ++index) {
+      const TapeNumber number = read_private_number(offset + index, iteration_);
+      has_node |= number.node != kPlainNode;
+      store_element(array, index, number);
+    }
+    if (has_node) mark_vector_differentiated(heap_, *heap_.registers.tape, array);
+  }
 
   Value make_number(const CommitPlan::Recipe& recipe) {
+    if (read_word(recipe.words[1]) == 0) return make_float(read_number(recipe));
     return make_number_value(heap_, read_float(recipe.words[0]), read_word(recipe.words[1]) != 0,
                              read_float(recipe.words[2]));
   }
@@ -203,9 +247,12 @@ class Committer {
       const uint64_t word =
           memory_.private_words[(offset + index) * memory_.lane_count + iteration_];
       Value element = Value::from_bits(word);
-      if (!is_raw) element = word == kFillMarker ? fill : make_float(std::bit_cast<double>(word));
+      if (!is_raw)
+        element = word == kFillMarker ? fill
+                                      : make_float(read_private_number(offset + index, iteration_));
       initialize_slot(array, index, element);
     }
+    if (is_raw && memory_.derivatives) differentiate_array(array, offset);
     return array;
   }
 
@@ -214,9 +261,8 @@ class Committer {
     const size_t step = read_word(object.fields[3].words[0]);
     Value list = kNull;
     for (size_t index = read_word(object.fields[1].words[0]); index-- > 0;) {
-      const uint64_t word =
-          memory_.private_words[(first + index * step) * memory_.lane_count + iteration_];
-      list = make_pair_unchecked(heap_, make_float(std::bit_cast<double>(word)), list);
+      list = make_pair_unchecked(
+          heap_, make_float(read_private_number(first + index * step, iteration_)), list);
     }
     return list;
   }
@@ -245,7 +291,7 @@ class Committer {
       // clang-format off
       case Representation::kTagged: return read_value(recipe.words[0]);
       case Representation::kFixnum: return Value::from_fixnum(read_word(recipe.words[0]));
-      case Representation::kFloat: return make_float(read_float(recipe.words[0]));
+      case Representation::kFloat: return make_float(read_number(recipe));
       case Representation::kBoolean: return Value::from_boolean(read_word(recipe.words[0]) != 0);
       case Representation::kNumber: return make_number(recipe);
       case Representation::kVirtual: return make_object(recipe.index);
@@ -259,6 +305,8 @@ class Committer {
     const size_t index = read_word(destination.index);
     if (destination.type == ObjectType::kF64Vector) {
       initialize_slot(object, index, read_value(content.words[0]));
+    } else if (destination.type == ObjectType::kDifferentiatedVector) {
+      store_element(object, index, read_number(content));
     } else if (destination.type == ObjectType::kRng) {
       auto& generator = *reinterpret_cast<math::RandomGenerator*>(object.get_address() + 1);
       math::RandomGenerator::State state = generator.get_state();

@@ -28,7 +28,7 @@ struct CommitPlan {
   /// How to make the Value of a Term.
   struct Recipe {
     Representation representation;
-    uint32_t index = 0;  ///< Into `objects`, or into `variables` for kOpaque.
+    uint32_t index = 0;  ///< Into `objects`, or `variables` for kOpaque. A number has its NodeId.
     Location words[3];
   };
   struct Object {
@@ -68,10 +68,21 @@ struct CommitPlan {
   bool reads_private_memory = false;
 };
 
+/// Inside `gradient`: adds the TapeNode of a float that the commit is about to make.
+class DerivativeSource {
+ public:
+  virtual uint64_t add_result_node(NodeId id, int64_t iteration) = 0;
+  virtual uint64_t add_private_node(size_t word_index, int64_t iteration) = 0;
+
+ protected:
+  ~DerivativeSource() = default;
+};
+
 struct BatchMemory {
   const uint64_t* words;
   const uint64_t* private_words;
   size_t lane_count;  ///< The stride of `private_words`.
+  DerivativeSource* derivatives = nullptr;
 };
 
 /// The Value of a Representation::kNumber. Allocates without checking the limit.

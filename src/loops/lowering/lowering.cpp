@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "loops/derivatives/batch_planner.h"
 #include "loops/lowering/exports.h"
 #include "loops/object_block.h"
 #include "loops/translation/instruction_translator.h"
@@ -22,6 +23,7 @@ double estimate_commit_cost(const CommitPlan& plan) {
 LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
                        Translation& translation) {
   translation.model.allows_scratch_arrays = translation.model.lanes.allows_claims = true;
+  if (profile.is_differentiated) translation.graph.tape_nodes.emplace();
   InstructionTranslator instructions(profile, translation.graph, translation.model);
   const auto make_registers = [&](State& state) {
     instructions.load_frame(head, state);
@@ -31,6 +33,9 @@ LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
   translate_loop(profile, {0, head}, make_registers, translation);
   Schedule schedule = schedule_loop(translation);
   assign_stages(translation, schedule);
+  if (profile.is_differentiated)
+    return emit_differentiated_loop(translation, schedule, profile.register_types.size(),
+                                    vector_width);
   Exports exports(translation.graph, schedule, profile.register_types.size());
   return emit_loop(translation, schedule, exports, vector_width);
 }
@@ -39,6 +44,7 @@ LoweredLoop run_passes(const Profile& profile, int head, int vector_width,
 
 Schedule schedule_loop(Translation& translation) {
   Schedule schedule;
+  if (translation.graph.tape_nodes) constrain_active_floats(translation, schedule);
   std::ranges::copy(translation.model.lanes.get_table_accesses(),
                     std::back_inserter(schedule.sequential_nodes));
   find_inductions(translation, schedule);

@@ -14,7 +14,8 @@ struct LoweredLoop {
   std::array<simd::Program, kProgramCount> programs;  ///< By Stage. Empty for one without work.
   Location iteration_limit;
   CommitPlan commit;
-  std::vector<Location> draw_counts;  ///< See Schedule::draw_counts.
+  std::shared_ptr<const struct DerivativePlan> derivatives;  ///< Null unless a result has one.
+  std::vector<Location> draw_counts;                         ///< See Schedule::draw_counts.
   std::optional<Location> private_word_count;
   Location pass_count;  ///< See Translation, as for the next.
   double profiled_pass_count = 0;

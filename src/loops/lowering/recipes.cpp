@@ -5,6 +5,7 @@ namespace alate::loops {
 CommitPlan::Recipe RecipeBuilder::make_recipe(const Term& term) {
   if (Accumulations::is_pending(term)) require_inspectable(term);
   CommitPlan::Recipe recipe{term.representation, term.is_virtual() ? add_object(term) : term.index};
+  if (term.is_untagged_number()) recipe.index = term.get_node();
   for (size_t part = 0; term.has_nodes() && part < term.nodes.size(); ++part) {
     recipe.words[part] = locate_node_(term.nodes[part]);
   }

@@ -380,6 +380,8 @@ class StageEmitter {
         instruction.mask = get_value(node.mask);
       select_addressing(instruction, a, b);
     } else if (needs_predicate(node)) {
+      // The rows of a PassLog are written in all lanes.
+      const bool is_unmasked = node.opcode == kStorePrivate && node.mask == Graph::kTrueNode;
       const NodeId mask = get_mask(node.predicate);
       // A failure must name a lane, and a private store must leave the other lanes unchanged.
       const bool selects_lanes =
@@ -387,7 +389,7 @@ class StageEmitter {
           (node.opcode == kLoadPrivate ? is_varying(a)
                                        : is_varying(id) || node.opcode == kStorePrivate ||
                                              node.opcode == kStoreOwned || a == Graph::kFalseNode);
-      if (selects_lanes || !is_reached) instruction.mask = get_mask_value(mask);
+      if (!is_unmasked && (selects_lanes || !is_reached)) instruction.mask = get_mask_value(mask);
       if (should_cache_call(id)) instruction.opcode = kCallCached;
       if (CompiledFormula::is_call(node) && is_varying(id)) instruction.opcode = kCallFormula;
       if (node.opcode == kCheck && !is_varying(a)) checked_conditions_.emplace(a, node.predicate);

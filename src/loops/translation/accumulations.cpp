@@ -27,7 +27,8 @@ void Accumulations::begin_attempt() {
 }
 
 bool Accumulations::try_add_site(const Address& address) {
-  if (!model_.lanes.allows_claims ||
+  // The log has no derivatives.
+  if (!model_.lanes.allows_claims || graph_.tape_nodes ||
       (address.type != ObjectType::kVector && address.type != ObjectType::kF64Vector))
     return false;
   const auto load = std::find_if(

@@ -71,7 +71,7 @@ class AliasAnalysis {
     Access& store = accesses_[index];
     if (store.address.type == ObjectType::kF64Vector) return;
     if (store.content.is_tagged() || !store.content.has_nodes() ||
-        (store.content.types & (kBoxedFloatType | kRatioType)) != 0) {
+        (store.content.types & (kBoxedFloatType | kRatioType | kDifferentiatedType)) != 0) {
       return delay_store(index, Stage::kCommit);
     }
     graph_.current = store.predicate;
@@ -86,7 +86,7 @@ class AliasAnalysis {
     };
     if (!store.is_store() || schedule_.store_stages[index] != Stage::kCommit ||
         !store.content.is_untagged_number() || store.content.is_fixnum() ||
-        (store.content.types & kRatioType) != 0 ||
+        (store.content.types & (kRatioType | kDifferentiatedType)) != 0 ||
         std::ranges::any_of(schedule_.related_stores, is_related) ||
         std::ranges::count(schedule_.observed_stores, index) > 0) {
       return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -173,6 +174,8 @@ class Graph {
   PredicateId get_predicate_count() const { return static_cast<PredicateId>(predicates_.size()); }
   /// The checks, private stores and loop ends, which run although no node uses them.
   std::vector<NodeId> roots;
+  /// Only inside `gradient`: the node with the TapeNode of each float that the loop has loaded.
+  std::optional<std::map<NodeId, NodeId>> tape_nodes;
 
  protected:
   /// The outermost predicate around `current` under which `inputs` are defined.

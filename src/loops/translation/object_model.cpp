@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "loops/derivatives/imports.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
 #include "vm/machine_layout.h"
@@ -228,8 +229,7 @@ NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectTyp
   graph_.add_check(test_type(state, object, type));
   if (!object.is_virtual()) {
     const NodeId length = load_length(graph_, object.get_node());
-    return type == ObjectType::kF64Vector ? graph_.add_with_constant(kShiftRight, length, 3)
-                                          : length;
+    return is_float_vector(type) ? graph_.add_with_constant(kShiftRight, length, 3) : length;
   }
   if (objects[object.index].layout == kChoice) {
     throw_for_objects("uses an object whose structure depends on a branch", {object});
@@ -255,7 +255,7 @@ NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectT
     }
   }
   NodeId is_valid = test_type(state, object, type);
-  if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
+  if (object.is_virtual() || type == ObjectType::kVector || is_float_vector(type) ||
       type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
     is_valid = graph_.add_and(
         is_valid, graph_.add_node(kLessUnsigned, index, get_length(state, object, type)));
@@ -293,7 +293,8 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   const simd::Instruction load_instruction =
       make_load(graph_, address.object, get_tag(type), index, is_valid);
   const auto make_content = [&](NodeId word) {
-    return type == ObjectType::kF64Vector ? Term::make_float(word) : Term::make_tagged(word, types);
+    return is_float_vector(type) ? import_element(graph_, type, word)
+                                 : Term::make_tagged(word, types);
   };
   if (lanes.claim_address(address, /*is_write=*/false))
     return make_content(lanes.add_ordered_load(load_instruction));
@@ -313,8 +314,7 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
     if (graph_.implies(graph_.current, store.predicate)) {
       content = store.content;
     } else {
-      const auto convert =
-          type == ObjectType::kF64Vector ? convert_to_float_node : convert_to_tagged_node;
+      const auto convert = is_float_vector(type) ? convert_to_float_node : convert_to_tagged_node;
       const NodeId word =
           graph_.add_select(graph_.get_predicate(store.predicate).mask,
                             convert(graph_, store.content), convert(graph_, content));
@@ -358,8 +358,7 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
     graph_.add_check(test_unshared(address.object));
     return accumulations.store_term(state, address, content);
   }
-  if (type == ObjectType::kF64Vector)
-    content = Term::make_float(convert_to_float_node(graph_, content));
+  if (is_float_vector(type)) content = Term::make_float(convert_to_float_node(graph_, content));
   if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
     return store_private_word(
         state.get_fields(object)[0].get_node(), index,
@@ -372,7 +371,9 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
     return state.set_field(object.index, get_virtual_field(object, index), content);
   }
   const Address address{type, object.get_node(), index};
-  if (lanes.try_store(*current_site, address, content) || lanes.try_claimed_store(address, content))
+  if (type != ObjectType::kDifferentiatedVector &&
+      (lanes.try_store(*current_site, address, content) ||
+       lanes.try_claimed_store(address, content)))
     return;
   if (const ScratchArray* array = find_scratch_array(object, type)) {
     const NodeId number =
@@ -398,7 +399,7 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
     const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
     promotions.push_back(
         {address, graph_.add_and(is_valid, is_unshared),
-         type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, 0)});
+         is_float_vector(type) ? import_element(graph_, type, load) : Term::make_tagged(load, 0)});
   }
 }
 

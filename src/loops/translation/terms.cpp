@@ -1,5 +1,6 @@
 #include "loops/translation/terms.h"
 
+#include "loops/derivatives/imports.h"
 #include "value/object.h"
 
 namespace alate::loops {
@@ -19,6 +20,8 @@ NodeId untag_fixnum(Graph& graph, NodeId value) {
 }
 
 PartialResult untag_float(Graph& graph, NodeId value, TypeSet types) {
+  if (graph.tape_nodes && (types & kBoxedFloatType) != 0)
+    return import_boxed_float(graph, value, untag_float(graph, value, kImmediateFloatType));
   if ((types & kBoxedFloatType) != 0) {
     const NodeId number = graph.add_node(kDecodeFloat, value);
     return {number, graph.add_not(graph.add_with_constant(kEqual, number, simd::kNoFloat))};
