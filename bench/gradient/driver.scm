@@ -1,5 +1,5 @@
 ;; Usage: alate run --threads 1 driver.scm -- KERNEL_FILE REPEAT_COUNT [INPUT_FILE]
-;; Differentiates the sum of the results of an unchanged kernel of bench/pricing. The inputs are the
+;; Differentiates a weighted sum of the results of an unchanged kernel of bench/pricing. The inputs are the
 ;; floats in its definitions of data, the result of each `draw-uniform`, and each number of INPUT_FILE.
 ;; Prints the minimum CPU seconds of a valuation and of a gradient, without the kernel's
 ;; definitions, and the relative error of the gradient against a central difference.
@@ -33,10 +33,12 @@
            run-kernel)
         (interaction-environment)))
 
+;; The weights differ, because the plain sum of a distribution has no derivative.
 (define (sum-results results)
-  (cond ((f64vector? results) (f64vector-fold + 0.0 results))
-        ((vector? results) (vector-fold + 0.0 results))
-        (else (fold + 0.0 results))))
+  (let loop ((results (if (vector? results) (vector->list results) results)) (weight 1.0) (sum 0.0))
+    (cond ((f64vector? results) (loop (f64vector->list results) weight sum))
+          ((null? results) sum)
+          (else (loop (cdr results) (+ weight 0.01) (+ sum (* weight (car results))))))))
 
 (define definition-seconds (box 0))
 
@@ -71,7 +73,7 @@
 (define (differentiate-kernel)
   (let-values (((value derivatives) (gradient value-kernel (make-factors 1.0))))
     (unless (eqv? value plain-value) (error "the value differs from a plain call" value))
-    (sum-results derivatives)))
+    (vector-fold + 0.0 derivatives)))
 
 (define plain-value (value-kernel (make-factors 1.0)))
 

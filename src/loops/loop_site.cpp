@@ -370,7 +370,8 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
 bool LoopSite::finish_trial(Machine& machine) {
   const std::optional<double> speedup = advance_trial(machine.get_loop_countdown());
   if (!speedup) return false;
-  if (*speedup < 1) {
+  // A scalar trial omits the sweep of what it records, which takes longer than the recording.
+  if (*speedup < (plain_site_ == this ? 1 : 0.4)) {
     record_slow_batch();
   } else {
     // Trials then take under 1% of the time, up to a speedup of 10.

@@ -8,7 +8,7 @@ import pytest
 
 from harness import REPOSITORY_ROOT
 from random_pricers import generate_pricer_program
-from test_vectorizer import INTERPRETER, MODES, run_source
+from test_vectorizer import EAGER, INTERPRETER, MODES, run_source
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 4))
 SCHEME_DIRECTORY = REPOSITORY_ROOT / "tests/scheme/gradient"
@@ -36,6 +36,29 @@ def test_random_pricers_have_their_finite_differences_in_every_mode(alate, seed)
     for mode in MODES:
         actual = parse_numbers(run_source(alate, source, mode).stdout)
         assert actual == pytest.approx(expected, rel=1e-10, abs=1e-12), mode
+
+
+def test_monte_carlo_is_vectorized_inside_gradient(alate):
+    """The inner loop has more invariant partial derivatives than one callback logs."""
+    source = """
+      (define (simulate-path point rng)
+        (match-let (((initial kappa theta xi dt) point))
+          (do ((step 0 (+ step 1))
+               (variance initial (+ variance (* kappa (- theta variance) dt) (* initial dt)
+                                    (* xi (sqrt (* dt (max variance 0))) (rng-normal! rng))))
+               (total 0.0 (+ total (* -1/2 variance dt))))
+              ((= step 40) (max 0 (- (exp total) 0.97))))))
+      (define (price point)
+        (do ((path 0 (+ path 1)) (sum 0 (+ sum (simulate-path point (make-rng 1 path)))))
+            ((= path 1000) sum)))
+      (let-values (((value derivatives) (gradient price '(0.05 1.5 0.04 0.1 0.02))))
+        (write (cons value derivatives)))"""
+    expected = parse_numbers(run_source(alate, source, INTERPRETER).stdout)
+    result = run_source(alate, source, EAGER)
+    assert re.search(r"loop in price at line \d+ inside gradient: vectorized", result.stderr)
+    actual = parse_numbers(result.stdout)
+    assert actual[0] == expected[0]
+    assert actual == pytest.approx(expected, rel=1e-12)
 
 
 def list_reference_sections(alate):

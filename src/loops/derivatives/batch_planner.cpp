@@ -9,6 +9,7 @@
 #include "loops/derivatives/derivative_plan.h"
 #include "loops/derivatives/imports.h"
 #include "loops/derivatives/pass_log.h"
+#include "simd/invocation.h"
 
 namespace alate::loops {
 namespace {
@@ -16,9 +17,10 @@ namespace {
 using enum simd::Opcode;
 using Kind = RowOperation::Kind;
 
-// In nanoseconds: a recorded operation of the native tier, and a RowOperation per lane.
-constexpr double kScalarOperationCost = 6;
+// In nanoseconds: an operation of the native tier with its sweep, and a RowOperation per lane.
+constexpr double kScalarOperationCost = 9;
 constexpr double kRowOperationCost = 0.2;
+constexpr double kSequentialOperationCost = 2;
 constexpr double kBatchCost = 300;
 
 /// A LoopId of the body, or one of the following.
@@ -37,7 +39,8 @@ struct DerivativeDraft {
   DerivativePlan plan;
   std::vector<NodeId> word_nodes;
   std::vector<NodeId> row_nodes;
-  Costs costs;  ///< Beyond those of the programs.
+  Costs costs;                  ///< Beyond those of the programs.
+  double logged_row_count = 0;  ///< Per batch, by the profile.
 };
 
 class BatchPlanner {
@@ -391,6 +394,8 @@ class BatchPlanner {
   void add_logging(LoopId loop, Block& block) {
     // A loop whose pass ends with no store may leave that pass early; see form_while_loops.
     if (block.rows.empty()) block.rows.push_back(Graph::kFalseNode);
+    draft_.logged_row_count += static_cast<double>(block.rows.size()) *
+                               graph_.get_predicate(graph_.get_loops()[loop].body).frequency;
     const auto get_word = [&](size_t index) {
       return index < block.words.size() ? block.words[index] : Graph::kFalseNode;
     };
@@ -444,6 +449,9 @@ class BatchPlanner {
     plan_.are_recurrences_linear = plan_.sequential_tail.size() == plan_.recurrences.size() &&
                                    next_registers.size() == plan_.recurrences.size() &&
                                    std::ranges::all_of(plan_.recurrences, is_linear);
+    if (!plan_.are_recurrences_linear)
+      draft_.costs.lane +=
+          kSequentialOperationCost * static_cast<double>(plan_.sequential_tail.size());
   }
 
   Translation& translation_;
@@ -492,7 +500,7 @@ LoweredLoop emit_differentiated_loop(Translation& translation, Schedule& schedul
       BatchPlanner(translation, schedule).make_draft(register_count);
   Exports exports(translation.graph, schedule, register_count);
   if (!draft) return emit_loop(translation, schedule, exports, vector_width);
-  auto& [plan, word_nodes, row_nodes, costs] = *draft;
+  auto& [plan, word_nodes, row_nodes, costs, logged_row_count] = *draft;
   for (const NodeId id : word_nodes) plan.word_locations.push_back(exports.locate_node(id));
   for (const NodeId id : row_nodes) plan.row_locations.push_back(exports.locate_node(id));
   LoweredLoop loop = emit_loop(translation, schedule, exports, vector_width);
@@ -501,9 +509,12 @@ LoweredLoop emit_differentiated_loop(Translation& translation, Schedule& schedul
   loop.costs.entry += kBatchCost;
   loop.has_only_body = false;
   if (plan.blocks.size() > 1 || plan.has_private_derivatives) {
-    // A batch is then one group of lanes.
+    // A batch is then one group of lanes. A wide one amortizes the dispatch of each RowOperation,
+    // as long as the PassLog stays in the cache.
+    constexpr double kMaxWideRowCount = 4096;
     loop.commit.reads_private_memory = true;
-    loop.costs.lane_count = kMinLaneCount;
+    loop.costs.lane_count =
+        logged_row_count <= kMaxWideRowCount ? simd::kMaxLaneCount : kMinLaneCount;
   }
   loop.derivatives = std::make_shared<DerivativePlan>(std::move(plan));
   return loop;

@@ -147,7 +147,7 @@ class BatchStep final : public TapeStep {
 template <typename Element>
 std::span<Element> copy_to_tape(Tape& tape, std::span<const Element> elements) {
   auto* const copy = static_cast<Element*>(tape.allocate_storage(elements.size_bytes()));
-  std::ranges::uninitialized_copy(elements, std::span(copy, elements.size()));
+  std::copy_n(elements.data(), elements.size(), copy);
   return {copy, elements.size()};
 }
 

@@ -1,5 +1,7 @@
 #include "loops/derivatives/imports.h"
 
+#include <algorithm>
+
 #include "heap/differentiated.h"
 
 namespace alate::loops {
@@ -33,6 +35,19 @@ Term import_element(Graph& graph, ObjectType type, NodeId word) {
   const NodeId number = graph.add_select(has_node, load_field(offsetof(TapeNumber, value)), word);
   graph.tape_nodes->emplace(number, load_field(offsetof(TapeNumber, node)));
   return Term::make_float(number);
+}
+
+void exclude_rare_non_numbers(Graph& graph, std::span<const PredicateId> predicates,
+                              std::span<Term> terms) {
+  if (std::ranges::none_of(terms, &Term::is_float)) return;
+  const PredicateId current = graph.current;
+  for (size_t path = 0; path < terms.size(); ++path) {
+    if (terms[path].types != kOtherType || graph.get_predicate(predicates[path]).frequency > 0)
+      continue;
+    graph.fail_predicate(predicates[path]);
+    terms[path] = Term::make_float(Graph::kFalseNode);
+  }
+  graph.current = current;
 }
 
 }  // namespace alate::loops

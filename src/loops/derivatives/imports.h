@@ -18,4 +18,10 @@ constexpr bool is_float_vector(ObjectType type) {
 /// The float for an element `word` of such an object.
 Term import_element(Graph& graph, ObjectType type, NodeId word);
 
+/// For the merge of `terms` from the paths of `predicates`. A tagged result would lose the
+/// derivative of a float, so this fails the unprofiled paths that have no number, as that of a
+/// `case` without a matching clause has.
+void exclude_rare_non_numbers(Graph& graph, std::span<const PredicateId> predicates,
+                              std::span<Term> terms);
+
 }  // namespace alate::loops

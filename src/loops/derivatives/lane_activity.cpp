@@ -1,6 +1,7 @@
 #include "loops/derivatives/lane_activity.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "heap/tape.h"
@@ -17,12 +18,16 @@ LaneActivity::LaneActivity(const BatchLog& log)
   for (size_t index = log.body.size(); index-- > 0;)
     run_operations(log.body[index].operations, log.body[index].record);
   run_operations(log.plan->parallel_tail, log.batch_record);
-  if (!try_fill_recurrences()) run_recurrences();
+  run_recurrences();
 }
 
 void LaneActivity::set_lane(size_t register_index, size_t lane, bool is_set) const {
   uint64_t& mask = get_masks(register_index)[lane / kMaskWidth];
   mask ^= uint64_t{is_set != is_active(register_index, lane)} << lane % kMaskWidth;
+}
+
+uint64_t LaneActivity::get_used_lanes(size_t index) const {
+  return ~uint64_t{0} >> (kMaskWidth - std::min(kMaskWidth, log_.count - index * kMaskWidth));
 }
 
 uint64_t LaneActivity::find_nonzero_lanes(BatchLog::Lanes lanes, size_t index) const {
@@ -64,8 +69,7 @@ void LaneActivity::run_operations(std::span<const RowOperation> operations,
       run_private_access(operation, record);
     if (operation.kind != Kind::kAddRegister && operation.kind != Kind::kAddNode) continue;
     for (size_t index = 0; index < mask_count_; ++index) {
-      const size_t lane_count = std::min(kMaskWidth, log_.count - index * kMaskWidth);
-      uint64_t candidates = ~target[index] & ~uint64_t{0} >> (kMaskWidth - lane_count);
+      uint64_t candidates = ~target[index] & get_used_lanes(index);
       if (candidates == 0) continue;
       // As a double, a TapeNode is a subnormal number.
       candidates &=
@@ -79,33 +83,49 @@ void LaneActivity::run_operations(std::span<const RowOperation> operations,
   }
 }
 
-bool LaneActivity::try_fill_recurrences() const {
-  const DerivativePlan& plan = *log_.plan;
-  const auto has_constant_partial = [](const RowOperation& operation) {
-    return operation.partial.kind == RowOperand::Kind::kConstant;
-  };
-  const auto starts_active = [&](const DerivativePlan::Recurrence& recurrence) {
-    return log_.resolve_operand(recurrence.initial_node, log_.batch_record)[0] != kPlainNode;
-  };
-  if (!plan.are_recurrences_linear ||
-      !std::ranges::all_of(plan.sequential_tail, has_constant_partial) ||
-      !std::ranges::all_of(plan.recurrences, starts_active))
-    return false;
-  for (const auto& recurrence : plan.recurrences) {
-    for (const uint32_t register_index : {recurrence.current, recurrence.next})
-      std::fill_n(get_masks(register_index), mask_count_, ~uint64_t{0});
+bool LaneActivity::has_nonzero_partials(const RowOperation& operation) const {
+  const BatchLog::Lanes partials = log_.resolve_operand(operation.partial, log_.batch_record);
+  for (size_t index = 0; index < mask_count_; ++index) {
+    if ((get_used_lanes(index) & ~find_nonzero_lanes(partials, index)) != 0) return false;
   }
   return true;
 }
 
+bool LaneActivity::stays_active() const {
+  const DerivativePlan& plan = *log_.plan;
+  boost::container::small_vector<bool, 256> is_reached(plan.register_count);
+  for (const auto& recurrence : plan.recurrences) is_reached[recurrence.current] = true;
+  for (const RowOperation& operation : plan.sequential_tail) {
+    if (is_reached[operation.source] && !is_reached[operation.target])
+      is_reached[operation.target] = has_nonzero_partials(operation);
+  }
+  const auto test_register = [&](uint32_t index) { return is_reached[index]; };
+  return std::ranges::all_of(plan.sequential_tail, test_register, &RowOperation::target) &&
+         std::ranges::all_of(plan.recurrences, test_register, &DerivativePlan::Recurrence::next);
+}
+
+void LaneActivity::fill_lanes(size_t register_index, size_t first_lane) const {
+  uint64_t* const masks = get_masks(register_index);
+  masks[first_lane / kMaskWidth] |= ~uint64_t{0} << first_lane % kMaskWidth;
+  std::fill(masks + first_lane / kMaskWidth + 1, masks + mask_count_, ~uint64_t{0});
+}
+
 void LaneActivity::run_recurrences() const {
   const DerivativePlan& plan = *log_.plan;
+  const bool may_fill = stays_active();
   for (size_t lane = 0; lane < log_.count; ++lane) {
-    for (const auto& recurrence : plan.recurrences) {
-      set_lane(recurrence.current, lane,
-               lane == 0 ? log_.resolve_operand(recurrence.initial_node, log_.batch_record)[0] !=
-                               kPlainNode
-                         : is_active(recurrence.next, lane - 1));
+    bool are_all_active = true;
+    for (const auto& [current, next, initial_node] : plan.recurrences) {
+      const bool has_node =
+          lane == 0 ? log_.resolve_operand(initial_node, log_.batch_record)[0] != kPlainNode
+                    : is_active(next, lane - 1);
+      set_lane(current, lane, has_node);
+      are_all_active &= has_node;
+    }
+    if (may_fill && are_all_active) {
+      for (const auto& recurrence : plan.recurrences) fill_lanes(recurrence.current, lane);
+      for (const RowOperation& operation : plan.sequential_tail) fill_lanes(operation.target, lane);
+      return;
     }
     for (const RowOperation& operation : plan.sequential_tail) {
       if (!is_active(operation.source, lane)) continue;

@@ -1,6 +1,7 @@
 #include "loops/derivatives/row_sweep.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 namespace alate::loops {
@@ -113,18 +114,26 @@ void RowSweep::sweep_linear_recurrences() {
 }
 
 void RowSweep::sweep_recurrences() {
+  struct Term {
+    double* sums;
+    const double* adjoints;
+    BatchLog::Lanes partials;
+  };
   const DerivativePlan& plan = *log_.plan;
-  for (size_t lane = log_.count; lane-- > 0;) {
-    for (const auto& recurrence : plan.recurrences) {
-      if (lane + 1 < log_.count)
-        get_row(recurrence.next)[lane] += get_row(recurrence.current)[lane + 1];
-    }
-    for (size_t index = plan.sequential_tail.size(); index-- > 0;) {
-      const RowOperation& operation = plan.sequential_tail[index];
-      get_row(operation.source)[lane] += multiply_partial(
-          get_row(operation.target)[lane],
-          log_.resolve_operand(operation.partial, log_.batch_record).get_float(lane));
-    }
+  boost::container::small_vector<Term, 64> terms;
+  for (const auto& [current, next, initial_node] : plan.recurrences)
+    terms.push_back({get_row(next), get_row(current) + 1, {&kOneBits, 0}});
+  for (size_t index = plan.sequential_tail.size(); index-- > 0;) {
+    const RowOperation& operation = plan.sequential_tail[index];
+    terms.push_back({get_row(operation.source), get_row(operation.target),
+                     log_.resolve_operand(operation.partial, log_.batch_record)});
+  }
+  // The last iteration has no successor.
+  std::span<const Term> applied_terms =
+      std::span(terms.data(), terms.size()).subspan(plan.recurrences.size());
+  for (size_t lane = log_.count; lane-- > 0; applied_terms = {terms.data(), terms.size()}) {
+    for (const auto& [sums, adjoints, partials] : applied_terms)
+      sums[lane] += multiply_partial(adjoints[lane], partials.get_float(lane));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "loops/derivatives/imports.h"
+
 namespace alate::loops {
 namespace {
 
@@ -161,6 +163,7 @@ State Merger::merge_states(std::vector<State> states) {
   std::vector<Term> terms(states.size());
   const auto merge_variable = [&](const auto& get_term) {
     std::ranges::transform(states, terms.begin(), get_term);
+    if (graph_.tape_nodes) exclude_rare_non_numbers(graph_, predicates, terms);
     return merge_terms(states, conditions, terms, result);
   };
   // An object that a path has not created is unreachable from it, so any fields will do there.

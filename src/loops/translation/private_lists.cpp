@@ -193,6 +193,7 @@ Term PrivateLists::copy_part(State& state, const Term& term, const ElementPart*&
       graph_.add_check(model_.test_identity(state, source, term));
     }
     if ((source.types & ~own.types) != 0 || !source.has_nodes()) throw_irregular_list();
+    if (graph_.tape_nodes && (source.types & kFloatTypes) != 0) source.types |= kBoxedFloatType;
     Merger merger(graph_, model_);
     std::vector<NodeId> nodes;
     merger.flatten_term(shape, State{graph_.current}, source, nodes);
