@@ -115,7 +115,7 @@ bool compile_equivalence(Compiler& compiler, const Operation& operation) {
     // Only a differentiated float can equal it without being identical.
     const Type type = specialize_type(compiler, operation[1 - index]);
     return type != Type::kUnknown && type != Type::kDifferentiatedFloat &&
-           compile_eq(compiler, operation);
+           type != Type::kDifferentiatedVector && compile_eq(compiler, operation);
   }
   return (has_only_identity(compiler.state[operation[1]].type) ||
           has_only_identity(specialize_type(compiler, operation[0]))) &&
