@@ -20,7 +20,9 @@ def write_held_out_inputs(output_directory: Path) -> None:
     sys.path.insert(0, str(PRICING_DIRECTORY / "held_out"))
     import option_twins
     import risk_twins
-    for name, kernel in (option_twins.KERNELS | risk_twins.KERNELS).items():
+    import second_set_twins
+    kernels = option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
+    for name, kernel in kernels.items():
         rows = ("(" + " ".join(map(repr, row)) + ")" for row in kernel.rows.tolist())
         (output_directory / name).write_text("(" + "\n".join(rows) + ")")
 
@@ -34,7 +36,8 @@ def measure_kernel(options: argparse.Namespace, kernel_path: Path,
          kernel_path, str(options.repeats), *[input_path] * input_path.exists()],
         capture_output=True, text=True, timeout=600, check=False)
     if process.returncode != 0:
-        print(f"{kernel_path.stem:24} status {process.returncode}: {process.stderr[:60]!r}", flush=True)
+        print(f"{kernel_path.stem:24} status {process.returncode}: {process.stderr[:100]!r}",
+              flush=True)
         return None
     valuation, gradient, error = (float(word.replace("+nan.0", "nan"))
                                   for word in process.stdout.split())
