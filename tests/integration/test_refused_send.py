@@ -2,16 +2,18 @@
 
 import pytest
 
-from harness import wait_until
+from harness import IS_SANITIZED, wait_until
 
+# A sanitizer multiplies the time to encode a value. The ratio of the message to the node stays.
+SIZE_DIVISOR = 4 if IS_SANITIZED else 1
 START_RECEIVER = "(define receiver (spawn-daemon 'small (lambda () (recv))))"
-SEND_OVERSIZE = "(send receiver (make-bytevector 200000000 1))"
+SEND_OVERSIZE = f"(send receiver (make-bytevector {200_000_000 // SIZE_DIVISOR} 1))"
 REPORT = "was dropped, because it exceeds the memory limit of node small"
 
 
 @pytest.fixture
 def server(alate):
-    return alate.start_node("small", "--max-memory", "128M")
+    return alate.start_node("small", "--max-memory", f"{128 // SIZE_DIVISOR}M")
 
 
 @pytest.fixture

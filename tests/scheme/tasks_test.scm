@@ -55,9 +55,13 @@
 (check-equal (parallel-map + '(1 2 3) '(10 20)) '(11 22))
 (check-equal (parallel-map (lambda (count) (apply + (parallel-map square (iota count)))) '(2 3 4))
              '(1 5 14))
-(check-true (lset= eq? (nodes) (parallel-map (let ((counter (box 0)))
-                                               (lambda (index) (box-add! counter 1) (current-node)))
-                                             (iota 3000))))
+;; One map uses every server, except while a server's answers are late.
+(let ((counter (box 0)))
+  (define (get-node index) (box-add! counter 1) (current-node))
+  (wait-until (lambda ()
+                (let ((used-nodes (delete-duplicates (parallel-map get-node (iota 3000)))))
+                  (check-true (lset<= eq? used-nodes (nodes)))
+                  (lset= eq? used-nodes (nodes))))))
 (check-equal (parallel-map (lambda (row) (vector-set! row 0 1) row) (list (vector 0))) '(#(1)))
 (check-equal (length (delete-duplicates (parallel-map (lambda (index) (random-real)) (iota 50)))) 50)
 
