@@ -76,6 +76,15 @@ void TaskAdmission::pass_credit(const RunningRangePtr& range, Instant now) {
   use_credits(range->level->key.account, true);
 }
 
+bool TaskAdmission::has_queued_attempts(uint64_t account_key) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = accounts_.find(account_key);
+  return entry != accounts_.end() &&
+         std::ranges::any_of(entry->second.queues, [](const auto& queue) {
+           return !queue.second.ranges.empty() && !queue.second.ranges.back()->is_exhausted();
+         });
+}
+
 void TaskAdmission::record_exit(const RunningRange& range, Duration run_time) {
   AdmissionLevel& level = *range.level;
   --level.running_count;

@@ -58,6 +58,8 @@ class TaskAdmission {
 
   /// A process of `range` has begun to run, or has ended before that. May start other attempts.
   void pass_credit(const RunningRangePtr& range, Instant now);
+  /// Whether attempts of the account with this TaskLevel::account wait to start.
+  bool has_queued_attempts(uint64_t account_key);
   /// The first process of an attempt of `range` has ended.
   void record_exit(const RunningRange& range, Duration run_time);
 

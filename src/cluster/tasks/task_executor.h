@@ -53,6 +53,7 @@ class TaskExecutor final : public Service,
 
   size_t get_attempt_count() const { return attempts_.size() + runner_.get_attempt_count(); }
   std::set<NodeId> list_callers() const;
+  TaskAdmission& get_admission() { return runner_.get_admission(); }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;

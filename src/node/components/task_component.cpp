@@ -146,14 +146,17 @@ TaskLevel get_task_level(const OwnerId& caller) {
 bool acquire_exclusive_run(Exclusivity reason) {
   if (get_current_owner().is_exclusive(reason)) return true;
   const OwnerPtr owner = get_current_owner().shared_from_this();
-  const NodeLock lock;
-  get_task_component().get_executor().request_exclusive_run(
-      get_attempt_id(owner->get_id()), reason,
-      [owner, reason, pid = get_current_pid()](bool is_granted) {
-        if (!is_granted) return;  // The cancellation is on the way.
-        owner->mark_exclusive(reason);
-        get_scheduler().wake_process(pid);
-      });
+  const auto handle_reply = [owner, reason, pid = get_current_pid()](bool is_granted) {
+    if (!is_granted) return;  // The cancellation is on the way.
+    owner->mark_exclusive(reason);
+    get_scheduler().wake_process(pid);
+  };
+  post_to_node([=] {
+    get_task_component().send_attempt_request(owner->get_id(), [=] {
+      get_task_component().get_executor().request_exclusive_run(get_attempt_id(owner->get_id()),
+                                                                reason, handle_reply);
+    });
+  });
   return false;
 }
 
@@ -183,10 +186,17 @@ TaskComponent::TaskComponent(Node& node)
       dispatcher_(services_, relay_, node.get_component<ScopeComponent>().get_home(), *this),
       executor_(services_, relay_, dispatcher_, storage_.get_service().get_datasets(), *this) {
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
-    const NodeLock lock;
-    join_attempt(owner);
-    executor_.request_claim(get_attempt_id(owner->get_id()));
+    post_to_node([=, this] {
+      send_attempt_request(owner->get_id(), [=, this] {
+        join_attempt(owner);
+        executor_.request_claim(get_attempt_id(owner->get_id()));
+      });
+    });
   });
+}
+
+void TaskComponent::send_attempt_request(const OwnerId& owner, std::function<void()> send) {
+  claims_.add_request(get_task_level(owner).account, owner.task.node, std::move(send));
 }
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
@@ -202,7 +212,10 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
     if (!caller->is_killed()) {
       executor_.track_attempt(*group->parent, std::make_unique<OwnedProcesses>(caller));
     }
-    group->request_parent_claim = [this, id = *group->parent] { executor_.request_claim(id); };
+    group->request_parent_claim = [this, id = *group->parent,
+                                   account = get_task_level(owner).account] {
+      claims_.add_request(account, id.task.node, [this, id] { executor_.request_claim(id); });
+    };
   }
   if (group->pinned_node != kNoNode)
     get_fence_service().record_process_destination(group->pinned_node);

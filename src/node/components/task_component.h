@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/machine_cores.h"
+#include "cluster/tasks/claim_batcher.h"
 #include "cluster/tasks/task_executor.h"
 #include "node/components/job_presence_reporter.h"
 #include "node/node.h"
@@ -46,6 +47,8 @@ class TaskComponent final : private TaskHost {
   JobPresenceReporter& get_job_presence() { return job_presence_; }
   /// Whether `pid` belongs to an attempt that a drain of this node may have rerun elsewhere.
   bool may_abandon_process(Value pid) const;
+  /// Calls `send`, which asks the caller of the attempt of `owner` for something, now or soon.
+  void send_attempt_request(const OwnerId& owner, std::function<void()> send);
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
 
@@ -80,6 +83,7 @@ class TaskComponent final : private TaskHost {
   TaskRelay relay_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
+  ClaimBatcher claims_{services_.endpoint, executor_.get_admission()};
   JobPresenceReporter job_presence_{services_.endpoint};
   JobListener* job_listener_ = nullptr;
 };

@@ -28,6 +28,19 @@ constexpr std::chrono::milliseconds kRetryInterval{250};
 
 NodeId get_home(const ConsoleWrite& write) { return get_handle(write.port).get_id().node; }
 
+/// Whether the home of `port` has answered with an error.
+bool has_write_failed(const BoundReference& port, const ProxyReply& reply) {
+  if (reply.status != Status::kApplied) return reply.status == Status::kTooLarge;
+  const ScratchHeap scratch;
+  try {
+    return decode_results(scratch.get_heap(), get_handle(port).get_id(), reply.payload, 1)
+        .front()
+        .is_raised;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 ConsoleRelay::ConsoleRelay(Endpoint& endpoint, const Membership& membership,
@@ -61,7 +74,42 @@ void ConsoleRelay::flush_port(const BoundReference& port, GlobalId pid,
   buffer_write({.port = port, .pid = pid}, send_flush);
 }
 
+void ConsoleRelay::post_write(std::function<void()> write) {
+  const std::lock_guard guard(posted_writes_lock_);
+  if (posted_writes_.empty()) post_to_node([this] { run_posted_writes(); });
+  posted_writes_.push_back(std::move(write));
+}
+
+void ConsoleRelay::run_posted_writes() {
+  std::unique_lock guard(posted_writes_lock_);
+  const auto writes = std::exchange(posted_writes_, {});
+  guard.unlock();
+  is_combining_ = writes.size() > 1;
+  for (const auto& write : writes) write();
+  is_combining_ = false;
+  for (auto& [port, combined] : std::exchange(combined_writes_, {}))
+    send_combined_write(std::move(combined));
+}
+
+void ConsoleRelay::send_combined_write(CombinedWrite combined) {
+  const auto kept = std::make_shared<const CombinedWrite>(std::move(combined));
+  send_batch(kept->writes.front().first.port, kept->batch, [this, kept](const ProxyReply& reply) {
+    // Each writer needs its own error. The home skips the writes that it has applied.
+    const bool must_split = has_write_failed(kept->writes.front().first.port, reply);
+    for (const auto& [write, on_reply] : kept->writes)
+      must_split ? send_write(write, on_reply) : on_reply(reply);
+  });
+}
+
 void ConsoleRelay::send_write(const ConsoleWrite& write, ReplyCallback on_reply) {
+  const auto entry = combined_writes_.find(get_handle(write.port).get_id());
+  const size_t combined_size = entry != combined_writes_.end() ? entry->second.batch.get_size() : 0;
+  if (is_combining_ && combined_size + write.text.size() <= kMaxBatchSize) {
+    CombinedWrite& combined = combined_writes_[get_handle(write.port).get_id()];
+    combined.batch.append_write(write.text, write.writer, write.ordinal);
+    combined.writes.emplace_back(write, std::move(on_reply));
+    return;
+  }
   ConsoleBatch batch;
   batch.append_write(write.text, write.writer, write.ordinal);
   send_batch(write.port, batch, std::move(on_reply));

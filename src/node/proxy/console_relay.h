@@ -10,6 +10,7 @@
 #include "cluster/proxy/proxy_service.h"
 #include "cluster/request_service.h"
 #include "objects/console_port.h"
+#include "process/spin_lock.h"
 
 namespace alate {
 
@@ -50,6 +51,9 @@ class ConsoleRelay {
 
   using ReplyCallback = std::function<void(const ProxyReply&)>;
 
+  /// Calls `write` with the NodeLock, as post_to_node does, and needs none. The writes to one port
+  /// that are posted before the next flush share a request.
+  void post_write(std::function<void()> write);
   /// Calls `on_done` once the text is written, buffered or dropped. If the home applies the write
   /// without a backlog, it instead passes the result to `on_applied`, if that is set.
   void write_text(ConsoleWrite write, std::function<void()> on_done, ReplyCallback on_applied = {});
@@ -94,6 +98,14 @@ class ConsoleRelay {
     TimerId timer;
   };
 
+  /// Writes of any processes to one port.
+  struct CombinedWrite {
+    ConsoleBatch batch;
+    std::vector<std::pair<ConsoleWrite, ReplyCallback>> writes;
+  };
+
+  void run_posted_writes();
+  void send_combined_write(CombinedWrite combined);
   void send_batch(const BoundReference& port, const ConsoleBatch& batch, ReplyCallback on_reply);
   void send_operation(const BoundReference& port, const Operation& operation,
                       ReplyCallback on_reply);
@@ -115,6 +127,10 @@ class ConsoleRelay {
   ProxyService& service_;
   std::map<NodeId, Backlog> backlogs_;
   uint64_t last_sequence_ = 0;
+  bool is_combining_ = false;
+  std::map<GlobalId, CombinedWrite> combined_writes_;  // By port. Empty unless `is_combining_`.
+  SpinLock posted_writes_lock_;
+  std::vector<std::function<void()>> posted_writes_;
 };
 
 }  // namespace alate

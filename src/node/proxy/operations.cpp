@@ -126,13 +126,19 @@ bool is_console_operation_finished(const Answer& answer) {
 void send_console_write(ConsoleWrite write, RequestToken token) {
   const std::string& job = get_current_owner().get_id().job;
   const auto complete = [token](bool is_finished) { token.complete({.data = is_finished}); };
-  const NodeLock lock;
   auto& proxies = get_node().get_component<ProxyComponent>();
-  if (!job.empty() && get_handle(write.port).get_id().serial < kFirstPermanentSerial)
-    return proxies.get_job_log_relay().write_text(write, job, complete);
+  ConsoleRelay& relay = proxies.get_console_relay();
+  if (!job.empty() && get_handle(write.port).get_id().serial < kFirstPermanentSerial) {
+    return relay.post_write([&proxies, write = std::move(write), job, complete] {
+      proxies.get_job_log_relay().write_text(write, job, complete);
+    });
+  }
   auto on_applied = make_result_callback(write.port, OperationKind::kWriteOnce, token);
-  proxies.get_console_relay().write_text(
-      std::move(write), [complete] { complete(true); }, std::move(on_applied));
+  relay.post_write(
+      [&relay, write = std::move(write), complete, on_applied = std::move(on_applied)]() mutable {
+        relay.write_text(
+            std::move(write), [complete] { complete(true); }, std::move(on_applied));
+      });
 }
 
 /// Returns whether the process must wait, because it has migrated to the home of a console while a
