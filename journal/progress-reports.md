@@ -22,7 +22,13 @@ journal/task-ranges.md had found no frame builder in the profile, and concluded 
 - **Writes that are posted before one flush share a request**, and neither a claim nor a write takes the node's lock on its worker. With empty tasks, where the first change does nothing, that took the server from 18.7-19.2 to 13.4-16.1 µs, and the client from 6.3-6.5 to 4.7-5.1.
   One request in flight per port, as for cells, would have added up to a round trip to each write.
 
-RESULTS
+| Time with reports over time without, median | Desk before | After | What-if before | After |
+| --- | --- | --- | --- | --- |
+| Loopback, three alternating runs | 1.61, 1.62, 1.50 | 1.44, 1.49, 1.41 | 1.70, 1.77, 1.71 | 1.50, 1.52, 1.57 |
+| A round trip of 3 ms, one run | 1.64 | 1.58 | 2.27 | 2.32 |
+| As a job, one run | | 1.51 | | 1.67 |
+
+An earlier pair of runs gave 1.50 and 1.49 for the desk. Shapes whose nested maps cross nodes stay at about 1.8, because a claim takes a round trip per level.
 
 I expected more. The servers' CPU ratio fell only from 1.49 to 1.41-1.47, so packets were mostly the client's cost. The rest of the profile is flat, apart from the collection of a task's nursery at its first suspension, which is a fifth of the overhead.
 

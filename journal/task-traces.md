@@ -16,6 +16,9 @@ Nothing could say why one map was slow. `profile` counts CPU by procedure, and t
 | Where slow maps are kept | The catalog; memory | The memory of two servers. 400 analysts could make 72,000 an hour. A job's trace is part of its outcome record. |
 | The page's jobs | List the catalog every second; follow it | Follow it, from the first request. A listing reads every inline result. |
 
+A sum of 500 empty tasks cost the servers 4.3, 5.9 and 4.7 µs per task before, and 4.6, 5.1 and 4.0 with traces and scopes, in alternating runs. The client stayed at 0.9-1.1.
+Tasks that each send their own report, such as the parents of nested maps, cost the client 0.4 µs more.
+
 A first run showed that it separates causes: a 24 MB capture was 42.5 ms of `transferring`, and 4 MB results 15.7 ms of `returning`.
 
 ## Not done
