@@ -43,3 +43,7 @@ Routing the child's claim through the executor would cost the same, and leave th
 - After a task's limit error, the next 55 to 441 maps failed, for 70 to 250 ms. The cancelled hedges of that task had filled the share on other nodes, and were still exiting. A task whose share is full now waits for up to 2 s from its arrival, and holds its credit meanwhile, so a flood is still bounded.
   Counting the memory of killed processes would avoid the wait in a share that is really full, but not the race with a cancellation that is still in transit.
 - The acknowledgement of `send/ack` is a reply signal, and a client counted its loss like that of a `reply`. It is now marked as silent.
+
+## An idempotent job that lost its worker
+
+It hung because it had the claim from its start, so the stall check could not tell whether it might be waiting for an outside process. Checkpoints made such a job report its first effect, and the same check now covers it.
