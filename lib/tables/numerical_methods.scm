@@ -38,7 +38,13 @@
       (let ((step (%find-root lower upper (inexact tolerance) results)))
         (if (pair? step)
             (car step)
-            (loop (f64vector-append results (f64vector (evaluate-function step)))))))))
+            (let* ((search (vector results (evaluate-function step))) ; The layout of stored frames.
+                   (results (vector-ref search 0))
+                   (result (vector-ref search 1)))
+              (if (= (f64vector-length results) 2)
+                  (%continue-root-search evaluate-function lower upper (inexact tolerance) results
+                                         result)
+                  (loop (f64vector-append results (f64vector result))))))))))
 
 ;;; Returns `y` with the same bits, given that `offset` is zero. `gradient` sees `slope` * `offset`.
 (define-syntax %add-zero-term

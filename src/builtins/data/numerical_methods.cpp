@@ -99,6 +99,8 @@ Value advance_root_search(Heap& heap, double lower, double upper, double toleran
   return heap.make_list({heap.make_float(best.argument)});
 }
 
+bool is_plain_float(Value value) { return is_float(value); }
+
 size_t get_sequence_length(Value sequence) {
   if (F64VectorRef::matches(sequence)) return F64VectorRef(sequence).get_length();
   if (VectorRef::matches(sequence)) return VectorRef(sequence).get_length();
@@ -174,6 +176,8 @@ constexpr Builtin kNumericalBuiltins[] = {
     {"(%find-root lower upper tolerance results)",
      "Returns the next argument to evaluate after `results`, or a list of the root.",
      invoke_builtin<advance_root_search>},
+    {"(%plain-float? number)", "Returns whether `number` is a float that has no derivative.",
+     invoke_builtin<is_plain_float>},
     {"(%pack-curve xs ys cubic?)",
      "Returns `xs`, `ys` and the second derivatives as one f64vector.", invoke_builtin<pack_curve>},
     {"(sobol-points count dimension [start])",

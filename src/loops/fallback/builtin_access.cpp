@@ -24,7 +24,7 @@ constexpr AccessGroup kAccessGroups[] = {
      "modulo truncate-quotient truncate-remainder truncate/ floor-quotient floor-remainder floor/ "
      "gcd lcm exact-integer-sqrt bitwise-and bitwise-ior bitwise-xor bitwise-not arithmetic-shift "
      "bit-count integer-length normal-cdf normal-quantile make-rng rng? sobol-points "
-     "%matrix-block-size "
+     "%matrix-block-size %plain-float? "
      "date-add-days days-between year-fraction"},
     {kReadsArguments,
      "char? char->integer integer->char char-alphabetic? char-numeric? char-whitespace? "

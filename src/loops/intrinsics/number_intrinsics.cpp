@@ -340,6 +340,7 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"odd?", test_parity<1>},
     {"exact?", test_exactness<true>},
     {"inexact?", test_exactness<false>},
+    {"%plain-float?", test_exactness<false>},
     {"nan?", test_nan},
     {"finite?", test_finite},
     {"number?", test_number},

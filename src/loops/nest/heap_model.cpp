@@ -119,7 +119,7 @@ void HeapModel::store_field(State& state, const Term& object, ObjectType type, N
     effect = store_word(content.get_node());
   } else if (const NodeId number = content.get_node(); content.is_float()) {
     effect = add_conditional(
-        graph_, test_immediate(graph_, number), 1,
+        graph_, test_immediate(graph_, number), (content.types & kBoxedFloatType) != 0 ? 0.5 : 1,
         [&] { return store_word(encode_float(graph_, number)); },
         [&] { return store_pointer(graph_.add_call(box_float, 3, number)); });
   } else {

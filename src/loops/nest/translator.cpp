@@ -251,9 +251,13 @@ class NestTranslator final : PathTranslator {
     // The cost model ignores that long private arrays of all lanes exceed the L1 cache.
     constexpr double kMaxCachedLength = 150;
     constexpr double kLocalityFactor = 1.5;
+    // It also understates the time of a scalar nest, whose loads wait for each other.
+    constexpr double kScalarFactor = 0.8;
     if (is_outermost)
       nest_.is_slower_than_batches =
-          speedup > (max_batch_size_ < kMaxCachedLength ? 1 : kLocalityFactor);
+          speedup > (nest_.batches.empty()                ? kScalarFactor
+                     : max_batch_size_ < kMaxCachedLength ? 1
+                                                          : kLocalityFactor);
     if (is_outermost || (is_eager ? batch->needs_own_site(0) : speedup <= 1)) return;
     if (!is_eager && batch->needs_own_site(batch_size))
       throw std::length_error("has an inner loop with long batches");
