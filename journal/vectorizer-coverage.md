@@ -1,0 +1,36 @@
+# Why ordinary kernels stayed scalar
+
+## Problem
+
+The held-out kernels had a geometric mean of 0.72 against the faster of NumPy and Numba. The first guess was the quality of native code, which takes 2.6 to 3.5 times Numba's time.
+But the profiles showed that most slow kernels have an outer loop over independent cases, which one unsupported construct kept scalar. A scalar tier can at best reach Numba; a batch
+passes it. So the work went into those constructs. **All ten kernels guided it, so none is held out any longer.**
+
+Times are ms per call on a shared Xeon at a load of 60 to 130. Each pair ran at the same time on one CPU, since separate runs differ by 40%.
+
+| Change | Kernel | Before | After |
+| --- | --- | ---: | ---: |
+| `last` and `drop` of a list of virtual pairs, `map` over any number of lists, and a recursion with over 1,000 instructions per level folded into loops | `rating_migration` | 93.1 | 5.6 |
+| Additions to a shared vector in an inner loop, logged per lane | `cva_exposure` | 44.4 | 7.9 |
+| `take`, `drop` and `make-list` on private lists | A binomial tree on lists | 24.4 | 2.0 |
+| An index that is clamped by `min` or `max` counts as a boundary case | `swing_option` | 18.7 | 9.3 |
+| Sums are reduced in the body, not in a tail that reloads them | `panjer_recursion` | 28.5 | 19.3 |
+| One instruction decodes an immediate or boxed float; masks stay in mask registers | `explicit_pde` | 9.6 | 7.0 |
+| `assq` of a constant key at its profiled position; short searches of a lane's list are peeled | The main job with snapshots | 22.2 ns | 18.9 ns |
+
+The changes were not measured one by one: each row names the one that the kernel's log and profile point to.
+
+Copying a translation's state took 30% of a long compilation, for atomic reference counts. With plain counts, the step budget could double and still end sooner.
+
+## Wrong guesses
+
+- A nursery that fits the L2 cache. 512 KB, 1 MB and 4 MB took the same time. 16 MB helps kernels whose paths survive (31 to 20 ms, and 13.3 to 9.6), but was not adopted, for memory.
+- List keys in the hash tables of a batch. They are supported, but `stress_grid` gains nothing: two sequential lookups of 19 ns dominate, and the cost model rightly keeps it scalar.
+- That short blocks are bound by latency. A vector costs the same at 10 and 500 scenarios, so the gap is the 6 idle lanes of 16, and 10% for the current value.
+  Lanes over positions and scenarios were estimated at 13.4 ns instead of 18.8 for options, for 600 lines, and at no gain for 25 scenarios. They were not built.
+
+## What blocks the rest
+
+- `saccr_exposure` and demonstrator 8 wait for hash lookups, which miss the branch predictor. Stored tables fix the hash function and the layout.
+- `autocallable` draws a varying count of numbers from one generator, and then waits for the latency of scalar `exp`, whose bits are fixed.
+- Demonstrator 6 needs vectors with unboxed elements.
