@@ -201,8 +201,10 @@ class Profiler {
     require(length <= kMaxPrivateWordCount, "allocates long vectors in each iteration");
     site.last_length = length;
     if (length <= site.max_length) return;
-    constexpr int64_t kLengthMargin = 64;
-    site.max_length = length + length / 2 + kLengthMargin;
+    // The capacities of a list of lists multiply.
+    constexpr int64_t kMinLengthMargin = 16;
+    constexpr int64_t kMaxLengthMargin = 64;
+    site.max_length = length + length / 2 + std::min(kMinLengthMargin + length, kMaxLengthMargin);
     result_.has_grown = true;
   }
 

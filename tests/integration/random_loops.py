@@ -198,6 +198,21 @@ FLOAT_FORMS = [
     "(fold - 0.0 (append (drop (list F F) 1) (make-list 3 F) (take ladder 2)))",
     "(last (list F F))", "(fold - 0.0 (append-reverse (list F N) (list-copy (list F 1.0))))",
     "(let* ((a (list F F)) (b (list-copy a))) (set-car! (last-pair a) F) (- (cadr a) (cadr b)))",
+    "(fold - 0.0 (reverse (fold (lambda (@ a) | (cons (+ (car a) F) a)) '(0.5 1.5) (iota 9 F))))",
+    "(mean (fold (lambda (@ a) | (if B a (cons* F (car a) a))) (list F) (iota 9 F)))",
+    "(do ((j 0 (+ j 1)) (a (list F) (cons (- (car a) F) (cons 0.5 a)))) ((= j 9)"
+    " (list-ref (cons F a) (modulo I 20))))",
+    "(fold - 0.0 (append-map (lambda (@) | (list F @)) (iota 9 F)))",
+    "(fold (lambda (row sum) (- (fold - 0.0 row) sum)) 0.0"
+    " (map (lambda ($) | (map (lambda (y) (* y F)) (iota (+ 8 (modulo $ 3)) 0.5))) (iota 9)))",
+    "(do ((j 0 (+ j 1)) (m (map (lambda (x) (iota 8 x)) (iota 8 F))"
+    " (map (lambda (row) (map (lambda (x y) (- x y F)) (reverse row) (last m))) m)))"
+    " ((= j (modulo I 9)) (list-ref (list-ref m (modulo I 8)) 3)))",
+    "(mean (cdr (list-ref (map (lambda ($) | (cons $ (iota (+ $ 8) F))) (iota 8)) (modulo I 8))))",
+    "(mean (concatenate (map (lambda (@) (iota 9 @)) (iota 8 F))))",
+    "(last (append-reverse (list-copy (cons F (iota 9 F))) (take-right (iota 9 F) (modulo I 4))))",
+    "(standard-deviation (iota (modulo I 40) F))", "(* F (expt -1 I) (expt I 2) (expt 2 (modulo I 9)))",
+    "(mean (f64vector-copy (f64vector-tabulate (lambda ($) | F) 9) (modulo I 3) (+ 4 (modulo I 5))))",
     "(fold - 0.0 (drop-right (list F F F) 1))",
     "(fold - 0.5 (make-list (modulo I 11) F))",
     "(fold - 0.0 (apply map - (list (list F F) (list F 1.0 2.0) (list 0.5 N))))",
@@ -291,6 +306,9 @@ VALUE_FORMS = ["F", "F", "N", "I", "B", "(list F N)", "(and B F)", "(vector I (c
                "(if B (list F) '())", "(f64vector-tabulate (lambda ($) | F) 3)", "(f64vector F N)",
                "(list-tabulate (modulo I 12) (lambda ($) | F))",
                "(list-tabulate (modulo I 12) (lambda ($) | (cons $ F)))", "(make-list 2 (list N))",
+               "(reverse (fold (lambda (@ a) | (cons F a)) '(0.5) (iota 9 F)))",
+               "(let* ((a (list F)) (b (fold cons a (iota 9 F)))) (list (eq? (last-pair b) a) b))",
+               "(list-ref (map (lambda (@) (iota 9 @)) (iota 8 F)) (modulo I 8))",
                "(call-opaquely (lambda () (list u)))", "(list-copy ladder)",
                "(let ((shared (list F))) (list (eq? shared shared) shared))"]
 STATEMENT_FORMS = [

@@ -109,7 +109,24 @@ Term compute_square_root(IntrinsicCall& call) {
   return exact.make_result(product_root, number.get_denominator(), root);
 }
 
+/// For a site that has seen only exact results.
+Term compute_exact_power(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  const Term& base = call.arguments[0];
+  if (base == make_constant_term(graph, Value::from_fixnum(-1))) {
+    const NodeId parity =
+        graph.add_with_constant(kAnd, convert_to_fixnum_node(graph, call.arguments[1]), 1);
+    return Term::make_fixnum(
+        graph.add_node(kSubtract, graph.add_constant(1), graph.add_node(kAdd, parity, parity)));
+  }
+  if (call.arguments[1] == make_constant_term(graph, Value::from_fixnum(2)))
+    return combine_numbers(graph, kFloatMultiply, base, base);
+  return call.model.call_builtin(call);
+}
+
 Term compute_power(IntrinsicCall& call) {
+  if (call.site.types != 0 && (call.site.types & kFloatTypes) == 0)
+    return compute_exact_power(call);
   Graph& graph = call.graph;
   const Term base = convert_to_number_term(graph, call.arguments[0]);
   const Term exponent = convert_to_number_term(graph, call.arguments[1]);

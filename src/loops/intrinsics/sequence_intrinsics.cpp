@@ -139,6 +139,11 @@ bool is_virtual_list(IntrinsicCall& call, Term list) {
   return list == make_constant_term(call.graph, kNull);
 }
 
+/// The list at `position` of the arguments; see PrivateLists::unify_list.
+Term unify_argument(IntrinsicCall& call, size_t position = 0) {
+  return get_lists(call).unify_list(call.state, call.arguments[position]);
+}
+
 NodeId get_private_length(const IntrinsicCall& call, const Term& list) {
   return call.state.get_fields(list)[1].get_node();
 }
@@ -174,8 +179,8 @@ Term make_progression(IntrinsicCall& call) {
 }
 
 Term reverse_list(IntrinsicCall& call) {
-  if (is_private_list(call, call.arguments[0]))
-    return get_lists(call).reverse_list(call.state, call.arguments[0]);
+  if (const Term list = unify_argument(call); is_private_list(call, list))
+    return get_lists(call).reverse_list(call.state, list);
   std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[0]);
   std::ranges::reverse(elements);
   return call.model.make_list(call.state, elements);
@@ -196,8 +201,17 @@ Term test_list(IntrinsicCall& call) {
   return search_list<callbacks::kCallUnaryBuiltin>(rest_call);
 }
 
+Term check_finite_list(IntrinsicCall& call) {
+  Term rest = call.arguments[0];
+  for (size_t count = 0; call.model.is_virtual_pair(rest) && count < kMaxVirtualListLength; ++count)
+    rest = call.state.get_fields(rest)[1];
+  if (!is_private_list(call, rest) && rest != make_constant_term(call.graph, kNull))
+    return call.model.call_builtin(call);
+  return make_constant_term(call.graph, kUnspecified);
+}
+
 Term get_list_length(IntrinsicCall& call) {
-  const Term& list = call.arguments[0];
+  const Term list = unify_argument(call);
   if (!list.is_virtual()) return search_list<callbacks::kCallUnaryBuiltin>(call);
   if (is_private_list(call, list)) return Term::make_fixnum(get_private_length(call, list));
   return Term::make_fixnum(
@@ -205,7 +219,7 @@ Term get_list_length(IntrinsicCall& call) {
 }
 
 Term get_list_element(IntrinsicCall& call) {
-  const Term& list = call.arguments[0];
+  const Term list = unify_argument(call);
   if (!list.is_virtual()) return search_list<callbacks::kCallBinaryBuiltin>(call);
   const NodeId index = convert_to_fixnum_node(call.graph, call.arguments[1]);
   if (is_private_list(call, list)) return get_lists(call).load_element(call.state, list, index);
@@ -216,11 +230,16 @@ Term get_list_element(IntrinsicCall& call) {
 
 Term append_lists(IntrinsicCall& call) {
   if (call.arguments.empty()) return make_list(call);
+  const bool extends_growing_list = call.arguments.size() == 2 &&
+                                    is_virtual_list(call, call.arguments[0]) &&
+                                    is_private_list(call, call.arguments[1]) &&
+                                    call.model.objects[call.arguments[1].index].is_growing;
   for (const Term& list : call.arguments) {
-    if (!is_private_list(call, list)) continue;
+    if (!is_private_list(call, list) || extends_growing_list) continue;
     const VirtualObject object = call.model.objects[list.index];
-    return get_lists(call).concatenate_lists(call.state, call.arguments, object.structure,
-                                             object.capacity * std::ssize(call.arguments));
+    return get_lists(call).concatenate_lists(
+        call.state, call.arguments, object.structure,
+        std::max<int64_t>(object.capacity, call.site.max_length) * std::ssize(call.arguments));
   }
   if (const TypeSet types =
           call.site.argument_types.empty() ? kOtherType : call.site.argument_types[0];
@@ -304,7 +323,7 @@ Term find_association(IntrinsicCall& call) {
 }
 
 Term get_last_pair(IntrinsicCall& call) {
-  Term list = call.arguments[0];
+  Term list = unify_argument(call);
   if (list.is_virtual() && is_virtual_list(call, list)) {
     while (call.state.get_fields(list)[1].is_virtual()) list = call.state.get_fields(list)[1];
     return list;
@@ -336,14 +355,26 @@ Term take_elements(IntrinsicCall& call) {
     if (count && *count >= 0 && *count <= std::ssize(elements))
       return call.model.make_list(call.state, std::span(elements).first(*count));
   }
-  if (!is_private_list(call, call.arguments[0])) return call.model.call_builtin(call);
-  return get_lists(call).take_elements(call.state, call.arguments[0],
+  const Term list = unify_argument(call);
+  if (!is_private_list(call, list)) return call.model.call_builtin(call);
+  return get_lists(call).take_elements(call.state, list,
                                        convert_to_fixnum_node(call.graph, call.arguments[1]));
 }
 
 /// `list-copy` and `append-reverse`.
 template <bool kReverses>
 Term copy_list(IntrinsicCall& call) {
+  if (const Term list = unify_argument(call); is_private_list(call, list)) {
+    const Term reversed = get_lists(call).reverse_list(call.state, list);
+    if (!kReverses) return get_lists(call).reverse_list(call.state, reversed);
+    if (call.arguments[1] == make_constant_term(call.graph, kNull)) return reversed;
+    const Term lists[] = {reversed, call.arguments[1]};
+    if (is_private_list(call, lists[1])) {
+      IntrinsicCall append = call;
+      append.arguments = lists;
+      return append_lists(append);
+    }
+  }
   if (!call.arguments[0].is_virtual() || !is_virtual_list(call, call.arguments[0]))
     return call.model.call_builtin(call);
   std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[0]);
@@ -409,7 +440,7 @@ Term collect_cars(IntrinsicCall& call) {
 class Sequence {
  public:
   Sequence(IntrinsicCall& call, size_t position, ObjectType type)
-      : call_(call), term_(call.arguments[position]), type_(select_type(call, type, position)) {
+      : call_(call), term_(unify_argument(call, position)), type_(select_type(call, type, position)) {
     if (type == kPairType ? !is_private_list(call, term_)
                           : type != kVector && !is_float_vector(type)) {
       throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
@@ -437,13 +468,26 @@ class Sequence {
 
 template <ObjectType kSource, ObjectType kDestination>
 Term convert_sequence(IntrinsicCall& call) {
-  require_whole_array(call);
+  Graph& graph = call.graph;
+  // A lane call copies a part of an existing vector faster.
+  if (kSource == kPairType || !call.arguments[0].is_virtual()) require_whole_array(call);
   const Sequence source(call, 0, kSource);
-  const auto get_element = [&](NodeId index) { return source.load_element(index); };
+  const auto get_bound = [&](size_t position, NodeId fallback, NodeId limit) {
+    if (position >= call.arguments.size()) return fallback;
+    const NodeId bound = convert_to_fixnum_node(graph, call.arguments[position]);
+    graph.add_check(graph.add_not(graph.add_node(kLessUnsigned, limit, bound)));
+    return bound;
+  };
+  const NodeId end = get_bound(2, source.length, source.length);
+  const NodeId start = get_bound(1, Graph::kFalseNode, end);
+  const NodeId length = graph.add_node(kSubtract, end, start);
+  const auto get_element = [&](NodeId index) {
+    return source.load_element(graph.add_node(kAdd, index, start));
+  };
   if (kDestination == kPairType)
-    return get_lists(call).tabulate_list(call.state, source.length, call.site, get_element);
-  const Term array = make_float_array(call, kDestination, source.length);
-  store_elements(call, array, kDestination, source.length, get_element);
+    return get_lists(call).tabulate_list(call.state, length, call.site, get_element);
+  const Term array = make_float_array(call, kDestination, length);
+  store_elements(call, array, kDestination, length, get_element);
   return array;
 }
 
@@ -463,23 +507,47 @@ Term check_finite(Graph& graph, NodeId number) {
   return Term::make_float(number);
 }
 
-/// With the operations of alate::compute_mean.
-Term compute_mean(IntrinsicCall& call) {
+/// With the operations of sum_in_order in data/statistics.cpp.
+NodeId sum_in_order(IntrinsicCall& call, const Sequence& sample, const auto& compute_term) {
   Graph& graph = call.graph;
-  const Sequence sample(call, 0);
   const auto add = [&](NodeId a, NodeId b) { return graph.add_node(kFloatAdd, a, b); };
   const auto subtract = [&](NodeId a, NodeId b) { return graph.add_node(kFloatSubtract, a, b); };
   std::array<NodeId, 2> sums{};
   NodeId& sum = sums[0];
   NodeId& error = sums[1];
   call.model.add_element_loop(sample.length, call.site.last_length, sums, [&](NodeId index) {
-    const NodeId term = convert_to_float_node(graph, sample.load_element(index));
+    const NodeId term = compute_term(convert_to_float_node(graph, sample.load_element(index)));
     const NodeId previous = std::exchange(sum, add(sum, term));
     const NodeId rounded = subtract(sum, previous);
     error = add(error, add(subtract(previous, subtract(sum, rounded)), subtract(term, rounded)));
   });
-  return check_finite(graph, graph.add_node(kFloatDivide, add(sum, error),
-                                            graph.add_node(kIntegerToFloat, sample.length)));
+  return add(sum, error);
+}
+
+Term divide_sum(Graph& graph, NodeId sum, NodeId count) {
+  return check_finite(graph,
+                      graph.add_node(kFloatDivide, sum, graph.add_node(kIntegerToFloat, count)));
+}
+
+Term compute_mean(IntrinsicCall& call) {
+  const Sequence sample(call, 0);
+  return divide_sum(call.graph, sum_in_order(call, sample, std::identity()), sample.length);
+}
+
+template <bool kTakesRoot>
+Term compute_variance(IntrinsicCall& call) {
+  if (!call.arguments[0].is_virtual() || call.graph.tape_nodes) return call.model.call_builtin(call);
+  Graph& graph = call.graph;
+  const Sequence sample(call, 0);
+  const NodeId mean =
+      divide_sum(graph, sum_in_order(call, sample, std::identity()), sample.length).get_node();
+  const NodeId sum = sum_in_order(call, sample, [&](NodeId value) {
+    const NodeId deviation = graph.add_node(kFloatSubtract, value, mean);
+    return graph.add_node(kFloatMultiply, deviation, deviation);
+  });
+  const Term variance =
+      divide_sum(graph, sum, graph.add_with_constant(kSubtract, sample.length, 1));
+  return kTakesRoot ? Term::make_float(graph.add_node(kSqrt, variance.get_node())) : variance;
 }
 
 /// With the operations of alate::compute_dot_product.
@@ -518,6 +586,7 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"iota", make_progression},
     {"append", append_lists},
     {"list?", test_list},
+    {"%check-finite-list", check_finite_list},
     {"last-pair", get_last_pair},
     {"drop", drop_elements},
     {"list-tail", drop_elements},
@@ -560,6 +629,8 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"f64vector->list", convert_sequence<kF64Vector, kPairType>},
     {"f64vector->vector", convert_sequence<kF64Vector, kVector>},
     {"mean", compute_mean},
+    {"variance", compute_variance<false>},
+    {"standard-deviation", compute_variance<true>},
     {"dot-product", compute_dot_product},
 };
 

@@ -26,8 +26,10 @@ bool LoopVariables::try_add_copy(Variable variable, const State& entry, const St
 }
 
 void LoopVariables::convert_initial_values(State& entry) {
-  for (const auto& [variable, structure] : growing_lists_) {
-    variable.write_term(entry, lists_.make_list(entry, structure, head_.max_length));
+  for (const auto& [variable, growth] : growing_lists_) {
+    variable.write_term(
+        entry, lists_.make_growing_list(entry, Term(variable.read_term(entry)), growth.structure,
+                                        growth.element_count * head_.max_length));
     shapes_.insert_or_assign(variable, lists_.make_growing_shape(entry, variable.read_term(entry)));
   }
   for (const auto& [variable, copy] : copies_) {
@@ -137,12 +139,13 @@ Widening LoopVariables::revise_inner_loop(const State& entry, const State& heade
       if (widening == Widening::kImpossible && term.is_virtual())
         irregular_objects_.push_back(term.index);
     }
-    if (is_list || (widening == Widening::kImpossible && !prefers_unrolling &&
-                    variable.read_term(entry) == make_constant_term(graph_, kNull))) {
-      if (const auto structure = lists_.find_pushed_structure(last, variable.read_term(last),
-                                                              variable.read_term(header))) {
-        const bool is_new = std::exchange(growing_lists_[variable], *structure) != *structure;
-
+    const Term& initial = variable.read_term(entry);
+    const bool may_be_short = model_.is_virtual_pair(initial) ||
+                              (initial.is_tagged() && graph_.is_invariant(initial.get_node()));
+    if (is_list || (widening == Widening::kImpossible && !prefers_unrolling && may_be_short)) {
+      if (const auto growth =
+              lists_.find_growth(last, variable.read_term(last), variable.read_term(header))) {
+        const bool is_new = std::exchange(growing_lists_[variable], *growth) != *growth;
         widening = is_new ? Widening::kChanged : Widening::kUnchanged;
       }
     }
@@ -164,7 +167,7 @@ Widening LoopVariables::revise_inner_loop(const State& entry, const State& heade
 }
 
 void LoopVariables::push_list_elements(const State& header, State& last) {
-  for (const auto& [variable, structure] : growing_lists_) {
+  for (const auto& [variable, growth] : growing_lists_) {
     variable.write_term(
         last, lists_.push_elements(last, variable.read_term(last), variable.read_term(header)));
   }

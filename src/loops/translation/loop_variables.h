@@ -88,8 +88,8 @@ class LoopVariables {
   PrivateLists lists_;
   std::map<Variable, Shape> shapes_;
   std::map<Variable, Copy> copies_;
-  /// The variables that start as the empty list and grow. They become private lists.
-  std::map<Variable, ElementStructure> growing_lists_;
+  /// The variables that start as a short list and grow. They become private lists.
+  std::map<Variable, PrivateLists::Growth> growing_lists_;
   std::vector<Variable> opaque_variables_;
   /// The initial values of the phis that hold only the distance from them. That is uniform for an
   /// index that starts at a different element in each lane.

@@ -27,8 +27,11 @@ struct ElementPart {
 
   Representation representation;
   TypeSet types;
-  ObjectType type = kPairType;  ///< For Representation::kVirtual, as is the next.
-  size_t field_count = 0;
+  ObjectType type = kPairType;  ///< For Representation::kVirtual, as are the others.
+  size_t field_count = 0;       ///< A pair with none is the empty list.
+  /// Not 0 for a private list, whose one field stands for its elements. Its words are its length
+  /// and room for this many elements.
+  int64_t capacity = 0;
 };
 using ElementStructure = std::vector<ElementPart>;
 
@@ -48,7 +51,8 @@ struct VirtualObject {
   bool is_heap_copy = false;   ///< It may stand for an existing object, and so must not escape.
   ElementStructure structure;  ///< For a private list, as is the next.
   int64_t capacity = 0;
-  const void* origin = nullptr;                ///< The site that has created it; see FallbackSites.
+  bool is_growing = false;       ///< A view of the buffer of a loop variable that `cons` extends.
+  const void* origin = nullptr;  ///< The site that has created it; see FallbackSites.
   std::array<int, 2> alternatives = {-1, -1};  ///< Those of a choice that are virtual objects.
 };
 

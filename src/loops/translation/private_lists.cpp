@@ -21,10 +21,41 @@ int count_words(const ElementPart& part) {
   return (part.types & kRatioType) != 0 ? 3 : 2;
 }
 
-int64_t count_words(const ElementStructure& structure) {
-  int64_t count = 0;
-  for (const ElementPart& part : structure) count += count_words(part);
+/// Advances `part` past its subtree.
+int64_t count_subtree_words(const ElementPart*& part) {
+  const ElementPart& own = *part++;
+  int64_t count = count_words(own);
+  for (size_t index = 0; index < own.field_count; ++index) count += count_subtree_words(part);
+  if (own.capacity != 0) count = 1 + own.capacity * count;
+  if (count > kMaxPrivateWordCount) throw Unsupported{"allocates long vectors in each iteration"};
   return count;
+}
+
+int64_t count_words(const ElementStructure& structure) {
+  const ElementPart* part = structure.data();
+  return count_subtree_words(part);
+}
+
+bool is_empty_list(const ElementPart& part) {
+  return part.representation == Representation::kVirtual && part.type == kPairType &&
+         part.field_count == 0;
+}
+
+/// The virtual pairs at the start of `list`, up to `end`.
+std::vector<Term> list_pairs(const ObjectModel& model, const State& state, Term list,
+                             const Term& end = {}) {
+  std::vector<Term> pairs;
+  for (; list != end && model.is_virtual_pair(list) && pairs.size() < kMaxVirtualListLength;
+       list = state.get_fields(list)[1])
+    pairs.push_back(list);
+  return pairs;
+}
+
+/// Advances `part` past its subtree.
+ElementStructure take_subtree(const ElementPart*& part) {
+  const ElementPart* const first = part;
+  count_subtree_words(part);
+  return {first, part};
 }
 
 }  // namespace
@@ -52,8 +83,17 @@ ElementStructure PrivateLists::get_structure(const State& state, const Term& ele
     const Term term = pending.back();
     pending.pop_back();
     require_inspectable(term);
-    structure.push_back({term.representation, term.types});
+    // The end of a short list stays a constant, so its length stays known.
+    const bool ends_list = !structure.empty() && term == make_constant_term(graph_, kNull);
+    structure.push_back({ends_list ? Representation::kVirtual : term.representation, term.types});
     if (!term.is_virtual()) continue;
+    if (model_.has_layout(term, Layout::kPrivateList)) {
+      const VirtualObject& list = model_.objects[term.index];
+      structure.back().field_count = 1;
+      structure.back().capacity = std::max<int64_t>(list.capacity, 1);
+      structure.insert(structure.end(), list.structure.begin(), list.structure.end());
+      continue;
+    }
     if (!model_.has_layout(term, Layout::kSlots) || structure.size() > kMaxVirtualListLength)
       throw_irregular_list();
     structure.back().type = model_.objects[term.index].type;
@@ -63,17 +103,17 @@ ElementStructure PrivateLists::get_structure(const State& state, const Term& ele
   return structure;
 }
 
-std::optional<ElementStructure> PrivateLists::find_pushed_structure(const State& state,
-                                                                    const Term& list,
-                                                                    const Term& tail) const {
+std::optional<PrivateLists::Growth> PrivateLists::find_growth(const State& state, const Term& list,
+                                                              const Term& tail) const {
   if (list == tail || !list.is_virtual()) return std::nullopt;
   const State::Fields& fields = state.get_fields(list);
   if (model_.has_layout(list, Layout::kChoice)) {
-    const auto structure = find_pushed_structure(state, fields[1], tail);
-    return structure ? structure : find_pushed_structure(state, fields[2], tail);
+    const auto growth = find_growth(state, fields[1], tail);
+    return growth ? growth : find_growth(state, fields[2], tail);
   }
-  if (!model_.is_virtual_pair(list) || fields[1] != tail) return std::nullopt;
-  return get_structure(state, fields[0]);
+  const std::vector<Term> pairs = list_pairs(model_, state, list, tail);
+  if (pairs.empty() || state.get_fields(pairs.back())[1] != tail) return std::nullopt;
+  return Growth{get_structure(state, fields[0]), std::ssize(pairs)};
 }
 
 Term PrivateLists::make_list(State& state, ElementStructure structure, int64_t capacity) {
@@ -89,6 +129,29 @@ Term PrivateLists::make_list(State& state, ElementStructure structure, int64_t c
                     graph_.add_constant(-size), buffer});
 }
 
+Term PrivateLists::make_growing_list(State& state, const Term& initial,
+                                     const ElementStructure& structure, int64_t capacity) {
+  constexpr int64_t kMaxInitialLength = 16;
+  const bool is_empty = initial == make_constant_term(graph_, kNull);
+  const Term list = make_list(state, structure, capacity + (is_empty ? 0 : kMaxInitialLength));
+  model_.objects[list.index].is_growing = true;
+  if (is_empty) return list;
+  const Term source =
+      reverse_list(state, concatenate_lists(state, {&initial, 1}, structure, kMaxInitialLength));
+  model_.objects[list.index].is_heap_copy = true;  // It ends in the pairs of `initial`.
+  View view = get_view(state, list);
+  view.length = get_view(state, source).length;
+  const auto locate_slot = [&](NodeId index) {
+    return graph_.add_node(kAdd, view.buffer,
+                           graph_.add_with_constant(kMultiply, index, count_words(structure)));
+  };
+  model_.add_element_loop(view.length, 1, [&](NodeId index) {
+    store_element(state, list, locate_slot(index), load_element(state, source, index));
+  });
+  view.first = locate_slot(graph_.add_with_constant(kSubtract, view.length, 1));
+  return make_view(state, list, view);
+}
+
 Shape PrivateLists::make_growing_shape(State& state, const Term& list) {
   View longer = get_view(state, list);
   longer.length = longer.first = kNoNode;
@@ -97,33 +160,60 @@ Shape PrivateLists::make_growing_shape(State& state, const Term& list) {
   return shape;
 }
 
-void PrivateLists::flatten_element(const State& state, const Term& element,
-                                   const ElementPart*& part, std::vector<NodeId>& nodes) {
+void PrivateLists::store_part(const State& state, NodeId offset, const Term& term,
+                              const ElementPart*& part, int64_t& word_index) {
   const ElementPart& expected = *part++;
+  const auto store_word = [&](NodeId word) {
+    model_.store_private_word(offset, graph_.add_constant(word_index++), word);
+  };
   if (expected.representation != Representation::kVirtual) {
-    const ElementPart actual{element.representation, element.types};
+    const ElementPart actual{term.representation, term.types};
     if (actual.representation != expected.representation ||
         count_words(actual) != count_words(expected))
       throw_irregular_list();
-    nodes.insert(nodes.end(), element.nodes.begin(), element.nodes.begin() + count_words(expected));
+    for (int index = 0; index < count_words(expected); ++index) store_word(term.nodes[index]);
     return;
   }
-  if (!model_.has_layout(element, Layout::kSlots) ||
-      model_.objects[element.index].type != expected.type ||
-      state.get_fields(element).size() != expected.field_count) {
+  if (is_empty_list(expected)) {
+    if (term != make_constant_term(graph_, kNull)) throw_irregular_list();
+    return;
+  }
+  if (expected.capacity != 0) {
+    const ElementStructure structure = take_subtree(part);
+    if (!model_.has_layout(term, Layout::kPrivateList) ||
+        model_.objects[term.index].structure != structure)
+      throw_irregular_list();
+    model_.record_list_element(term.index);
+    const NodeId length = get_view(state, term).length;
+    graph_.add_check(graph_.add_with_constant(kLessUnsigned, length, expected.capacity + 1));
+    store_word(length);
+    const NodeId first = graph_.add_with_constant(kAdd, offset, word_index);
+    const int64_t size = count_words(structure);
+    State scratch = state;
+    model_.add_element_loop(length, expected.capacity / 3, [&](NodeId index) {
+      store_element(scratch, term,
+                    graph_.add_node(kAdd, first, graph_.add_with_constant(kMultiply, index, size)),
+                    load_element(scratch, term, index));
+    });
+    word_index += expected.capacity * size;
+    return;
+  }
+  if (!model_.has_layout(term, Layout::kSlots) ||
+      model_.objects[term.index].type != expected.type ||
+      state.get_fields(term).size() != expected.field_count) {
     throw_irregular_list();
   }
-  model_.record_list_element(element.index);
-  for (const Term& field : state.get_fields(element)) flatten_element(state, field, part, nodes);
+  model_.record_list_element(term.index);
+  for (const Term& field : state.get_fields(term))
+    store_part(state, offset, field, part, word_index);
 }
 
 void PrivateLists::store_element(const State& state, const Term& list, NodeId offset,
                                  const Term& element) {
-  std::vector<NodeId> nodes;
-  const ElementPart* part = model_.objects[list.index].structure.data();
-  flatten_element(state, element, part, nodes);
-  for (size_t index = 0; index < nodes.size(); ++index)
-    model_.store_private_word(offset, graph_.add_constant(index), nodes[index]);
+  const ElementStructure structure = model_.objects[list.index].structure;
+  const ElementPart* part = structure.data();
+  int64_t word_index = 0;
+  store_part(state, offset, element, part, word_index);
 }
 
 NodeId PrivateLists::store_pushed_elements(const State& state, const Term& list, const Term& tail) {
@@ -144,13 +234,17 @@ NodeId PrivateLists::store_pushed_elements(const State& state, const Term& list,
     graph_.current = parent;
     return graph_.add_select(fields[0].get_node(), lengths[0], lengths[1]);
   }
-  if (!model_.is_virtual_pair(list) || state.get_fields(list)[1] != tail) throw_irregular_list();
-  model_.record_copy(tail.index, list.index);
-  graph_.add_check(
-      graph_.add_with_constant(kLess, view.length, model_.objects[tail.index].capacity));
-  store_element(state, tail, graph_.add_node(kSubtract, view.first, view.step),
-                state.get_fields(list)[0]);
-  return graph_.add_with_constant(kAdd, view.length, 1);
+  const std::vector<Term> pairs = list_pairs(model_, state, list, tail);
+  if (pairs.empty() || state.get_fields(pairs.back())[1] != tail) throw_irregular_list();
+  const int64_t count = std::ssize(pairs);
+  graph_.add_check(graph_.add_with_constant(kLess, view.length,
+                                            model_.objects[tail.index].capacity - count + 1));
+  for (int64_t index = 0; index < count; ++index) {
+    model_.record_copy(tail.index, pairs[index].index);
+    store_element(state, tail, locate_element(view, graph_.add_constant(index - count)),
+                  state.get_fields(pairs[index])[0]);
+  }
+  return graph_.add_with_constant(kAdd, view.length, count);
 }
 
 Term PrivateLists::push_elements(State& state, const Term& list, const Term& tail) {
@@ -199,6 +293,18 @@ Term PrivateLists::copy_part(State& state, const Term& term, const ElementPart*&
     merger.flatten_term(shape, State{graph_.current}, source, nodes);
     const NodeId* first_node = nodes.data();
     return merger.build_term(shape, state, first_node);
+  }
+  if (is_empty_list(own)) {
+    const Term empty_list = make_constant_term(graph_, kNull);
+    graph_.add_check(model_.test_identity(state, term, empty_list));
+    return empty_list;
+  }
+  if (own.capacity != 0) {
+    const ElementStructure structure = take_subtree(part);
+    return model_.has_layout(term, Layout::kPrivateList) &&
+                   model_.objects[term.index].structure == structure
+               ? term
+               : concatenate_lists(state, {&term, 1}, structure, own.capacity);
   }
   if (own.type == ObjectType::kRecord || own.type == ObjectType::kVector) {
     graph_.add_check(graph_.add_with_constant(kEqual, model_.get_length(state, term, own.type),
@@ -269,6 +375,16 @@ Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
   return make_view(state, result, view);
 }
 
+Term PrivateLists::unify_list(State& state, const Term& list) {
+  const std::vector<Term> pairs = list_pairs(model_, state, list);
+  if (pairs.empty()) return list;
+  const Term tail = state.get_fields(pairs.back())[1];
+  if (!model_.has_layout(tail, Layout::kPrivateList)) return list;
+  const VirtualObject object = model_.objects[tail.index];
+  return concatenate_lists(state, {&list, 1}, object.structure,
+                           object.capacity + std::ssize(pairs));
+}
+
 std::vector<Term> PrivateLists::spread_list(State& state, Term list, size_t count,
                                             std::span<const TypeSet> types) {
   const Term empty_list = make_constant_term(graph_, kNull);
@@ -288,12 +404,35 @@ std::vector<Term> PrivateLists::spread_list(State& state, Term list, size_t coun
   return elements;
 }
 
-Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*& part,
-                                 int64_t& word_index) {
+Term PrivateLists::build_part(State& state, const View& owner, NodeId offset,
+                              const ElementPart*& part, int64_t& word_index) {
   const ElementPart& own = *part++;
+  const auto load_word = [&] {
+    return graph_.add_pinned_node(
+        {kLoadPrivate, {graph_.add_with_constant(kAdd, offset, word_index++), kNoNode, kNoNode}});
+  };
+  if (is_empty_list(own)) return make_constant_term(graph_, kNull);
+  if (own.capacity != 0) {
+    ElementStructure structure = take_subtree(part);
+    const int64_t size = count_words(structure);
+    // The owner's buffer keeps the view from being overwritten by a later pass.
+    View view{owner.buffer, load_word()};
+    view.first = graph_.add_with_constant(kAdd, offset, word_index);
+    view.step = graph_.add_constant(size);
+    view.last = locate_element(view, graph_.add_with_constant(kSubtract, view.length, 1));
+    word_index += own.capacity * size;
+    const Term list = model_.make_object(state,
+                                         {.layout = Layout::kPrivateList,
+                                          .is_heap_copy = true,
+                                          .structure = std::move(structure),
+                                          .capacity = own.capacity},
+                                         {});
+    model_.record_list_element(list.index);
+    return make_view(state, list, view);
+  }
   if (own.representation == Representation::kVirtual) {
     State::Fields fields(own.field_count);
-    for (Term& field : fields) field = build_element(state, offset, part, word_index);
+    for (Term& field : fields) field = build_part(state, owner, offset, part, word_index);
     // It may be a copy of an existing object.
     const Term object =
         model_.make_object(state, {.type = own.type, .is_heap_copy = true}, std::move(fields));
@@ -302,10 +441,7 @@ Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*
   }
   Term term{own.representation, own.types};
   if (own.representation == Representation::kNumber) term.nodes[2] = graph_.add_float(1);
-  for (int index = 0; index < count_words(own); ++index) {
-    term.nodes[index] = graph_.add_pinned_node(
-        {kLoadPrivate, {graph_.add_with_constant(kAdd, offset, word_index++), kNoNode, kNoNode}});
-  }
+  for (int index = 0; index < count_words(own); ++index) term.nodes[index] = load_word();
   // In the other lanes the word is arbitrary, and so must not be taken for a pointer.
   if (term.is_tagged())
     term.nodes[0] = graph_.add_and(term.get_node(), graph_.get_predicate(graph_.current).mask);
@@ -318,7 +454,7 @@ Term PrivateLists::load_element(State& state, const Term& list, NodeId index) {
   const ElementStructure structure = model_.objects[list.index].structure;
   const ElementPart* part = structure.data();
   int64_t word_index = 0;
-  return build_element(state, locate_element(view, index), part, word_index);
+  return build_part(state, view, locate_element(view, index), part, word_index);
 }
 
 Term PrivateLists::drop_elements(State& state, const Term& list, NodeId count) {
@@ -339,9 +475,14 @@ Term PrivateLists::take_elements(State& state, const Term& list, NodeId count) {
 
 Term PrivateLists::reverse_list(State& state, const Term& list) {
   const View view = get_view(state, list);
-  return make_view(state, list,
-                   {view.buffer, view.length, view.last,
-                    graph_.add_node(kSubtract, Graph::kFalseNode, view.step), view.first});
+  const Term result =
+      make_view(state, list,
+                {view.buffer, view.length, view.last,
+                 graph_.add_node(kSubtract, Graph::kFalseNode, view.step), view.first});
+  VirtualObject& object = model_.objects[result.index];
+  object.is_growing = false;
+  if (object.structure.size() == 1) object.is_heap_copy = false;  // All of its pairs are new.
+  return result;
 }
 
 }  // namespace alate::loops
