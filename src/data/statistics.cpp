@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cfloat>
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "math/sum_kernels.h"
@@ -30,6 +32,37 @@ double sum_in_order(std::span<const double> sample, math::SumEstimate estimate, 
   return std::isfinite(total.sum) ? total.sum + total.error : total.sum;
 }
 
+/// As std::nth_element, whose branches on the data take most of its time.
+void select_element(std::span<double> values, size_t rank) {
+  constexpr size_t kMinSize = 8;
+  const auto move_to_front = [&](auto is_moved) {
+    size_t count = 0;
+    for (double& slot : values) {
+      const double value = std::exchange(slot, values[count]);
+      values[count] = value;
+      count += is_moved(value);
+    }
+    return count;
+  };
+  for (int pass_count = 2 * std::bit_width(values.size());
+       pass_count > 0 && values.size() >= kMinSize; --pass_count) {
+    const size_t quarter = values.size() / 4;
+    const double first = values[quarter], second = values[2 * quarter], third = values[3 * quarter];
+    const double low = std::min(first, second), high = std::max(first, second);
+    const double pivot = rank < quarter / 2                   ? std::min(low, third)
+                         : rank > values.size() - quarter / 2 ? std::max(high, third)
+                                                              : std::clamp(third, low, high);
+    size_t count = move_to_front([pivot](double value) { return value < pivot; });
+    if (count == 0) {
+      count = move_to_front([pivot](double value) { return value == pivot; });
+      if (rank < count) return;
+    }
+    values = rank < count ? values.first(count) : values.subspan(count);
+    if (rank >= count) rank -= count;
+  }
+  std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank));
+}
+
 }  // namespace
 
 double compute_mean(std::span<const double> sample) {
@@ -50,9 +83,10 @@ double compute_quantile(std::span<const double> sample, double probability) {
   const double position = static_cast<double>(sample.size() - 1) * probability;
   const double weight = position - std::floor(position);
   const auto lower = values.begin() + static_cast<ptrdiff_t>(position);
-  std::nth_element(values.begin(), lower, values.end());
+  select_element(values, lower - values.begin());
   if (weight == 0 || std::isinf(*lower)) return *lower;
-  const double upper = *std::min_element(lower + 1, values.end());
+  const double upper = std::reduce(lower + 1, values.end(), lower[1],
+                                   [](double a, double b) { return std::min(a, b); });
   if (std::isinf(upper)) return upper;
   // Interpolating from the nearer end keeps the result between the two values.
   const double difference = upper - *lower;
@@ -72,7 +106,7 @@ double compute_expected_shortfall(std::span<const double> sample, double probabi
   const double tail_size = static_cast<double>(sample.size()) * probability;
   const double full_count = std::max(std::ceil(tail_size) - 1, 0.0);
   const auto boundary = values.begin() + static_cast<ptrdiff_t>(full_count);
-  std::nth_element(values.begin(), boundary, values.end());
+  select_element(values, boundary - values.begin());
   if (full_count == 0) return 0 - *boundary;
   std::sort(values.begin(), boundary);
   const double mean = compute_mean({values.begin(), boundary});

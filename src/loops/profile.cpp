@@ -570,6 +570,28 @@ class Profiler {
     return level_count == kMaxLevelCount;
   }
 
+  /// Whether `site` is the only recursive call of `code`, which has recursed to different depths.
+  /// Each new depth would need another compilation.
+  bool has_varying_recursion(const Profile::Site& site, const Code& code, int depth) const {
+    if (depth == 0 || &ClosureRef(frames_[depth][0]).get_code() != &code || is_library_code(code))
+      return false;
+    bool has_varied = false;
+    for (const Profile::Scope& scope : profile_.scopes) {
+      if (scope.code != &code) continue;
+      const auto is_recursive = [&](const Profile::Site& other) {
+        return std::ranges::count(other.callees, &code, &Profile::Callee::code) > 0;
+      };
+      const bool has_site = &site >= &scope.sites.front() && &site <= &scope.sites.back();
+      if (std::ranges::count_if(scope.sites, is_recursive) + (has_site && site.callees.empty()) >
+              1 ||
+          (has_site && scope.folds_recursion))
+        return false;
+      has_varied |=
+          scope.folds_recursion || (has_site && site.callees.empty() && scope.sites[0].count > 1);
+    }
+    return has_varied;
+  }
+
   Value inline_call(Profile::Site& site, int depth, Value callee, std::span<const Value> arguments,
                     bool folds_recursion) {
     if (ParameterRef::matches(callee) && arguments.empty()) {
@@ -593,7 +615,9 @@ class Profiler {
       return run_builtin(site, *code.builtin, arguments);
     }
 
-    require_inlining(depth + 1 - folded_depth_ < kMaxCallDepth && !has_large_recursion(code, depth),
+    require_inlining(depth + 1 - folded_depth_ < kMaxCallDepth &&
+                         !has_large_recursion(code, depth) &&
+                         !has_varying_recursion(site, code, depth),
                      "recurses too deeply", &code);
     // As in a backtracking search. Each depth would need its own compilation.
     require(depth > 0 || &code != profile_.scopes[0].code, "calls the procedure that contains it");

@@ -213,6 +213,8 @@ FLOAT_FORMS = [
     "(last (append-reverse (list-copy (cons F (iota 9 F))) (take-right (iota 9 F) (modulo I 4))))",
     "(standard-deviation (iota (modulo I 40) F))", "(* F (expt -1 I) (expt I 2) (expt 2 (modulo I 9)))",
     "(mean (f64vector-copy (f64vector-tabulate (lambda ($) | F) 9) (modulo I 3) (+ 4 (modulo I 5))))",
+    "(power F (modulo I 6))", "(let recur (($ (+ i 1))) | (if (= $ 0) F (/ (+ (remainder $ 3)"
+    " (recur (quotient $ 3))) 3)))",
     "(fold - 0.0 (drop-right (list F F F) 1))",
     "(fold - 0.5 (make-list (modulo I 11) F))",
     "(fold - 0.0 (apply map - (list (list F F) (list F 1.0 2.0) (list 0.5 N))))",

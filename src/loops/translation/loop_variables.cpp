@@ -128,7 +128,8 @@ void LoopVariables::record_carried_arrays(const Shape& shape, const State& heade
 Widening LoopVariables::revise_inner_loop(const State& entry, const State& header,
                                           const State& last) {
   constexpr uint32_t kMaxUnrolledPassCount = 7;
-  const bool prefers_unrolling = std::has_single_bit(head_.pass_counts) && head_.pass_counts > 1 &&
+  const bool prefers_unrolling = may_unroll_ && std::has_single_bit(head_.pass_counts) &&
+                                 head_.pass_counts > 1 &&
                                  head_.pass_counts <= 1U << kMaxUnrolledPassCount;
   Widening result = Widening::kUnchanged;
   for (const Variable variable : find_changed_variables(header, last)) {

@@ -41,6 +41,8 @@ class LoopVariables {
       : graph_(graph), model_(model), head_(head), merger_(graph, model), lists_(graph, model) {}
 
   void assume_variable(Variable variable, const State& entry);
+  /// For a folded recursion, which is a loop however few passes it has.
+  void forbid_unrolling() { may_unroll_ = false; }
 
   // The steps of an attempt, in order.
 
@@ -96,6 +98,7 @@ class LoopVariables {
   std::map<NodeId, NodeId> origins_;
   std::vector<int> irregular_objects_;
   bool has_owned_successor_ = false;
+  bool may_unroll_ = true;
   int attempt_count_ = 0;
 };
 

@@ -214,6 +214,7 @@ class Translator final : PathTranslator {
     const auto translate_loop = [&](const Profile::Site& site, const State& initial,
                                     const RecursionTranslator::Pass& pass) {
       LoopVariables variables(graph_, model_, frame.scope.sites[0]);
+      variables.forbid_unrolling();
       return translate_passes({site, 0, get_frequency(frame, 0), pass}, initial, variables);
     };
     const auto translate_part = [&](const Region& region, State state) {
