@@ -56,13 +56,21 @@ template <Opcode kOpcode>
         ((apply_sign(dividend, get_sign_mask(dividend)) & is_small_divisor) | (divisor - 1)) >> 50;
   });
   const uint64_t first_divisor = frame.words[step.sources[1].index];
-  if (are_all_zero(results, frame.lane_count)) {
-    divide_lanes<kOpcode>(step, frame, [](uint64_t magnitude, uint64_t divisor) {
+  const auto divide_doubles = [&](auto divide) __attribute__((always_inline)) {
+    divide_lanes<kOpcode>(step, frame, [=](uint64_t magnitude, uint64_t divisor) {
       const double x =
           convert_to_double(magnitude >> 32) * 0x1p32 + convert_to_double(magnitude & UINT32_MAX);
-      const uint64_t quotient = round_to_integer(x / convert_to_double(divisor));
+      const uint64_t quotient = round_to_integer(divide(x, divisor));
       return Division{quotient, magnitude - quotient * divisor};
     });
+  };
+  const bool fits_doubles = are_all_zero(results, frame.lane_count);
+  if (fits_doubles && step.sources[1].is_varying) {
+    divide_doubles([](double x, uint64_t divisor) { return x / convert_to_double(divisor); });
+  } else if (fits_doubles) {
+    // Three roundings of a quotient below 2^50 add up to less than 1/2.
+    divide_doubles([reciprocal = 1 / convert_to_double(first_divisor)](
+                       double x, uint64_t /*divisor*/) { return x * reciprocal; });
   } else if (!step.sources[1].is_varying && static_cast<int64_t>(first_divisor) > 0) {
     divide_lanes<kOpcode>(
         step, frame,

@@ -48,6 +48,12 @@ bool has_scalar_base(const Step& step, const VectorEmitter& vectors) {
   return step.opcode == kLoad && !step.sources[0].is_varying && vectors.has_fast_gather();
 }
 
+/// Whether the lanes of `step` access adjacent words.
+bool uses_pointer(const Step& step) {
+  return is_consecutive(step.opcode) ||
+         (is_private_access(step.opcode) && !step.sources[0].is_varying);
+}
+
 /// The inputs that each step reads from vector registers.
 std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& steps,
                                                const VectorEmitter& vectors,
@@ -56,9 +62,7 @@ std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& s
   uses.reserve(steps.size());
   for (const Step* step : steps) {
     RegisterAllocator::Uses& inputs = uses.emplace_back(step->get_inputs());
-    if (is_private_access(step->opcode) || is_consecutive(step->opcode) ||
-        has_scalar_base(*step, vectors))
-      inputs[0] = kNoValue;
+    if (uses_pointer(*step) || has_scalar_base(*step, vectors)) inputs[0] = kNoValue;
     if (masks.is_computed(*step) && masks.is_negation(*step)) inputs[1] = kNoValue;
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (masks.find_input(*step, index)) inputs[index] = kNoValue;
@@ -89,8 +93,7 @@ std::vector<Pointer> assign_pointers(const std::vector<const Step*>& steps) {
     gprs.insert(gprs.end(), {kPatternRegister, kEndOffsetRegister});
   std::vector<Pointer> pointers;
   for (const Step* step : steps) {
-    if ((is_private_access(step->opcode) || is_consecutive(step->opcode)) && !gprs.empty() &&
-        find_pointer(pointers, *step) == nullptr) {
+    if (uses_pointer(*step) && !gprs.empty() && find_pointer(pointers, *step) == nullptr) {
       pointers.push_back({step, gprs.back()});
       gprs.pop_back();
     }
@@ -272,9 +275,12 @@ class LaneLoop {
         return vectors_.store_lanes(address_lanes(step), reversed, get_memory_mask(step, mask));
       }
       case kLoadPrivate:
-        return vectors_.load_lanes(result, address_lanes(step), mask);
+        if (uses_pointer(step)) return vectors_.load_lanes(result, address_lanes(step), mask);
+        if (mask) code_.vxorpd(result, result, result);
+        return vectors_.gather_elements(result, address_private_words(step, a), mask);
       case kStorePrivate:
-        return vectors_.store_lanes(address_lanes(step), b, mask);
+        if (uses_pointer(step)) return vectors_.store_lanes(address_lanes(step), b, mask);
+        return vectors_.scatter_elements(address_private_words(step, a), b, mask);
       case kReduce:
         return emit_reduction(step, a, exclude_padding(mask));
       case kAny:
@@ -333,6 +339,18 @@ class LaneLoop {
       return x86::ptr(rax);
     }
     return x86::ptr(pointer == nullptr ? rax : pointer->gpr, kLaneOffsetRegister);
+  }
+
+  /// For a private access at varying `offsets`.
+  x86::Mem address_private_words(const Step& step, const x86::Vec& offsets) {
+    const x86::Vec indexes = vectors_.get_scratch();
+    vectors_.broadcast_constant(indexes, step.immediate);
+    code_.vpmuludq(indexes, indexes, offsets);
+    code_.mov(rax, &kLanePatterns.back().lane_numbers);
+    code_.vpaddq(indexes, indexes, x86::ptr(rax));
+    code_.mov(rax, address_invocation(offsetof(Invocation, private_memory)));
+    code_.add(rax, kLaneOffsetRegister);
+    return x86::ptr(rax, indexes, 3);
   }
 
   void emit_iteration(const x86::Vec& result) {

@@ -13,6 +13,13 @@ using x86::k1;
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
+/// On the Intel CPUs before AMX, microcode makes a gather several times slower than scalar loads.
+/// On AMD's they are equally fast. See journal/loop-short-blocks.md.
+bool has_fast_gather_instruction() {
+  static const bool is_fast = asmjit::CpuInfo::host().features().x86().hasAMX_TILE();
+  return is_fast;
+}
+
 }  // namespace
 
 bool has_vector_instructions(const Step& step) {
@@ -32,7 +39,9 @@ bool has_vector_instructions(const Step& step) {
       return fits_int32(step.immediate);
     case kLoadPrivate:
     case kStorePrivate:
-      return !step.sources[0].is_varying;
+      return !step.sources[0].is_varying ||
+             (step.instruction_set == math::InstructionSet::kAvx512 &&
+              has_fast_gather_instruction());
     case kReduce:
       return step.reducer >= kFloatAdd && step.reducer <= kFloatMultiply;
     default:
@@ -41,12 +50,7 @@ bool has_vector_instructions(const Step& step) {
   }
 }
 
-/// On the Intel CPUs before AMX, microcode makes a gather several times slower than scalar loads.
-/// On AMD's they are equally fast. See journal/loop-short-blocks.md.
-bool VectorEmitter::has_fast_gather() const {
-  static const bool is_fast = asmjit::CpuInfo::host().features().x86().hasAMX_TILE();
-  return has_avx512_ && is_fast;
-}
+bool VectorEmitter::has_fast_gather() const { return has_avx512_ && has_fast_gather_instruction(); }
 
 x86::KReg VectorEmitter::convert_mask(const x86::Reg& mask, const x86::KReg& destination) {
   if (mask.isKReg()) return mask.as<x86::KReg>();
@@ -132,15 +136,25 @@ void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& address
   }
 }
 
-void VectorEmitter::gather_elements(const x86::Vec& result, const x86::Mem& address,
-                                    const Mask& mask) {
+void VectorEmitter::copy_element_mask(const Mask& mask) {
   if (!mask) {
     code_.kxnorw(x86::k2, x86::k0, x86::k0);
-    code_.vxorpd(result, result, result);  // It would wait for the previous content.
   } else if (const x86::KReg lanes = convert_mask(*mask, x86::k2); lanes != x86::k2) {
     code_.kmovw(x86::k2, lanes);
   }
+}
+
+void VectorEmitter::gather_elements(const x86::Vec& result, const x86::Mem& address,
+                                    const Mask& mask) {
+  copy_element_mask(mask);
+  if (!mask) code_.vxorpd(result, result, result);  // It would wait for the previous content.
   code_.k(x86::k2).vpgatherqq(result, address);
+}
+
+void VectorEmitter::scatter_elements(const x86::Mem& address, const x86::Vec& value,
+                                     const Mask& mask) {
+  copy_element_mask(mask);
+  code_.k(x86::k2).vpscatterqq(address, value);
 }
 
 void VectorEmitter::decode_floats(const x86::Vec& result, const x86::Vec& values,

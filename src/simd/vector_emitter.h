@@ -47,6 +47,7 @@ class VectorEmitter {
                     const Mask& mask);
   /// As gather_lanes, for an address with a vector as its index.
   void gather_elements(const x86::Vec& result, const x86::Mem& address, const Mask& mask);
+  void scatter_elements(const x86::Mem& address, const x86::Vec& value, const Mask& mask);
   /// For kDecodeFloat.
   void decode_floats(const x86::Vec& result, const x86::Vec& values, const Operands& temporaries);
   /// `result` may be `value`.
@@ -57,6 +58,9 @@ class VectorEmitter {
   x86::KReg convert_mask(const x86::Reg& mask, const x86::KReg& destination = x86::k1);
 
  private:
+  /// To k2, which a gather or a scatter clears.
+  void copy_element_mask(const Mask& mask);
+
   bool emit_avx512_sequence(const Step& step, const x86::Vec& result, const Operands& operands);
   bool emit_avx2_sequence(const Step& step, const x86::Vec& result, const Operands& operands);
 

@@ -293,7 +293,7 @@ INTEGER_FORMS = [
     "(modulo I (- k 9))", "(quotient I (+ k 1))", "(abs I)", "(min I I)", "(max I I)", "(if B I I)",
     "(exact (floor F))", "(bitwise-and I 12)", "(bitwise-xor I I)", "(arithmetic-shift I 3)",
     "(call-with-values (lambda () (floor/ I (- k 9))) -)", "(floor-quotient I 4)",
-    "(rng-integer! generator 7)",
+    "(rng-integer! generator 7)", "(remainder I (- k 9))", "(remainder I I)",
     "(arithmetic-shift I -2)", "(remainder (* I 40000000000000000) 1009)", "(square I)",
 ]
 NUMBER_FORMS = ["F", "F", "I", "(/ I 365)", "(/ I I)", "(if B 0 F)", "(* I third)", "(+ N N)",

@@ -164,6 +164,12 @@ Term divide_integers(IntrinsicCall& call) {
   const NodeId dividend = convert_to_fixnum_node(graph, call.arguments[0]);
   const NodeId divisor = convert_to_fixnum_node(graph, call.arguments[1]);
   graph.add_check(graph.add_not(graph.add_with_constant(kEqual, divisor, 0)));
+  if (kOperation == kRemainder && !graph.get_constant(divisor)) {
+    // It often shares the division with a quotient.
+    return Term::make_fixnum(graph.add_node(
+        kSubtract, dividend,
+        graph.add_node(kMultiply, graph.add_node(kQuotient, dividend, divisor), divisor)));
+  }
   const NodeId result = graph.add_node(kOperation, dividend, divisor);
   return kOperation == kQuotient ? check_fixnum(graph, result) : Term::make_fixnum(result);
 }

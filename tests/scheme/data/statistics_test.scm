@@ -117,3 +117,16 @@
              '(8.0 8.0 4.0 2.0))
 (check-equal (list (expected-shortfall '(-inf.0 1 2) 0.5) (expected-shortfall '(0 0 +inf.0) 0.5)) '(+inf.0 0.0))
 (check-error-message (expected-shortfall '(1 +nan.0) 0.5) "index 1 is NaN")
+
+;; A quantile at the position of an element is that element of the sorted sample, also among ties.
+(let ((generator (make-rng 3)))
+  (do ((index 0 (+ index 1))) ((= index 60))
+    (let* ((last-position (expt 2 (+ 2 (modulo index 7))))
+           (bound (vector-ref #(1 2 9 100000) (modulo index 4)))
+           (drawn (list-tabulate (+ last-position 1)
+                                 (lambda (_) (inexact (rng-integer! generator bound)))))
+           (sorted (sort drawn <))
+           (sample (vector-ref (vector drawn sorted (reverse sorted)) (modulo index 3))))
+      (check-equal (list-tabulate (+ last-position 1)
+                                  (lambda (position) (quantile sample (/ position last-position))))
+                   sorted))))
