@@ -242,6 +242,11 @@ std::optional<Term> test_possible_non_number(IntrinsicCall& call) {
                           : make_constant_term(call.graph, kFalse);
 }
 
+Term test_plain_float(IntrinsicCall& call) {
+  if (call.graph.tape_nodes) throw Unsupported{"calls find-root inside gradient"};
+  return test_exactness<false>(call);
+}
+
 Term test_number(IntrinsicCall& call) {
   if (const std::optional<Term> result = test_possible_non_number(call)) return *result;
   untag_number(call.graph, call.arguments[0]);
@@ -363,7 +368,7 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"odd?", test_parity<1>},
     {"exact?", test_exactness<true>},
     {"inexact?", test_exactness<false>},
-    {"%plain-float?", test_exactness<false>},
+    {"%plain-float?", test_plain_float},
     {"nan?", test_nan},
     {"finite?", test_finite},
     {"number?", test_number},

@@ -440,7 +440,9 @@ Term collect_cars(IntrinsicCall& call) {
 class Sequence {
  public:
   Sequence(IntrinsicCall& call, size_t position, ObjectType type)
-      : call_(call), term_(unify_argument(call, position)), type_(select_type(call, type, position)) {
+      : call_(call),
+        term_(unify_argument(call, position)),
+        type_(select_type(call, type, position)) {
     if (type == kPairType ? !is_private_list(call, term_)
                           : type != kVector && !is_float_vector(type)) {
       throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
@@ -536,7 +538,8 @@ Term compute_mean(IntrinsicCall& call) {
 
 template <bool kTakesRoot>
 Term compute_variance(IntrinsicCall& call) {
-  if (!call.arguments[0].is_virtual() || call.graph.tape_nodes) return call.model.call_builtin(call);
+  if (!call.arguments[0].is_virtual() || call.graph.tape_nodes)
+    return call.model.call_builtin(call);
   Graph& graph = call.graph;
   const Sequence sample(call, 0);
   const NodeId mean =
