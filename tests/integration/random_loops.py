@@ -205,14 +205,16 @@ FLOAT_FORMS = [
     "(fold - 0.0 (append-map (lambda (@) | (list F @)) (iota 9 F)))",
     "(fold (lambda (row sum) (- (fold - 0.0 row) sum)) 0.0"
     " (map (lambda ($) | (map (lambda (y) (* y F)) (iota (+ 8 (modulo $ 3)) 0.5))) (iota 9)))",
-    "(do ((j 0 (+ j 1)) (m (map (lambda (x) (iota 8 x)) (iota 8 F))"
-    " (map (lambda (row) (map (lambda (x y) (- x y F)) (reverse row) (last m))) m)))"
-    " ((= j (modulo I 9)) (list-ref (list-ref m (modulo I 8)) 3)))",
+    "(do ((j (modulo I 4) (- j 1)) (m (map (lambda (x) (iota 8 x)) (iota 8 F))"
+    " (map (lambda (row) (map (lambda (x y) (- x y u)) (reverse row) (last m))) m)))"
+    " ((<= j 0) (list-ref (list-ref m (modulo I 8)) 3)))",
     "(mean (cdr (list-ref (map (lambda ($) | (cons $ (iota (+ $ 8) F))) (iota 8)) (modulo I 8))))",
     "(mean (concatenate (map (lambda (@) (iota 9 @)) (iota 8 F))))",
     "(last (append-reverse (list-copy (cons F (iota 9 F))) (take-right (iota 9 F) (modulo I 4))))",
-    "(standard-deviation (iota (modulo I 40) F))", "(* F (expt -1 I) (expt I 2) (expt 2 (modulo I 9)))",
-    "(mean (f64vector-copy (f64vector-tabulate (lambda ($) | F) 9) (modulo I 3) (+ 4 (modulo I 5))))",
+    "(standard-deviation (iota (modulo I 40) F))",
+    "(* F (expt -1 I) (expt I 2) (expt 2 (modulo I 9)))",
+    "(mean (f64vector-copy (f64vector-tabulate (lambda ($) | F) 9) (modulo I 3)"
+    " (+ 4 (modulo I 5))))",
     "(power F (modulo I 6))", "(let recur (($ (+ i 1))) | (if (= $ 0) F (/ (+ (remainder $ 3)"
     " (recur (quotient $ 3))) 3)))",
     "(fold - 0.0 (drop-right (list F F F) 1))",
@@ -334,7 +336,7 @@ STATEMENT_FORMS = [
     " (lambda () F))",
     "(let ((key (list (modulo I 4) N))) (hash-table-set! tally key F) (when B (set-car! key 9)))",
     "(let ((key (list (modulo I 4)))) (hash-table-set! tally key F) (vector-set! out i key))",
-    "(do (($ 0 (+ $ 1)) (@ F | (* 0.5 @))) ((= $ (+ 30 (modulo I 9))))"
+    "(do (($ 0 (+ $ 1)) (@ F | (* 0.5 @))) ((= $ (+ 30 (modulo i 9))))"
     " (f64vector-set! ys $ (+ (f64vector-ref ys $) F)))",
     "(do (($ 0 (+ $ 1))) ((= $ 36)) | (when B (vector-set! out $ (+ N (vector-ref out $)))))",
     "(do (($ 0 (+ $ 1))) ((= $ 36)) | (let ((j (modulo I 9)))"
