@@ -6,7 +6,7 @@ The held-out kernels had a geometric mean of 0.72 against the faster of NumPy an
 But the profiles showed that most slow kernels have an outer loop over independent cases, which one unsupported construct kept scalar. A scalar tier can at best reach Numba; a batch
 passes it. So the work went into those constructs. **All ten kernels guided it, so none is held out any longer.**
 
-Times are ms per call on a shared Xeon at a load of 60 to 130. Each pair ran at the same time on one CPU, since separate runs differ by 40%.
+Times are ms per call on a shared Xeon at a load of 60 to 130. Most pairs ran at the same time on one CPU, since separate runs differ by 40%.
 
 | Change | Kernel | Before | After |
 | --- | --- | ---: | ---: |
@@ -21,6 +21,34 @@ Times are ms per call on a shared Xeon at a load of 60 to 130. Each pair ran at 
 The changes were not measured one by one: each row names the one that the kernel's log and profile point to.
 
 Copying a translation's state took 30% of a long compilation, for atomic reference counts. With plain counts, the step budget could double and still end sooner.
+
+## Idioms
+
+Kernels find one gap at a time. 80 one-line idioms over lists and vectors of 20 elements, each inside a `map` over 4,000 cases, found more in one minute. In ns per case:
+
+| Idiom | Change | Before | After |
+| --- | --- | ---: | ---: |
+| A path that `fold` conses onto `(list start)` | A growing list may start from a short one | 556 | 67 |
+| `append-map` | A pass may push several elements, and the end of a short element stays a constant | 1,262 | 77 |
+| `map` of `map` | An element may contain a private list, which is copied into it | 4,708-10,884 | 1,704 |
+| `standard-deviation` | An intrinsic | 726 | 78 |
+| `take-right`, `list-copy`, `(expt -1 k)` | Intrinsics | 351, 454, 1,366 | 52, 35, 122 |
+
+The capacities of nested lists multiply, so the margin over a profiled length fell from 64 to 16 plus the length.
+Still no faster than native code: a new vector of vectors, `sort`, a new hash table, `interpolate` on a new curve, `assv` with float keys, and bignum factorials.
+
+## The second set
+
+Its first result is in [held-out-kernels-2.md](held-out-kernels-2.md). **It has guided these changes too.**
+
+| Change | Kernel | Before | After |
+| --- | --- | ---: | ---: |
+| A linear recursion is folded once its depth varies; each new depth had cost a compilation | `halton_asian` | 26.6 | 15-24 |
+| Gathers and scatters for private memory in machine code, and one division for a quotient and its remainder | The same | | 12.7 |
+| A selection without branches on the data | `rolling_var_backtest` | 14.0 | 5.5 |
+
+`key_rate_durations` sometimes vectorizes its loop over 10 tenors, which takes 6 to 22 ms against 9 for the loop over bonds. Forcing a trial for such batches changed nothing; the cause is unknown.
+`trade_slippage` waits for cache misses on its trades and entries.
 
 ## Wrong guesses
 
