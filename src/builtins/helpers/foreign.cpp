@@ -19,6 +19,7 @@ constexpr std::string_view kTypeNames[] = {"double", "float", "int32",     "int6
                                            "string", "void",  "f64vector", "bytevector"};
 constexpr size_t kMaxArgumentCount = 127;
 constexpr size_t kBufferAlignment = 64;
+constexpr char kTerminator = '\0';
 /// Follows each vector. As doubles these are NaNs, so a read past the end shows in the result.
 constexpr ByteView kGuardBytes = "\x5A\xC3\x96\x69\x3C\xA5\xF9\xFF\x5A\xC3\x96\x69\x3C\xA5\xF9\xFF";
 
@@ -177,7 +178,7 @@ class CallBatch {
     try {
       if (!is_pointer_type(type)) return convert_scalar(type, value);
       if (type == ForeignType::kString)
-        return write_buffer(channel, convert_c_string(value), {"", 1});
+        return write_buffer(channel, convert_c_string(value), view_as_bytes(&kTerminator));
       if (type == ForeignType::kF64Vector) convert_argument<F64VectorRef>(value);
       if (type != ForeignType::kF64Vector) convert_argument<BytevectorRef>(value);
       const auto [entry, is_new] = vector_offsets.try_emplace(value.get_bits());
