@@ -51,4 +51,5 @@ and DuckDB 28%. Reaching Polars needs columns that stay packed, or at least send
 - `(missing . float)` for a column of only `#f` wrote 0.0, by a cast of false. The comparison with pyarrow found it.
 - Writing a chunk's strings directly into the old generation was meant to save the collector's copy. A read still took 1.0-1.4 s of the node's CPU, against 1.1-1.3, because a large table doubles the heap and so causes a major
   collection anyway. It was removed. In that profile the helper's page faults took 26%.
+- One thread in a task was not one: DuckDB 2.0 also starts four I/O threads per core. A report of ThreadSanitizer from thread 129 showed that.
 - DuckDB 2.0 reads pandas' zoned nanosecond timestamps as a type that the 1.x header lacks.

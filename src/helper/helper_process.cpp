@@ -13,6 +13,7 @@
 #include <csignal>
 #include <fstream>
 #include <system_error>
+#include <vector>
 
 #include "base/descriptor_poller.h"
 #include "helper/protocol.h"
@@ -48,9 +49,18 @@ pid_t spawn_helper(const std::array<int, 3>& descriptors) {
   std::string program = "alate";
   std::string command = "helper";
   const std::array<char*, 3> arguments{program.data(), command.data()};
+  std::vector<char*> environment;
+#if defined(__SANITIZE_THREAD__)
+  // A helper's only other threads are those of libraries, whose synchronization it cannot see.
+  std::string sanitizer_options = "TSAN_OPTIONS=report_bugs=0";
+  environment.push_back(sanitizer_options.data());
+#endif
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    environment.push_back(*variable);
+  environment.push_back(nullptr);
   pid_t pid = 0;
-  const int error =
-      ::posix_spawn(&pid, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  const int error = ::posix_spawn(&pid, "/proc/self/exe", &actions, &attributes, arguments.data(),
+                                  environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw_start_error(error);

@@ -18,6 +18,8 @@ Handle open_database(bool allows_files) {
   const duckdb::OwnedHandle<&duckdb::Api::destroy_config> config_owner(config);
   const std::pair<const char*, const char*> options[] = {
       {"threads", "1"},
+      {"async_threads", "0"},  // The default is four per core, for files on a network.
+      {"pin_threads", "off"},
       {"temp_directory", ""},
       {"autoinstall_known_extensions", "false"},
       {"autoload_known_extensions", "false"},

@@ -7,13 +7,6 @@
 
 #include "helper/protocol.h"
 
-#if defined(__SANITIZE_THREAD__)
-/// ThreadSanitizer does not see the synchronization of a library that it has not instrumented.
-extern "C" const char* __tsan_default_suppressions() {  // NOLINT
-  return "called_from_lib:alate-duckdb.so\nrace:alate-duckdb.so\ndeadlock:alate-duckdb.so";
-}
-#endif
-
 namespace alate::duckdb {
 namespace {
 
