@@ -42,6 +42,7 @@ The floor is the job without redefinitions. An executor's share of a what-if is 
 - I expected the first three changes to close the gap. They did for jobs on few executors. A wide job still paid one compilation, or its scalar time, on each executor, and a what-if paid both for nothing: 18% of its CPU compiled, and 2% ran vector code.
 - The first formula ran one primitive per step. Each broadcasts three operands, which dominates at 10 lanes: formulas took 19% of the vector time. One function now runs the common steps.
 - Short batches were judged against the cost model alone, whose times are those of an idle Zen 5. On a busy Xeon, the pricing loop was disarmed as "no faster" 25 times in 500 jobs, at a real gain of 2 to 3. A loop with a large estimated gain now gets a trial instead.
+- A closure whose captured floats change at each call was translated again each time, which reset the time that triggers inlining, so it stayed a formula forever. The time now survives a translation, and repeated specializations back off exponentially.
 
 ## What remains
 

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/control_groups.h"
+#include "base/time.h"
 
 namespace alate {
 namespace {
@@ -70,6 +71,18 @@ void apply_group_limit(const fs::path& directory, const ControlGroupFormat& form
   memory.available_bytes = std::clamp<int64_t>(limit - usage, 0, memory.available_bytes);
 }
 
+/// A process rarely moves to another group, and listing them takes as long as reading them.
+const std::vector<ControlGroup>& list_memory_groups(const std::string& root) {
+  constexpr std::chrono::seconds kLifetime(5);
+  thread_local std::vector<ControlGroup> groups;
+  thread_local Instant expiry_time;
+  if (const Instant now = Clock::now(); root != "/" || now >= expiry_time) {
+    groups = list_control_groups("memory", root);
+    expiry_time = root == "/" ? now + kLifetime : Instant();
+  }
+  return groups;
+}
+
 }  // namespace
 
 MachineMemory read_machine_memory(const std::string& root) {
@@ -81,7 +94,7 @@ MachineMemory read_machine_memory(const std::string& root) {
       physical_bytes,
       statistics.find_number("MemAvailable:").value_or(physical_bytes / 1024) * 1024};
 
-  for (const auto& [directory, is_version_2] : list_control_groups("memory", root)) {
+  for (const auto& [directory, is_version_2] : list_memory_groups(root)) {
     apply_group_limit(directory, is_version_2 ? kVersion2 : kVersion1, physical_bytes, memory);
   }
   return memory;

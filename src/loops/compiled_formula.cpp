@@ -248,7 +248,11 @@ const CompiledFormula* CompiledFormula::obtain(Value procedure, size_t argument_
                                       get_settings().instruction_set);
     } catch (const Unsupported&) {  // NOLINT(bugprone-empty-catch): the failure is cached too.
     }
+    // A closure whose variables differ in each call must be inlined soon.
+    constexpr int64_t kRetranslationCost = 100'000;
+    const int64_t run_time = compiled != nullptr ? compiled->run_time + kRetranslationCost : 0;
     compiled = new CompiledFormula(std::move(translator.inputs), std::move(formula));
+    compiled->run_time = run_time;
     compiled->mark();  // The collector may have passed `code`.
     slot.store(compiled, std::memory_order_release);
   }

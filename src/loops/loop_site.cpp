@@ -309,10 +309,16 @@ void LoopSite::record_generic_batch(const CompiledFormula& formula,
                                     const CompiledLoop::Batch& batch) {
   // By the cost model. A call of a formula adds about a quarter to that time.
   constexpr int64_t kRunTimePerCompilationTime = 3;
-  if (batch.iteration_count == 0 ||
-      add_approximately(formula.run_time, static_cast<int64_t>(batch.scalar_time - batch.gain)) <
-          kRunTimePerCompilationTime * last_compilation_time_.load(kRelaxed))
+  constexpr int64_t kMaxRepeatCount = 16;
+  // If the formula has been specialized before, then that variant does not serve it.
+  const int64_t repeat_count =
+      &formula == specialized_formula_.load(kRelaxed) ? repeated_specialization_count_ + 1 : 0;
+  const double time = batch.iteration_count > 0 ? batch.scalar_time - batch.gain : 0;
+  if (add_approximately(formula.run_time, static_cast<int64_t>(time)) <
+      kRunTimePerCompilationTime * last_compilation_time_.load(kRelaxed) << repeat_count)
     return;
+  specialized_formula_.store(&formula, kRelaxed);
+  repeated_specialization_count_ = std::min(repeat_count, kMaxRepeatCount);
   formula.run_time.store(0, kRelaxed);
   is_specialization_due_.store(true, kRelaxed);
 }

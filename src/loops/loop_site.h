@@ -156,6 +156,8 @@ class LoopSite {
   std::atomic<size_t> last_matched_index_ = kMaxVariantCount;
   /// The latest formula for which only a generic variant has matched. It is only compared.
   std::atomic<const CompiledFormula*> unspecialized_formula_ = nullptr;
+  std::atomic<const CompiledFormula*> specialized_formula_ = nullptr;  ///< It is only compared.
+  std::atomic<int64_t> repeated_specialization_count_ = 0;
   std::atomic<bool> is_specialization_due_ = false;
   /// The newest variant, until it has matched a frame. It is only compared.
   std::atomic<const CompiledLoop*> unconfirmed_variant_ = nullptr;

@@ -613,3 +613,16 @@ def test_generic_variant_serves_further_formulas(alate):
         for depth in range(20))
     result = assert_same_as_interpreter(alate, source)
     assert len(re.findall(r"loop in revalue .*: vectorized", result.stderr)) == 2
+
+
+def test_formula_with_changing_variables_is_inlined_again(alate):
+    source = """
+        (define (integrate f) (do ((i 0 (+ i 1)) (sum 0.0 (+ sum (f (* 0.01 i))))) ((= i 64) sum)))
+        (define (first scale) (define (integrand x) (* scale x)) (integrate integrand))
+        (define (second scale) (define (integrand x) (exp (- scale x))) (integrate integrand))
+        (write (first 1.5))
+        (write (do ((i 0 (+ i 1)) (sum 0.0 (+ sum (second (* 0.001 i))))) ((= i 3000) (list sum))
+                 (display "")))"""
+    result = assert_same_as_interpreter(alate, source)
+    assert result.stderr.count("calls redefined formulas") == 1
+    assert len(re.findall(r"loop in integrate .*: vectorized", result.stderr)) == 3
