@@ -37,6 +37,8 @@ The floor is the job without redefinitions. An executor's share of a what-if is 
 | Desk VaR on 2 nodes and 1-4 shards | 74 | 56 | | 43 |
 | What-if | 24.2 | 24.8, 24.9 | 15.5, 17.6 | |
 
+Alternating runs of the final code at a host load of 120 to 130 gave 156 and 157 ms before against 93 and 90 after for a desk VaR, and 20.5 against 14.8 for a what-if. They include the changes of [fixed-cost](fixed-cost.md).
+
 ## Wrong guesses
 
 - I expected the first three changes to close the gap. They did for jobs on few executors. A wide job still paid one compilation, or its scalar time, on each executor, and a what-if paid both for nothing: 18% of its CPU compiled, and 2% ran vector code.
