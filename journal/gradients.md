@@ -38,3 +38,25 @@ The bound for a batch is about 3: the valuation, its partial derivatives, and on
 - A lane that skips a branch keeps stale words, including nodes. A sweep therefore ignores each zero term.
 - Scalar trials disarmed most differentiated loops, because they time the recording of scalar code, but not its sweep.
 - A `case` without `else` merged a float with the unspecified value, which tagged it and lost the derivative. The unprofiled path now fails instead.
+- One range of nodes per stored column, instead of one node per element, gained only 10% on trees. Flushing subnormal adjoints gained nothing. Neither was kept.
+
+## Results
+
+`bench/gradient/run.py` makes each float of a kernel's data an input, often thousands of them. The gradient's time includes the sweep of the kernel's definitions, and the exit's scan of the heap.
+
+| Kernels | Median valuations | Within 4 | Within 8 | Worst |
+| --- | ---: | ---: | ---: | --- |
+| `bench/pricing`, the 21 that have a derivative | 5.8 | 8 | 13 | `ewma_covariance`, 45 |
+| The first ten of `held_out`, before any tuning | 4.6 | 5 | 6 | `kalman_hedge_ratio`, 27 |
+| All 20 of `held_out`, afterwards | 4.8 | 9 | 15 | `swing_option`, 73 |
+| Eight others, which are not in this repository | 14 | 2 | 4 | American puts on trees, 200-370 |
+
+Simulations and books that add up their paths or trades meet the target: 1.5-3.0 for a basket with 45 inputs. `basket_monte_carlo`, whose paths are lists, takes 6-11.
+
+## What stands in the way
+
+- **A loop that overwrites an array misses the target by far.** Each stored element leaves 60 to 90 bytes (its node, its adjoint, and a node and a partial derivative for each operand) and takes about 50 ns. Its valuation
+  stays in the first-level cache, at 0.2 to 5 ns. The 100 trees of 500 steps record 1.6 GB. Only recomputation can close that gap: keep the array at every k-th step of the outer loop, and run the steps between again during the sweep.
+- A loop with thousands of passes per lane (`kalman_hedge_ratio`, `curve_interpolation`) sweeps its log from main memory. It needs the same recomputation, or the inner loop should be vectorized instead.
+- No nest runs inside `gradient`, and an inner loop cannot add to an existing vector (`cva_exposure`). Scalar code records one edge per operand, where `ChainRule` could record one per leaf of a statement.
+- Profiles are recorded twice, once for each site of a loop.

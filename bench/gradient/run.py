@@ -5,6 +5,7 @@ The held-out kernels need a Python with numpy, scipy and numba, which generate t
 
 import argparse
 import fnmatch
+import importlib
 import statistics
 import subprocess
 import sys
@@ -18,11 +19,9 @@ PRICING_DIRECTORY = SOURCE_DIRECTORY.parent / "pricing"
 
 def write_held_out_inputs(output_directory: Path) -> None:
     sys.path.insert(0, str(PRICING_DIRECTORY / "held_out"))
-    import option_twins
-    import risk_twins
-    import second_set_twins
-    kernels = option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
-    for name, kernel in kernels.items():
+    kernels = [entry for path in (PRICING_DIRECTORY / "held_out").glob("*_twins.py")
+               for entry in importlib.import_module(path.stem).KERNELS.items()]
+    for name, kernel in kernels:
         rows = ("(" + " ".join(map(repr, row)) + ")" for row in kernel.rows.tolist())
         (output_directory / name).write_text("(" + "\n".join(rows) + ")")
 

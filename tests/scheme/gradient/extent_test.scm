@@ -43,6 +43,9 @@
 (check-refusal x "differentiated" (box-add! shared-box x))
 (check-refusal x "send" (send (self) (box x)))
 (check-refusal x "differentiated" (dataset-put! '(gradient-test) x))
+(define cube-root (foreign-procedure "libm.so.6" "cbrt" '(double) 'double))
+(check-refusal x "differentiated" (cube-root x))
+(check-refusal x "sql" (sql "SELECT ?" '() (list x)))
 (check-refusal x "nested gradient" (gradient square 1.0))
 (check-equal (unbox shared-box) 0.0)
 
