@@ -11,7 +11,7 @@ Times are minimum CPU times on one worker of a shared machine at a load of 60 to
 | A boxed float with a flag | Each built-in procedure and each compiled path that accepts a float would silently drop the derivative. |
 | **An object type that is no number** | Chosen. Each operation allocates 32 bytes, but unknown code raises, and no fast path changes. |
 
-The cost is at the exit, where each survivor must become a plain float, in its canonical form. That takes a minor collection: **3.3 us for a gradient of one Black-Scholes call**, of which the arithmetic is a tenth.
+The cost is at the exit, where each survivor must become a plain float, in its canonical form. That takes a minor collection: **3.3 us for a gradient of one Black-Scholes call**, most of it in the collector.
 A longer gradient, during which a collection has run, scans the whole heap once.
 
 An f64vector cannot hold an object. A table beside it would need a test in each compiled load. Instead the vector changes its type, and its elements are NaNs that point into the tape. The change deoptimizes the callers once per vector.
@@ -46,12 +46,12 @@ The bound for a batch is about 3: the valuation, its partial derivatives, and on
 
 | Kernels | Median valuations | Within 4 | Within 8 | Worst |
 | --- | ---: | ---: | ---: | --- |
-| `bench/pricing`, the 21 that have a derivative | 5.8 | 8 | 13 | `ewma_covariance`, 45 |
+| A basket, and the 20 of `bench/pricing` that have a derivative | 5.8 | 8 | 13 | `ewma_covariance`, 45 |
 | The first ten of `held_out`, before any tuning | 4.6 | 5 | 6 | `kalman_hedge_ratio`, 27 |
 | All 20 of `held_out`, afterwards | 4.8 | 9 | 15 | `swing_option`, 73 |
 | Eight others, which are not in this repository | 14 | 2 | 4 | American puts on trees, 200-370 |
 
-Simulations and books that add up their paths or trades meet the target: 1.5-3.0 for a basket with 45 inputs. `basket_monte_carlo`, whose paths are lists, takes 6-11.
+Most simulations that add up their paths meet the target: 1.5-3.0 for a basket with 45 inputs. `basket_monte_carlo`, whose paths are lists, takes 6-11.
 
 ## What stands in the way
 
