@@ -27,6 +27,16 @@ The transaction that adds the file updates the job's record and removes the prev
 ## Wrong guesses
 
 - **"Short tasks finish one after the other."** An executor started a task whenever a worker's slice ended, so 300 tasks of 20 ms on one thread had all
-  started after 1.3 s, and most finished between 5.6 and 6.6 s. A checkpoint had nothing to record. See [task-admission.md](task-admission.md).
+  started after 1.3 s, and most finished between 5.6 and 6.6 s. A checkpoint had nothing to record. See [ephemeral-servers.md](ephemeral-servers.md#tasks-that-finish-in-order).
 - **"An idempotent job needs no claim."** It does not for exclusion, but a checkpoint must know that an effect has begun. The claim is now granted locally.
 - **"The restart check sees the thunk's references."** It listed those of a field that was always empty.
+
+## Measurements
+
+Three machines of one thread on one shared machine at a load average over 100. One run each.
+
+| Case | Result |
+| --- | --- |
+| SIGKILL of the runner's machine, 11 s into a map of 23 ms tasks | Resumed after 5.1 s. 184 of 1,652 tasks, or 1.2 s, ran again. |
+| A drain at the same point | It took 0.24 s, and no finished task ran again. |
+| Median latency of 600 jobs with a map of 100 | 10.4 ms, against 11.5 ms before checkpoints |

@@ -30,6 +30,7 @@ struct ClusterCommandOptions {
 };
 
 int run_cluster_start(const ClusterCommandOptions& options) {
+  check_ephemeral_options(options.configuration.server, ClusterDirectory(options.directory));
   // One new session detaches the nodes from the terminal and puts them in one scheduler autogroup,
   // within which thread priorities apply. A process group leader must fork to create it.
   if (::setsid() < 0) {
@@ -87,6 +88,9 @@ std::string describe_processes(const ClusterDirectory& directory, nlohmann::orde
   }
   const pid_t router_pid = directory.find_running_process(ClusterDirectory::kRouterName);
   add_row(status["router"], router_pid, router_pid != 0);
+  status["ephemeral"] = configuration.server.is_ephemeral;
+  if (configuration.server.is_ephemeral)
+    table += "\nThis machine is ephemeral, and stores nothing.\n";
   return table;
 }
 

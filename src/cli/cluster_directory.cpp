@@ -14,7 +14,7 @@ namespace alate {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerOptions, join_addresses, thread_count,
                                                 max_memory_bytes, load_file, http_address, machine,
-                                                drain_timeout_seconds)
+                                                drain_timeout_seconds, is_ephemeral)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, router_id, node_count,
                                                 name_prefix, base_port, listen_host,
                                                 advertised_host, batch_microseconds,

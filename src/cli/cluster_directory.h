@@ -21,6 +21,7 @@ struct ServerOptions {
   std::string http_address;
   std::string machine;
   int drain_timeout_seconds = -1;  ///< Negative if it was not given.
+  bool is_ephemeral = false;
 
   std::string get_machine_label() const;
 };

@@ -56,11 +56,16 @@ std::set<StoreId> find_machine_stores(const std::string& machine) {
   visit_prefix(kCapacityPrefix, [&](const CatalogEntry& entry) {
     add_store(parse_store_key(entry.key), CapacityRecord::decode(entry.value).machine);
   });
+  bool is_ephemeral = false;
   // A store that has just started has no record yet.
   const NodeLock lock;
-  for (const Member* server : get_node().get_membership().get_servers())
-    add_store(server->store_id, server->machine);
+  for (const Member* server : get_node().get_membership().get_servers()) {
+    if (!server->is_ephemeral) add_store(server->store_id, server->machine);
+    is_ephemeral |= server->is_ephemeral && server->machine == machine;
+  }
   if (!stores.empty()) return stores;
+  if (is_ephemeral)
+    throw std::runtime_error("machine " + machine + " is ephemeral, and needs no decommission");
   throw std::runtime_error(fmt::format("no machine is named {}; the machines are {}", machine,
                                        fmt::join(machines, ", ")));
 }
@@ -76,7 +81,8 @@ StoreId find_remaining_store(std::set<StoreId> leaving_stores) {
   leaving_stores.merge(read_marked_stores(kDecommissionedPrefix));
   const NodeLock lock;
   for (const Member* server : get_node().get_membership().get_servers()) {
-    if (!leaving_stores.contains(server->store_id)) return server->store_id;
+    if (!server->is_ephemeral && !leaving_stores.contains(server->store_id))
+      return server->store_id;
   }
   throw std::runtime_error("no other live machine can take the data");
 }

@@ -80,6 +80,7 @@ NodeOptions make_node_options(const std::string& name, const ServerOptions& serv
   return {.name = name,
           .machine = server.get_machine_label(),
           .user = get_login_name(),
+          .is_ephemeral = server.is_ephemeral,
           .thread_count = static_cast<size_t>(thread_count),
           .max_memory_bytes = server.max_memory_bytes,
           .join_addresses = server.join_addresses,
@@ -152,13 +153,13 @@ int await_signal(const sigset_t& signals, std::optional<StartupProgram>& program
   return ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval);
 }
 
-/// `supervisor` is null if the router has it.
+/// `supervisor` is null if the router has it, or the node is ephemeral.
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready, CatalogSupervisor* supervisor) {
   // The node has joined, so it may get work that a stop must drain.
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  await_voter_target(node);
+  if (!server.is_ephemeral) await_voter_target(node);
   std::optional<StartupProgram> program;
   if (!server.load_file.empty() && !is_stop_signal_pending())
     program.emplace(node, server.load_file);
@@ -170,7 +171,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   bool was_superseded = false;
   while ((signal_number = await_signal(signals, program)) < 0) {
     if (program) program->report_failure();
-    check_recovery(node, was_superseded);
+    if (!server.is_ephemeral) check_recovery(node, was_superseded);
     if (node.is_refused()) {
       throw std::runtime_error("the name " + node.get_name() + " belongs to another live node");
     }
@@ -199,22 +200,28 @@ int run_standalone_node(const NodeCommandOptions& options) {
       options.state_directory.empty()
           ? ClusterDirectory::get_default_node_path(options.name, listener.port)
           : std::filesystem::path(options.state_directory));
-  const FileDescriptor store_lock = directory.lock_store();
-  log_info("store_opened", {{"directory", directory.get_path().string()}});
+  check_ephemeral_options(options.server, directory);
+  std::optional<FileDescriptor> store_lock;
+  if (!options.server.is_ephemeral) {
+    store_lock = directory.lock_store();
+    log_info("store_opened", {{"directory", directory.get_path().string()}});
+  }
 
   NodeOptions node_options = make_node_options(options.name, options.server);
-  node_options.state_directory = directory.get_path();
-  const auto supervisor =
-      create_catalog_supervisor({.state_directory = directory.get_path(),
-                                 .secret = secret,
-                                 .machine = node_options.machine,
-                                 .address = address,
-                                 .join_addresses = node_options.join_addresses});
+  std::unique_ptr<CatalogSupervisor> supervisor;
+  if (store_lock) {
+    node_options.state_directory = directory.get_path();
+    supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
+                                            .secret = secret,
+                                            .machine = node_options.machine,
+                                            .address = address,
+                                            .join_addresses = node_options.join_addresses});
+  }
   auto transport = create_standalone_transport({.secret = secret,
                                                 .listen_address = options.listen_address,
                                                 .advertised_address = address,
                                                 .catalog_port = supervisor.get()});
-  supervisor->start_threads();
+  if (supervisor) supervisor->start_threads();
   const auto node = start_node(std::move(node_options), std::move(transport));
   node->wait_until_joined(1, kJoinTimeout);
   return serve_until_stopped(*node, address, options.server, report_ready_to_systemd,
@@ -266,7 +273,7 @@ int run_cluster_node(const NodeCommandOptions& options) {
   if (is_temporary) {
     node_options.catalog_host =
         make_slot_node_id(configuration.router_id, configuration.node_count, 1, /*is_client=*/true);
-  } else {
+  } else if (!node_options.is_ephemeral) {
     node_options.state_directory = directory.get_path();
   }
   if (!node_options.http_address.empty()) {

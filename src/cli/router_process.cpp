@@ -89,7 +89,7 @@ void serve_cluster(const ClusterDirectory& directory) {
   const FileDescriptor store_lock = directory.lock_store();
   std::unique_ptr<CatalogSupervisor> supervisor;
   std::optional<CatalogStopper> stopper;
-  if (configuration.client_pid == 0) {
+  if (configuration.client_pid == 0 && !configuration.server.is_ephemeral) {
     supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
                                             .secret = options.router.secret,
                                             .machine = configuration.server.get_machine_label(),
@@ -102,10 +102,10 @@ void serve_cluster(const ClusterDirectory& directory) {
   std::promise<void> frames_forwarded;
   const std::future<void> forwarding_end = frames_forwarded.get_future();
   std::optional<TerminationWatcher> termination_watcher;
-  if (stopper) {
-    stopper->start_catalog();
+  if (stopper) stopper->start_catalog();
+  if (configuration.client_pid == 0) {
     termination_watcher.emplace([&] {
-      stopper->stop_catalog();
+      if (stopper) stopper->stop_catalog();
       server.stop();
       forwarding_end.wait_for(kLastFramesTimeout);
     });

@@ -1,5 +1,7 @@
 #include "cli/shared_options.h"
 
+#include "etcd/store_directory.h"
+
 namespace alate {
 
 void add_secret_option(Command command, std::string& secret_file) {
@@ -31,6 +33,21 @@ void add_server_options(Command command, ServerOptions& options) {
                   "How long SIGTERM may drain a node (20, and until jobs that cannot be rerun end)")
       .set_range(0, 86'400)
       .set_value_name("SECONDS");
+  command.add_flag("--ephemeral", options.is_ephemeral,
+                   "Only run tasks and cache data, so that the machine may vanish at any time");
+}
+
+void check_ephemeral_options(const ServerOptions& options, const ClusterDirectory& directory) {
+  if (!options.is_ephemeral) return;
+  if (options.join_addresses.empty()) throw UsageError("--ephemeral requires --join");
+  if (!options.load_file.empty())
+    throw UsageError("--ephemeral excludes --load, because such a node hosts no daemon");
+  if (StoreDirectory(directory.get_path()).has_joined_cluster()) {
+    throw std::runtime_error(
+        directory.get_path().string() +
+        " has stored data, which an ephemeral node would not serve; pass another --dir, or "
+        "decommission the machine and run `alate cluster reset`");
+  }
 }
 
 }  // namespace alate

@@ -170,6 +170,12 @@ enum class Safeguard : uint8_t {
   kCheckpointRemoval,         ///< The next record of the job removes its file.
   kDrainCheckpoint,           ///< A drain takes one before it hands the job over.
 
+  // Ephemeral servers.
+  kEphemeralPlacement,  ///< None is selected for a job, a dataset or a replica.
+  kEphemeralMajority,   ///< None counts in a majority.
+  kEphemeralLoss,       ///< The loss of one does not count toward a task's reruns.
+  kWorkStealing,        ///< An idle one takes over queued attempts.
+
   // Relays and sums.
   kTaskEntry,              ///< A client sends a map to one server.
   kRelayTree,              ///< A node sends a map to a bounded number of others.

@@ -32,6 +32,9 @@ struct Timing {
   Duration drain_map_timeout = Milliseconds(1000);
   Duration drain_checkpoint_timeout = Milliseconds(15'000);
 
+  /// Between the requests of an ephemeral executor for work.
+  BackoffRange steal_retry{Milliseconds(10), Milliseconds(250)};
+
   /// A paused sender of blobs must not delay the writes of other nodes to a full share for longer.
   Duration pin_release_timeout = Milliseconds(2000);
   /// A node that takes longer to answer is left out of a profile.

@@ -57,7 +57,7 @@ void Joiner::start_join() {
 }
 
 void Joiner::schedule_founding() {
-  if (std::exchange(may_found_, true)) return;
+  if (membership_.get_self().is_ephemeral || std::exchange(may_found_, true)) return;
   const bool has_other_seed = seeds_.size() > 1 || !former_peer_addresses_.empty();
   for (const std::string& address : former_peer_addresses_) {
     if (seeds_.try_emplace(address).second) transport_.resolve_address(address);

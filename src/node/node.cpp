@@ -67,7 +67,8 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
               .machine = options_.machine,
               .user = options_.user,
               .thread_count = static_cast<uint32_t>(options_.thread_count),
-              .is_client = options_.is_client};
+              .is_client = options_.is_client,
+              .is_ephemeral = options_.is_ephemeral};
 
   event_loop_ =
       std::make_unique<EventLoop>(std::move(transport), std::max<size_t>(options_.thread_count, 1));

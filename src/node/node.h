@@ -27,6 +27,7 @@ struct NodeOptions {
   std::string machine;  ///< The failure domain.
   std::string user;
   bool is_client = false;
+  bool is_ephemeral = false;  ///< See Member. Such a server has no `state_directory`.
   size_t thread_count = 1;
   size_t max_memory_bytes = 0;              ///< Zero selects the scheduler's default.
   std::vector<std::string> join_addresses;  ///< Empty founds a cluster.

@@ -58,6 +58,8 @@ def print_statistics(history):
     print("messages received:", dict(Counter(send.arguments["kind"] for send, _ in deliveries)))
     print("messages checked by their receivers:",
           sum(operation.result or 0 for operation in history.select_operations("receive-streams")))
+    print("resumptions of jobs:",
+          sum(operation.result or 0 for operation in history.select_operations("job-resumptions")))
     skew = max((send.start - receipt["time"] for send, receipt in deliveries), default=0)
     if skew > history.clock_error:
         print(f"--clock-error is too small: a message arrived {skew:.3f} s before it was sent")

@@ -142,6 +142,8 @@ class History:
         self.machines = {label: nodes for fault in self.faults
                          for label, nodes in fault.machines.items()}
         self.servers = {node for nodes in self.machines.values() for node in nodes}
+        self.executors = self.servers.union(*(fault.nodes for fault in self.faults
+                                              if fault.name == "lose-pool"))
         self.spawns_by_child = {spawn.arguments["child"]: spawn
                                 for spawn in self.select_operations("spawn")}
 

@@ -7,7 +7,7 @@ import random
 import signal
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from history import FAULT_FILE_NAME, Fault
@@ -19,6 +19,7 @@ from testbed import send_signal  # noqa: E402
 OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
 SHORT_DURATION_RANGE = (0.1, 1)
 DRAIN_TIMEOUT = 3
+POOL_LIFETIME_RANGE = (1, 5)
 # After a disk fault, a supervisor retries the start of its etcd once a second.
 ETCD_START_TIMEOUT = 5
 
@@ -94,6 +95,19 @@ class FaultInjector:
         yield machine.node_names, None
         machine.close()
         self._cluster.start_machine(machine)
+
+    @contextmanager
+    def lose_pool(self):
+        """An ephemeral machine joins, works, and vanishes silently. Only that is the Fault."""
+        with closing(self._cluster.start_pool(self._draw_machine())) as pool:
+            time.sleep(self._random.uniform(*POOL_LIFETIME_RANGE))
+            pids = pool.get_pids()
+            self._start_time = time.time()
+            send_signal(pids.values(), signal.SIGSTOP)
+            try:
+                yield [name for name in pids if name != "router"], None
+            finally:
+                send_signal(pids.values(), signal.SIGKILL)
 
     def pause_node(self):
         machine, name = self._draw_node()
@@ -274,6 +288,7 @@ PROCESS_FAULT_TYPES = {
     "kill-node": ("kill", FaultInjector.kill_node, OUTAGE_DURATION_RANGES),
     "kill-machine": ("kill", FaultInjector.kill_machine, OUTAGE_DURATION_RANGES),
     "restart-node": ("kill", FaultInjector.restart_node, [SHORT_DURATION_RANGE]),
+    "lose-pool": ("kill", FaultInjector.lose_pool, OUTAGE_DURATION_RANGES),
     "pause-node": ("pause", FaultInjector.pause_node, OUTAGE_DURATION_RANGES),
     "pause-machine": ("pause", FaultInjector.pause_machine, OUTAGE_DURATION_RANGES),
     "pause-client": ("pause", FaultInjector.pause_client, OUTAGE_DURATION_RANGES),
@@ -300,5 +315,5 @@ DISK_FAULT_TYPES = {
     "hang-disk": ("disk", FaultInjector.hang_disk, OUTAGE_DURATION_RANGES),
 }
 FAULT_TYPES = PROCESS_FAULT_TYPES | NETWORK_FAULT_TYPES | DISK_FAULT_TYPES
-# These affect every machine, so they cannot overlap the faults of another injector.
-EXCLUSIVE_FAULT_NAMES = ("pause-catalog", "power-loss-all")
+# These affect or need every machine, so they cannot overlap the faults of another injector.
+EXCLUSIVE_FAULT_NAMES = ("pause-catalog", "power-loss-all", "lose-pool")

@@ -71,6 +71,16 @@ class SimulatedCluster:
         machine.join_cluster(base_port, self.secret_file,
                              [other.address for other in self.machines if other is not machine])
 
+    def start_pool(self, machine):
+        """Starts as many ephemeral nodes as `machine` has, on its host, and returns their group."""
+        pool = NodeGroup(machine.command, machine.directory.with_name(f"{machine.name}-pool"))
+        node_count = len(machine.node_names)
+        pool.start_nodes(
+            node_count, self._base_port + len(self.machines) * node_count, "--ephemeral",
+            f"--listen-host={machine.host}", "--threads=2", "--name-prefix=e", "--machine=pool",
+            f"--secret-file={self.secret_file}", f"--join={self.get_addresses()}")
+        return pool
+
     def run_admin_command(self, machine, *arguments):
         return subprocess.run([*machine.command, *arguments, f"--connect={self.get_addresses()}",
                                f"--secret-file={self.secret_file}"], capture_output=True)

@@ -32,7 +32,7 @@ NUMERIC_OPTIONS = (
     ("duration", float, 90, "minimum seconds of faults"),
     ("machines", int, 3, "simulated machines"),
     ("nodes-per-machine", int, 3, "server nodes on each"),
-    ("base-port", int, 7600, "first of one port per node"),
+    ("base-port", int, 7600, "first of one port per node, and per node of one more machine"),
     ("clients", int, 2, "client processes, each of which runs every workload"),
     ("concurrency", int, 1, "multiplies the number of concurrent rounds per client"),
     ("round-duration", float, 8, "mean seconds for which a group of processes works"),

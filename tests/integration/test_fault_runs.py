@@ -26,7 +26,7 @@ def run_fault_test(alate, *options):
     result = subprocess.run(
         [sys.executable, REPOSITORY_ROOT / "tests/faults/run.py", f"--alate={EXECUTABLE}",
          f"--history-directory={alate.create_path('history')}",
-         f"--base-port={alate.allocate_ports(3)}", *SMALL_LOAD_OPTIONS, *options],
+         f"--base-port={alate.allocate_ports(4)}", *SMALL_LOAD_OPTIONS, *options],
         env=alate.environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
 
@@ -45,6 +45,11 @@ def test_a_router_crash_without_a_log_message_is_detected(alate):
 def test_kills_and_pauses_break_no_guarantee(alate):
     run_fault_test(alate, "--duration=12", "--fault-gap=1", *TIMING_OPTIONS,
                    "--faults", "kill-node", "pause-node", "pause-client")
+
+
+def test_a_lost_pool_breaks_no_guarantee(alate):
+    run_fault_test(alate, "--duration=0", "--fault-gap=0", *TIMING_OPTIONS, "--faults", "lose-pool",
+                   "--workloads", "map", "effects", "jobs", "long-jobs", "dataset-jobs", "storage")
 
 
 @requires_namespaces

@@ -51,7 +51,7 @@ std::optional<Success> await_group_result(CallContext& call, const std::string& 
     if (!*attempt) continue;
     if (auto* failure = std::get_if<Failure>(&**attempt)) {
       failure->message.insert(0, error_prefix);
-      throw make_failure_error(*failure);
+      throw make_failure_error(*failure, ErrorKind::kGeneral);
     }
     return std::get<Success>(**attempt);
   }

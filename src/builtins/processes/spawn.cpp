@@ -5,6 +5,7 @@
 #include "bytecode/named_procedure.h"
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
+#include "node/components/ephemeral_nodes.h"
 #include "node/node.h"
 #include "process/accounting/memory_quota.h"
 #include "process/file_flush.h"
@@ -128,6 +129,7 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
       target != nullptr && target->is_client) {
     throw SchemeError("spawn-daemon: node must be a server, but is the client", {node});
   }
+  check_spawn_placement(membership.find_member(get_symbol_name(node)), {});
   if (const std::optional<Value> object = find_client_object(payload)) {
     throw SchemeError(
         "spawn-daemon: thunk reaches an object whose home is a client; create it inside the thunk "

@@ -36,6 +36,8 @@ std::vector<NodeId> resolve_holders(Value node_names) {
     if (member != nullptr && member->is_client && !membership.get_servers().empty()) {
       throw SchemeError(ErrorKind::kDataset, "a holder must be a server, but got", {name});
     }
+    if (member != nullptr && member->is_ephemeral)
+      throw SchemeError(ErrorKind::kDataset, "a holder may not be ephemeral, but got", {name});
     if (std::ranges::count(holders, node) == 0) holders.push_back(node);
   }
   if (holders.empty()) throw_type_error("a list of at least one node", node_names);

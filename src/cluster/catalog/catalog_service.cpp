@@ -34,8 +34,9 @@ void CatalogService::use_host(NodeId host) {
 void CatalogService::use_any_server() {
   use_link(*this, 0);
   select_host_ = [this] {
-    const NodeId server = select_active_server();
-    return server != kNoNode ? server : membership_.select_random_server();
+    if (const NodeId server = select_active_server(); server != kNoNode) return server;
+    const Member* server = membership_.find_member(membership_.select_random_server());
+    return server != nullptr && server->is_permanent_server() ? server->id : kNoNode;
   };
 }
 
@@ -70,8 +71,7 @@ void CatalogService::request_connection() {
 NodeId CatalogService::select_active_server() {
   std::vector<NodeId> servers;
   uint64_t min_index = UINT64_MAX;
-  for (const Member* server : membership_.get_servers()) {
-    if (server->is_draining || membership_.is_down(server->id)) continue;
+  for (const Member* server : membership_.list_state_hosts()) {
     const uint64_t index = host_selection_indexes_[server->machine];
     if (index < min_index) servers.clear();
     min_index = std::min(min_index, index);
@@ -96,7 +96,7 @@ void CatalogService::leave_unsuitable_host() {
 }
 
 void CatalogService::schedule_host_check() {
-  if (host_ == kNoNode || !membership_.get_self().is_client ||
+  if (host_ == kNoNode || membership_.get_self().is_permanent_server() ||
       std::exchange(is_host_change_scheduled_, true))
     return;
   endpoint_.start_timer(kHostChangeDelay, [this] {
@@ -149,17 +149,18 @@ void CatalogService::handle_epoch_end(NodeId peer) {
 }
 
 void CatalogService::handle_peer_reachable(NodeId /*peer*/) {
-  if (membership_.get_self().is_client) request_connection();
+  if (!membership_.get_self().is_permanent_server()) request_connection();
 }
 
 void CatalogService::handle_member_change(const Member& /*member*/) {
   const Member& self = membership_.get_self();
-  if (self.is_client) request_connection();  // A client must notice another cluster id.
+  if (!self.is_permanent_server()) request_connection();  // It must notice another cluster id.
   if (membership_.is_draining(host_)) leave_unsuitable_host();
   report_node_phase();
 }
 
 void CatalogService::continue_drain(std::vector<std::string>& remaining) {
+  if (membership_.get_self().is_ephemeral) return;
   // Of two machines, the former leader is briefly no member before it becomes the learner.
   const bool has_other_member = std::ranges::any_of(status_.members, [this](const auto& member) {
     return member.store_id != membership_.get_self().store_id;

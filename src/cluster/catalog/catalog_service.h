@@ -20,7 +20,7 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   void use_memory();
   /// Forwards to `host`, which has called use_memory().
   void use_host(NodeId host);
-  /// Forwards to any live server.
+  /// Forwards to any live server that is not ephemeral.
   void use_any_server();
   /// Forwards over `link`, whose owner drives the result.
   RemoteCatalog& use_link(RemoteCatalog::Link& link, ClusterId cluster_id);

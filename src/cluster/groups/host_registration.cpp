@@ -19,6 +19,10 @@ constexpr size_t kMaxAttemptCount = 5;
 }  // namespace
 
 void HostRegistration::reserve_groups(const std::vector<GroupId>& groups, Callback on_done) {
+  if (const Member& self = context_.membership.get_self(); self.is_ephemeral && !groups.empty()) {
+    return on_done(Failure{FailureKind::kInvalidName,
+                           "node " + self.name + " is ephemeral, and hosts no member of a group"});
+  }
   GroupReservation reservation = make_reservation(groups);
   if (groups.empty() || (!context_.membership.get_self().is_client && has_keys(groups)))
     return on_done(std::move(reservation));

@@ -24,7 +24,7 @@ constexpr size_t kSweepingMachineCount = 3;
 
 void HostSweeper::start_sweeps() {
   const Member& self = context_.membership.get_self();
-  if (self.is_client || std::exchange(has_started_, true)) return;
+  if (!self.is_permanent_server() || std::exchange(has_started_, true)) return;
   if (self.store_id != 0) sweep_own_store();
   schedule_sweep(kShortSweepInterval);
 }
@@ -40,7 +40,9 @@ bool HostSweeper::is_elected() const {
   const Member& self = membership.get_self();
   std::set<std::string_view> older_machines;
   for (const Member* server : membership.get_servers()) {
-    if (std::tie(server->join_order, server->id) >= std::tie(self.join_order, self.id)) continue;
+    if (server->is_ephemeral ||
+        std::tie(server->join_order, server->id) >= std::tie(self.join_order, self.id))
+      continue;
     older_machines.insert(server->machine);
     if (server->machine == self.machine || older_machines.size() == kSweepingMachineCount)
       return false;

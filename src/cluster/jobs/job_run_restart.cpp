@@ -40,10 +40,11 @@ bool JobRun::has_down_server() const {
            !services_.server_registry.is_store_replaced(entry.first);
   };
   const std::vector<Member> failed_servers = services_.membership.list_failed_servers();
+  const size_t permanent_count =
+      std::ranges::count(services_.membership.get_servers(), false, &Member::is_ephemeral);
   return std::ranges::any_of(stores.get_stores(), is_absent) ||
          std::ranges::count(failed_servers, MemberState::kDown, &Member::state) > 0 ||
-         services_.servers.list_reachable_servers().size() <
-             services_.membership.get_servers().size();
+         services_.servers.count_permanent_servers() < permanent_count;
 }
 
 bool JobRun::is_node_down(const std::string& node_name) const {

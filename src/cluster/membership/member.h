@@ -34,6 +34,8 @@ struct Member {
   /// The server may vanish without notice. It only runs tasks and caches data.
   bool is_ephemeral = false;
 
+  /// Whether it is a server that may have stored data, jobs and daemons.
+  bool is_permanent_server() const { return !is_client && !is_ephemeral; }
   bool is_live() const { return state <= MemberState::kSuspect; }
 };
 

@@ -51,7 +51,8 @@ std::vector<Member> MemberTable::list_failed_members() const {
     const Member* member = find_member(node);
     const bool has_left = member->is_draining && member->drain_backlog == DrainBacklog::kNone &&
                           member->state >= MemberState::kLeaving;
-    if (!has_left && find_member(member->name) == member) members.push_back(*member);
+    if (!has_left && !member->is_ephemeral && find_member(member->name) == member)
+      members.push_back(*member);
   }
   std::ranges::sort(members, {}, &Member::name);
   return members;
@@ -88,9 +89,9 @@ bool MemberTable::merge_member(const Member& member, Instant change_time) {
   return true;
 }
 
-void MemberTable::remove_members_down_since(Instant time) {
+void MemberTable::remove_expired_members(Instant now) {
   erase_if(down_nodes_, [&](NodeId node) {
-    if (records_.at(node).change_time > time) return false;
+    if (now - records_.at(node).change_time < get_down_retention(*find_member(node))) return false;
     members_by_id_.erase(node);
     records_.erase(node);
     return true;

@@ -14,6 +14,12 @@
 
 namespace alate {
 
+/// For how long the record of a server that is down is kept and gossiped. A pool may use thousands
+/// of ephemeral servers a day, and none returns under its name.
+inline Duration get_down_retention(const Member& server) {
+  return server.is_ephemeral ? std::chrono::minutes(10) : std::chrono::hours(24);
+}
+
 struct MemberDigestEntry;
 struct MemberRecord;
 
@@ -42,7 +48,7 @@ class MemberTable {
   /// Stores `member` if it supersedes the current record, and returns whether it did.
   bool merge_member(const Member& member, Instant change_time);
   /// Forgets the members that have not been live since `time`.
-  void remove_members_down_since(Instant time);
+  void remove_expired_members(Instant now);
 
   /// The predecessor and successor of the live member `node` on each of two hash rings.
   std::set<NodeId> select_neighbors(NodeId node) const;

@@ -37,7 +37,6 @@ constexpr Duration kSuspicionTimeoutPerServer = 1500us;
 /// A healthy suspect has refuted by then, and is not probed.
 constexpr Duration kSuspectProbeDelay = 200ms;
 constexpr Duration kJoinRefutationTimeout = 250ms;
-constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
 /// Bounds a client's idle traffic.
 constexpr size_t kMaxMachineWatchCount = 16;
@@ -253,7 +252,7 @@ void Membership::handle_records(NodeId source, const std::vector<MemberRecord>& 
   const uint64_t own_version = self_.version;
   for (const auto& [member, age_seconds] : records) {
     const auto age = std::chrono::seconds(std::min<uint64_t>(age_seconds, INT32_MAX));
-    if (member.is_live() || age < kDownRetention) apply_record(member, age);
+    if (member.is_live() || age < get_down_retention(member)) apply_record(member, age);
   }
   if (self_.version != own_version) send_records(source, {self_.id});
 }
@@ -601,14 +600,25 @@ void Membership::rejoin_through_down_servers() {
   }
 }
 
+std::vector<const Member*> Membership::list_state_hosts() const {
+  std::vector<const Member*> servers = get_servers();
+  std::erase_if(servers, [this](const Member* server) {
+    return server->is_draining || server->is_ephemeral || is_down(server->id);
+  });
+  return servers;
+}
+
 NodeId Membership::select_random_server() {
   const std::vector<const Member*>& servers = get_servers();
   const uint64_t start_index = endpoint_.generate_random() >> 1;
+  NodeId ephemeral_server = kNoNode;
   for (size_t step = 0; step < servers.size(); ++step) {
-    const NodeId server = servers[(start_index + step) % servers.size()]->id;
-    if (server != self_.id && !is_down(server)) return server;
+    const Member& server = *servers[(start_index + step) % servers.size()];
+    if (server.id == self_.id || is_down(server.id)) continue;
+    if (!server.is_ephemeral) return server.id;
+    ephemeral_server = server.id;
   }
-  return kNoNode;
+  return ephemeral_server;
 }
 
 std::vector<const Member*> Membership::list_servers_to_probe() const {
@@ -621,7 +631,7 @@ std::vector<const Member*> Membership::list_servers_to_probe() const {
 
 /// Repairs what flooding missed while neighbors changed.
 void Membership::run_anti_entropy() {
-  servers_.remove_members_down_since(endpoint_.get_now() - kDownRetention);
+  servers_.remove_expired_members(endpoint_.get_now());
   if (!neighbors_.empty()) {
     synchronize_with(
         *std::next(neighbors_.begin(), endpoint_.generate_random() % neighbors_.size()));

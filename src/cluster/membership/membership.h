@@ -47,6 +47,9 @@ class Membership final : public Service {
   /// The live servers, draining ones included, sorted by name. Empty on a client that is alone.
   /// The vector is valid until the endpoint is next driven; so is every Member pointer.
   const std::vector<const Member*>& get_servers() const { return servers_.get_live_members(); }
+  /// Those that may take over state: they are not down, draining or ephemeral.
+  std::vector<const Member*> list_state_hosts() const;
+  /// Without the ephemeral ones, which nothing waits for.
   std::vector<Member> list_failed_servers() const { return servers_.list_failed_members(); }
   std::map<NodeId, Instant> list_down_times() const { return servers_.list_down_times(); }
   /// Increases whenever the record of a server changes.

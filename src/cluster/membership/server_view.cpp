@@ -25,6 +25,10 @@ void retain_executors(std::vector<const Member*>& servers) {
   std::ranges::sort(servers, {}, &Member::id);
 }
 
+bool counts_in_majority(const Member& server) {
+  return !server.is_ephemeral || !is_enabled(Safeguard::kEphemeralMajority);
+}
+
 }  // namespace
 
 void ServerView::record_member_change(const Member& member) {
@@ -32,7 +36,7 @@ void ServerView::record_member_change(const Member& member) {
   snapshot_version_.reset();
   if (member.is_live() && down_times_.empty()) return;
   const Member* latest = membership_.find_member(member.name);
-  if (latest != nullptr && latest->state == MemberState::kDown && !latest->is_ephemeral) {
+  if (latest != nullptr && latest->state == MemberState::kDown && counts_in_majority(*latest)) {
     down_times_.emplace(member.name, endpoint_.get_now());
   } else {
     down_times_.erase(member.name);
@@ -64,13 +68,14 @@ const ServerView::Snapshot& ServerView::get_snapshot() const {
   std::vector<const Member*>& servers = snapshot_.reachable_servers;
   servers = membership_.get_servers();
   snapshot_.live_count = std::ranges::count_if(servers, [&](const Member* server) {
-    return !server->is_ephemeral && !endpoint_.has_exited(server->id);
+    return counts_in_majority(*server) && !endpoint_.has_exited(server->id);
   });
   if (servers.empty() && !has_seen_server_) servers = {&membership_.get_self()};
   std::erase_if(servers,
                 [&](const Member* server) { return endpoint_.is_unreachable(server->id); });
 
-  snapshot_.reachable_count = std::ranges::count(servers, false, &Member::is_ephemeral);
+  snapshot_.reachable_count = std::ranges::count_if(
+      servers, [](const Member* server) { return counts_in_majority(*server); });
   const bool are_all_draining = std::ranges::all_of(servers, &Member::is_draining);
   const bool are_permanent_servers_draining = std::ranges::all_of(
       servers, [](const Member* server) { return server->is_draining || server->is_ephemeral; });
@@ -80,7 +85,9 @@ const ServerView::Snapshot& ServerView::get_snapshot() const {
   snapshot_.permanent_executors.clear();
   for (const Member* server : servers) {
     if (!server->is_draining || are_all_draining) snapshot_.executors.push_back(server);
-    if (server->is_ephemeral || (server->is_draining && !are_permanent_servers_draining)) continue;
+    if ((server->is_ephemeral && is_enabled(Safeguard::kEphemeralPlacement)) ||
+        (server->is_draining && !are_permanent_servers_draining))
+      continue;
     const auto machine = machine_indexes.try_emplace(server->machine, machine_indexes.size()).first;
     snapshot_.candidates.push_back({server->id, machine->second});
     snapshot_.permanent_executors.push_back(server);

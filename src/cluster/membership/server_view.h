@@ -31,6 +31,9 @@ class ServerView {
     return get_snapshot().reachable_servers;
   }
 
+  /// How many of those are not ephemeral.
+  size_t count_permanent_servers() const { return get_snapshot().reachable_count; }
+
   /// The servers that hold datasets and run tasks by default: on each machine, the available ones
   /// with the most threads. If all servers are draining, it selects among those. Valid until a
   /// server's state changes.

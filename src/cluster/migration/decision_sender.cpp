@@ -59,12 +59,9 @@ void DecisionSender::resend_decisions() {
 }
 
 void DecisionSender::delegate_decisions(NodeId destination) {
-  std::vector<NodeId> servers;
-  for (const Member* server : membership_.get_servers()) {
-    if (!server->is_draining && !membership_.is_down(server->id)) servers.push_back(server->id);
-  }
+  const std::vector<const Member*> servers = membership_.list_state_hosts();
   if (servers.empty()) return;
-  const NodeId delegate = servers[endpoint_.generate_random() % servers.size()];
+  const NodeId delegate = servers[endpoint_.generate_random() % servers.size()]->id;
   for (const auto& [pid, decision] : pending_decisions_.at(destination)) {
     const DecisionEnvelope envelope{endpoint_.get_node_id(), delegate, {pid, decision.route}};
     DecisionFrames::send(endpoint_, delegate, DelegationFrame{envelope, destination});

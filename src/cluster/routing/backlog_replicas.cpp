@@ -38,10 +38,8 @@ void BacklogReplicas::withdraw_notices(NodeId client) {
 /// Prefers another machine. Returns kNoNode if there is no other server.
 NodeId BacklogReplicas::select_backup() const {
   NodeId backup = kNoNode;
-  for (const Member* server : membership_.get_servers()) {
-    if (server->id == endpoint_.get_node_id() || server->is_draining ||
-        membership_.is_down(server->id))
-      continue;
+  for (const Member* server : membership_.list_state_hosts()) {
+    if (server->id == endpoint_.get_node_id()) continue;
     backup = server->id;
     if (server->machine != membership_.get_self().machine) break;
   }

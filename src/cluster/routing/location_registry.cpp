@@ -50,14 +50,16 @@ LocationRegistry::LocationRegistry(Endpoint& endpoint, Membership& membership,
   remove_orphaned_registrations();
 }
 
-/// Rendezvous hashing, preferring servers on different machines. The home is the last choice.
+/// Rendezvous hashing, preferring servers on different machines. The home is the last choice,
+/// apart from ephemeral servers.
 std::vector<NodeId> LocationRegistry::select_registrars(NodeId home) const {
   std::vector<const Member*> candidates = membership_.get_servers();
   std::vector<NodeId> registrars;
   std::vector<std::string_view> machines;
   while (registrars.size() < kRegistrarCount && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, [&](const Member* member) {
-      return std::tuple(member->id == home, std::ranges::count(machines, member->machine),
+      return std::tuple(member->is_ephemeral, member->id == home,
+                        std::ranges::count(machines, member->machine),
                         mix_bits(mix_bits(home) ^ member->id));
     });
     registrars.push_back((*best)->id);

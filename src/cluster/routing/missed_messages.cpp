@@ -86,12 +86,9 @@ void MissedMessages::schedule_check(NodeId node, bool was_reachable) {
 }
 
 size_t MissedMessages::hand_over_notices() {
-  const auto& servers = membership_.get_servers();
-  const auto successor = std::ranges::find_if(servers, [this](const Member* server) {
-    return !server->is_draining && !membership_.is_down(server->id);
-  });
+  const std::vector<const Member*> successors = membership_.list_state_hosts();
   for (const auto& [node, notices] : notices_) {
-    if (successor != servers.end() && !notices.empty()) send_notices(node, (*successor)->id);
+    if (!successors.empty() && !notices.empty()) send_notices(node, successors.front()->id);
   }
   return in_flight_count_;
 }

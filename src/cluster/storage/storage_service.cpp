@@ -109,10 +109,12 @@ void StorageService::handle_member_change(const Member& member) {
 }
 
 void StorageService::register_store(const std::function<void()>& on_done) {
-  context_.host.is_durable() ? files_.get_store_table().register_store(on_done) : on_done();
+  const bool has_store = context_.host.is_durable() && !context_.membership.get_self().is_ephemeral;
+  has_store ? files_.get_store_table().register_store(on_done) : on_done();
 }
 
 void StorageService::continue_drain(std::vector<std::string>& remaining) {
+  if (context_.membership.get_self().is_ephemeral) return;
   holder_.continue_drain(remaining);
   writer_.continue_drain(remaining);
   // A store has no leader once its last server has been drained and is leaving.

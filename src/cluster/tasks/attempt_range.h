@@ -20,6 +20,10 @@ class BatchAccount {
   virtual TaskLevel get_level() const = 0;
   /// The fraction of its share of this node's memory that is in use. Thread-safe.
   virtual double get_memory_pressure() const = 0;
+  /// Whether as many of its processes wait for a worker to continue a computation as this node has
+  /// workers. Thread-safe.
+  virtual bool has_computing_backlog() const = 0;
+  virtual bool is_job() const = 0;
   /// The frames of interactive accounts have an UrgencyLimiter that batch work cannot exhaust.
   virtual const std::shared_ptr<AttainedService>& get_service() const = 0;
   /// Ends the charge for the frame, none of whose attempts is still queued. Calls do not overlap.

@@ -9,6 +9,7 @@
 namespace alate {
 
 struct AdmissionLevel;
+struct AdmittedMap;
 class RangeRunner;
 
 /// How the first process of an attempt has ended.
@@ -84,6 +85,7 @@ class RunningRange {
   const Instant arrival_time;
   const Duration transfer_time;  ///< From the caller to this node.
   std::shared_ptr<AdmissionLevel> level;
+  std::shared_ptr<AdmittedMap> map;  ///< Null unless its tasks are those of a map.
   /// How many of its first attempts have ended or become direct. Needs the node's lock.
   size_t old_attempt_count = 0;
   /// Set from the first uncollected result until the timeout that collects it.

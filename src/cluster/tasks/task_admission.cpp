@@ -16,21 +16,41 @@ constexpr Seconds kIdleMemoryTimeout = 10s;
 constexpr Seconds kBusyMemoryTimeout = 10min;
 /// A level may take half of what was free, so up to this pressure none is short of memory.
 constexpr double kMaxSafePressure = 0.5;
+/// If no attempt of a saturated map ends in this time, they may be polling for the queued ones, so
+/// all start. A job waits longer, since its checkpoints need tasks that finish.
+constexpr Duration kMapStallTimeout = 3s;
+constexpr Duration kJobMapStallTimeout = 20s;
 
 }  // namespace
+
+template <typename Key, typename State>
+std::shared_ptr<State> TaskAdmission::WeakTable<Key, State>::obtain_state(
+    const Key& key, const auto&... arguments) {
+  if (states_.size() > prune_threshold_) {
+    std::erase_if(states_, [](const auto& entry) { return entry.second.expired(); });
+    prune_threshold_ = 2 * states_.size() + 16;
+  }
+  std::weak_ptr<State>& entry = states_[key];
+  std::shared_ptr<State> state = entry.lock();
+  if (!state) entry = state = std::make_shared<State>(arguments...);
+  return state;
+}
 
 TaskAdmission::TaskAdmission(Endpoint& endpoint, TaskHost& host, size_t thread_count,
                              Callbacks callbacks)
     : endpoint_(endpoint),
       host_(host),
       callbacks_(std::move(callbacks)),
+      thread_count_(static_cast<int64_t>(thread_count)),
       credit_count_(2 * thread_count) {}
 
 void TaskAdmission::add_range(const RunningRangePtr& range) {
   const TaskLevel key = range->header.batch->account->get_level();
   request_start(key.account);
   const std::lock_guard guard(mutex_);
-  range->level = obtain_level(key);
+  range->level = levels_.obtain_state(key, key);
+  if (const AttemptBatch& batch = *range->header.batch; batch.ends_with_caller)
+    range->map = maps_.obtain_state(batch.group);
   Account& account = accounts_[key.account];
   account.queues[key.depth].ranges.push_back(range);
   update_queues(account);
@@ -53,23 +73,10 @@ void TaskAdmission::start_attempts() {
   for (const uint64_t key : std::exchange(pending_accounts_, {})) use_credits(key, false);
 }
 
-std::shared_ptr<AdmissionLevel> TaskAdmission::obtain_level(const TaskLevel& key) {
-  if (levels_.size() > prune_threshold_) {
-    std::erase_if(levels_, [](const auto& entry) { return entry.second.expired(); });
-    prune_threshold_ = 2 * levels_.size() + 16;
-  }
-  std::weak_ptr<AdmissionLevel>& entry = levels_[key];
-  std::shared_ptr<AdmissionLevel> level = entry.lock();
-  if (!level) {
-    entry = level = std::make_shared<AdmissionLevel>();
-    level->key = key;
-  }
-  return level;
-}
-
 void TaskAdmission::pass_credit(const RunningRangePtr& range, Instant now) {
   const double pressure = range->header.batch->account->get_memory_pressure();
-  if (!range->level->is_preceded && pressure <= kMaxSafePressure) {
+  if (range->map) ++range->map->running_count;
+  if (!range->level->is_preceded && pressure <= kMaxSafePressure && !is_map_saturated(*range)) {
     RunningRange::Slot* slot = range->take_slot();
     if (slot != nullptr && start_attempt(range, *slot, pressure, now)) return;
   }
@@ -85,9 +92,51 @@ bool TaskAdmission::has_queued_attempts(uint64_t account_key) {
          });
 }
 
+bool TaskAdmission::is_map_saturated(const RunningRange& range) const {
+  const AdmittedMap* map = range.map.get();
+  return map != nullptr && map->running_count > thread_count_ && !range.is_exhausted() &&
+         (!map->is_stalled || map->has_new_exit) &&
+         range.header.batch->account->has_computing_backlog();
+}
+
+bool TaskAdmission::must_wait_for_map(const RunningRange& range) {
+  if (!is_map_saturated(range)) return false;
+  AdmittedMap& map = *range.map;
+  const Instant now = host_.read_clock();
+  if (map.has_new_exit.exchange(false)) map.exit_time = now;
+  const bool is_job = range.header.batch->account->is_job();
+  map.is_stalled = now - map.exit_time >= (is_job ? kJobMapStallTimeout : kMapStallTimeout);
+  map.is_waiting = !map.is_stalled;
+  return !map.is_stalled;
+}
+
+bool TaskAdmission::promote_startable_range(Queue& queue) {
+  // Such a range may fill its window, in which the other maps of an interactive session would wait.
+  const auto may_block_client = [](const RunningRangePtr& range) {
+    return range->header.needs_start_report && !range->header.batch->account->is_job();
+  };
+  if (may_block_client(queue.ranges.back())) return true;
+  const AdmittedMap* waiting_map = nullptr;
+  for (auto range = queue.ranges.begin(); range != queue.ranges.end(); ++range) {
+    const AdmittedMap* map = (*range)->map.get();
+    if (map != nullptr && (map == waiting_map || must_wait_for_map(**range))) {
+      waiting_map = map;
+      continue;
+    }
+    queue.ranges.splice(queue.ranges.begin(), queue.ranges, range);
+    return true;
+  }
+  return false;
+}
+
 void TaskAdmission::record_exit(const RunningRange& range, Duration run_time) {
   AdmissionLevel& level = *range.level;
   --level.running_count;
+  if (AdmittedMap* map = range.map.get()) {
+    --map->running_count;
+    if (!map->has_new_exit) map->has_new_exit = true;
+    if (map->is_waiting && map->is_waiting.exchange(false)) use_credits(level.key.account, false);
+  }
   if (!level.is_short_of_memory) return;
   // A brief attempt is not one of those whose memory the queue is waiting for.
   if (run_time >= kRetryInterval) level.memory_wait_time = Instant::max();
@@ -141,8 +190,10 @@ TaskAdmission::Selection TaskAdmission::select_attempt(Account& account, bool& i
     Instant deeper_time = Instant::max();
     for (auto& [depth, queue] : account.queues) {
       if (!queue.ranges.empty()) {
-        const RunningRange& oldest = *queue.ranges.front();
         is_retry_needed = true;
+        // Its attempts wait for their own map, which is no reason for shallower ones to wait.
+        if (!promote_startable_range(queue)) continue;
+        const RunningRange& oldest = *queue.ranges.front();
         if (deeper_time != Instant::max() && !queue.blocked_since)
           queue.blocked_since = host_.read_clock();
         if (deeper_time > queue.blocked_since && !is_short_of_memory(oldest))

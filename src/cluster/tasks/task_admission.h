@@ -12,7 +12,9 @@ namespace alate {
 
 /// The running attempts of one TaskLevel on this node.
 struct AdmissionLevel {
-  TaskLevel key;
+  explicit AdmissionLevel(const TaskLevel& level) : key(level) {}
+
+  const TaskLevel key;
   /// Deeper tasks of the account are waiting, so only TaskAdmission may take an attempt.
   std::atomic<bool> is_preceded = false;
   std::atomic<double> initial_pressure = 0;  ///< The lowest since `running_count` was zero.
@@ -22,6 +24,15 @@ struct AdmissionLevel {
   alignas(64) std::atomic<size_t> running_count = 0;
 };
 
+/// The attempts of one map on this node.
+struct AdmittedMap {
+  std::atomic<int64_t> running_count = 0;  ///< Of those that have begun to run.
+  std::atomic<bool> has_new_exit = true;   ///< Since `exit_time` was set.
+  std::atomic<bool> is_stalled = false;    ///< It has waited too long for an exit.
+  std::atomic<bool> is_waiting = false;    ///< For an exit, which must then start another attempt.
+  Instant exit_time;                       ///< Needs TaskAdmission's mutex.
+};
+
 /// An executor's queue of ranges. It turns an attempt into a process only when a worker is about to
 /// run it, and nested tasks first, so that a tree of tasks is traversed depth first.
 ///
@@ -29,11 +40,15 @@ struct AdmissionLevel {
 /// one. When the process begins to run, its worker passes the credit to the next attempt. So an
 /// attempt that blocks or is slow delays no other. Within a range that takes no lock.
 ///
+/// Tasks that share the workers all finish late, so a checkpoint would have no results, and another
+/// node could take over none. A map therefore starts no more attempts while it has more than one
+/// per worker running, and its account has a computing backlog.
+///
 /// Invariants:
 /// 1. An attempt waits for the deeper tasks of its account that were waiting on this node, here or
 ///    in the TaskPacer, when its turn came. It does not wait for later ones, so it cannot starve.
-/// 2. An attempt waits for running ones only while memory is short, and then for a bounded time, so
-///    tasks that wait for each other cannot deadlock.
+/// 2. An attempt waits for running ones only in that case or while memory is short, and then for a
+///    bounded time, so tasks that wait for each other cannot deadlock.
 class TaskAdmission {
  public:
   struct Callbacks {
@@ -64,6 +79,16 @@ class TaskAdmission {
   void record_exit(const RunningRange& range, Duration run_time);
 
  private:
+  /// Finds the State of each key for as long as a range has it.
+  template <typename Key, typename State>
+  class WeakTable {
+   public:
+    std::shared_ptr<State> obtain_state(const Key& key, const auto&... arguments);
+
+   private:
+    std::map<Key, std::weak_ptr<State>> states_;
+    size_t prune_threshold_ = 0;
+  };
   struct Queue {
     std::list<RunningRangePtr> ranges;
     Instant unplaced_time = Instant::max();
@@ -83,9 +108,12 @@ class TaskAdmission {
   bool start_attempt(const RunningRangePtr& range, RunningRange::Slot& slot, double pressure,
                      Instant now);
   void request_start(uint64_t account_key);
+  bool is_map_saturated(const RunningRange& range) const;
 
   // These need `mutex_`.
-  std::shared_ptr<AdmissionLevel> obtain_level(const TaskLevel& key);
+  /// Moves the first range that need not wait for its map to the front. Returns false if all must.
+  bool promote_startable_range(Queue& queue);
+  bool must_wait_for_map(const RunningRange& range);
   Selection select_attempt(Account& account, bool& is_retry_needed);
   void update_queues(Account& account);
   bool is_short_of_memory(const RunningRange& range);
@@ -94,14 +122,15 @@ class TaskAdmission {
   Endpoint& endpoint_;
   TaskHost& host_;
   const Callbacks callbacks_;
+  const int64_t thread_count_;
   /// Also the number of attempts of a level that run however short of memory its account is.
   const size_t credit_count_;
   std::set<uint64_t> pending_accounts_;  // For the next flush.
 
   AdaptiveMutex mutex_;  // Guards the rest. It is never held while a process is created.
   std::map<uint64_t, Account> accounts_;
-  std::map<TaskLevel, std::weak_ptr<AdmissionLevel>> levels_;
-  size_t prune_threshold_ = 0;
+  WeakTable<TaskLevel, AdmissionLevel> levels_;
+  WeakTable<GlobalId, AdmittedMap> maps_;
   std::set<uint64_t> retried_accounts_;  // A timer is due unless it is empty.
 };
 

@@ -141,13 +141,15 @@ void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoide
   add_attempt(group, index, header);
 }
 
-void TaskDispatcher::add_attempt(TaskGroup& group, size_t index, RangeHeader& header) {
+void TaskDispatcher::add_attempt(TaskGroup& group, size_t index, RangeHeader& header,
+                                 bool is_stolen) {
   Task& task = group.tasks[index];
   task.live_attempts.push_back({.number = ++task.attempt_count});
   header.number = task.attempt_count;
   if (group.pinned_node != kNoNode) header.executor = group.pinned_node;
   header.bypasses_entry = task.bypasses_entry;
-  header.may_fetch_dataset = task.misplaced_count >= kMisplacedCountBeforeFetch;
+  task.is_stolen = is_stolen;
+  header.may_fetch_dataset = is_stolen || task.misplaced_count >= kMisplacedCountBeforeFetch;
   relay_.add_attempt(header,
                      {group.first_serial + index, task.dataset_tasks->dataset, task.argument});
 }
@@ -399,6 +401,8 @@ void TaskDispatcher::handle_attempt_report(const AttemptLocation& location,
     handle_misplaced_attempt(location, report.node, std::nullopt);
   } else if (report.kind == ResultKind::kUnplaced) {
     handle_unplaced_attempt(location, *report.failure);
+  } else if (report.kind == ResultKind::kStolen) {
+    handle_stolen_attempt(location, report.node);
   } else if (report.kind == ResultKind::kSilent) {
     // If the entry is lost, this client places the task. Its lookup must not start only then.
     if (const std::string& name = group.tasks[location.index].get_dataset_name();
@@ -468,7 +472,7 @@ bool TaskDispatcher::rerun_outside_partition(const AttemptLocation& location, By
   Task& task = group.tasks[location.index];
   if (group.pinned_node != kNoNode || task.is_claimed ||
       task.exclusivity == Exclusivity::kDatasetPut ||
-      server_count >= services_.servers.list_reachable_servers().size()) {
+      server_count >= services_.servers.count_permanent_servers()) {
     return false;
   }
   std::vector<NodeId>& failed_executors = group.partitioned_executors[location.index];
@@ -550,9 +554,19 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location, N
     start_attempt(*location.group, location.index);
 }
 
+void TaskDispatcher::handle_stolen_attempt(const AttemptLocation& location, NodeId thief) {
+  remove_attempt(location);
+  TaskGroup& group = *location.group;
+  if (!group.tasks[location.index].live_attempts.empty()) return;
+  RangeHeader header{.batch = group.batch, .executor = thief};
+  add_attempt(group, location.index, header, /*is_stolen=*/true);
+}
+
 void TaskDispatcher::handle_unplaced_attempt(const AttemptLocation& location, Failure failure) {
   remove_attempt(location);
   Task& task = location.group->tasks[location.index];
+  if (task.is_stolen && task.live_attempts.empty())
+    return start_attempt(*location.group, location.index, failure.node);
   task.bypasses_entry |= !task.get_dataset_name().empty();
   if (!task.live_attempts.empty() || report_failed_lookup(location.group, location.index)) return;
   const Instant now = services_.endpoint.get_now();
@@ -609,7 +623,10 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   if (services_.endpoint.is_unreachable(node) && !services_.endpoint.has_exited(node))
     fail_if_servers_are_silent(group, location.index);
   if (!task.live_attempts.empty()) return;
-  if (cause != ResultKind::kAbandoned && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
+  const bool is_expected =
+      cause == ResultKind::kAbandoned ||
+      (services_.servers.is_ephemeral(node) && is_enabled(Safeguard::kEphemeralLoss));
+  if (!is_expected && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
   task.had_claim |= std::exchange(task.is_claimed, false);
   group->may_have_caused_effects |= task.had_claim;

@@ -110,7 +110,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
                      HedgeReason hedge_reason = HedgeReason::kNone);
   /// Completes `header`, which has only the reasons for this attempt.
-  void add_attempt(TaskGroup& group, size_t index, RangeHeader& header);
+  void add_attempt(TaskGroup& group, size_t index, RangeHeader& header, bool is_stolen = false);
   void update_dataset(TaskGroup& group, DatasetTasks& dataset_tasks);
   void handle_attempt_report(const AttemptLocation& location, const AttemptReport& report);
   void update_job_presence(NodeId source, uint64_t job_serial, bool is_present);
@@ -132,6 +132,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void start_early_lookup(const TaskGroupPtr& group, size_t index);
   /// Fails `group` if the early lookup of a task has just failed, which a rerun would repeat.
   bool report_failed_lookup(const TaskGroupPtr& group, size_t index);
+  void handle_stolen_attempt(const AttemptLocation& location, NodeId thief);
   void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
   void handle_lost_attempt(const AttemptLocation& location, ResultKind cause, NodeId node);
   /// On a client: fails `group` at `index` if no server has answered since its start, or does soon.

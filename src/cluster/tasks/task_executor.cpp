@@ -30,7 +30,13 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
       datasets_(datasets),
       host_(host),
       runner_(services.endpoint, host, *this,
-              std::max(services.membership.get_self().thread_count, 1U)) {
+              std::max(services.membership.get_self().thread_count, 1U)),
+      stealer_(services_, host, runner_, datasets,
+               {[this] { return get_attempt_count(); },
+                [this](const AttemptSet& ids, NodeId thief) {
+                  cancel_relayed_attempts(ids);
+                  relay_.report_attempts({ids, ResultKind::kStolen, thief});
+                }}) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
   relay.set_executor(*this);
   services.requests.register_method(
@@ -69,6 +75,7 @@ void TaskExecutor::start_range(AttemptRange range) {
     slot.dataset_value = entry->second;
   }
   runner_.add_range(running);
+  stealer_.record_arrival();
   if (running->header.batch->is_pinned)
     running->ids.visit_ids([this](const AttemptId& id) { find_attempt(id); });
 }
@@ -225,7 +232,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
   if (kind == ResultKind::kRaised && attempt->has_migrated_loss)
     kind = ResultKind::kMigratedAndLost;
   if (kind == ResultKind::kDatasetUnreachable) {
-    const uint32_t server_count = services_.servers.list_reachable_servers().size();
+    const uint32_t server_count = services_.servers.count_permanent_servers();
     value.bytes.insert(0, encode_fields(self, server_count));
   }
   const std::shared_ptr<AttemptBatch> batch = std::exchange(attempt->batch, nullptr);

@@ -11,6 +11,7 @@
 #include "cluster/storage/datasets/dataset_store.h"
 #include "cluster/tasks/range_runner.h"
 #include "cluster/tasks/task_dispatcher.h"
+#include "cluster/tasks/work_stealer.h"
 
 namespace alate {
 
@@ -51,6 +52,7 @@ class TaskExecutor final : public Service,
   /// be told if the attempt is lost.
   void report_permitted_arrival(const AttemptId& id);
 
+  uint64_t get_stolen_count() const { return stealer_.get_stolen_count(); }
   size_t get_attempt_count() const { return attempts_.size() + runner_.get_attempt_count(); }
   std::set<NodeId> list_callers() const;
   TaskAdmission& get_admission() { return runner_.get_admission(); }
@@ -149,6 +151,7 @@ class TaskExecutor final : public Service,
   DatasetStore& datasets_;
   TaskHost& host_;
   RangeRunner runner_;
+  WorkStealer stealer_;
   std::map<AttemptId, Attempt> attempts_;  // Not a hash table, whose growth would stall the node.
   std::map<NodeId, size_t> direct_attempt_counts_;  // By caller. Never zero.
   std::map<NodeId, std::vector<Result>> unsent_results_;

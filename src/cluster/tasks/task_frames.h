@@ -54,6 +54,7 @@ enum class ResultKind : uint8_t {
   kMisplaced,
   // Only in an AttemptReport.
   kUnplaced,   ///< No node can run the attempt.
+  kStolen,     ///< Given up before its start. The node of the report should run the task.
   kAdopted,    ///< The attempt is direct, and the caller knows that.
   kSilent,     ///< The node that has the attempt does not answer. The attempt goes on.
   kRecovered,  ///< That node answers again.

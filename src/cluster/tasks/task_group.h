@@ -61,6 +61,7 @@ struct Task {
   bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
   bool had_claim = false;   ///< So may an attempt that was lost.
   bool is_complete = false;
+  bool is_stolen = false;  ///< Its latest attempt is for the node that has stolen the previous one.
   bool bypasses_entry = false;  ///< An entry has failed to find a holder of its dataset.
   /// A rerun waits for that lookup, and not for another entry that may have failed too.
   bool has_early_lookup = false;

@@ -376,7 +376,10 @@ NodeId TaskPlacement::select_entry(NodeId avoided_node) {
   const Endpoint& endpoint = services_.endpoint;
   if (endpoint.get_now() < entry_expiry_time_ && compute_penalty(entry_, avoided_node) == 0)
     return entry_;
-  const std::vector<const Member*>& servers = services_.servers.list_executors();
+  const ServerView& view = services_.servers;
+  const std::vector<const Member*>& servers = view.list_permanent_executors().empty()
+                                                  ? view.list_executors()
+                                                  : view.list_permanent_executors();
   if (servers.empty()) return kNoNode;
   entry_expiry_time_ = endpoint.get_now() + kEntryLifetime;
   const auto get_rank = [&](const Member* server) {

@@ -18,7 +18,7 @@ CatalogComponent::CatalogComponent(Node& node)
     gateway_catalog_ = &service_.use_link(*gateway_link_, identity.cluster_id);
   } else if (options.catalog_host == node.get_id()) {
     service_.use_memory();
-  } else if (options.is_client) {
+  } else if (options.is_client || options.is_ephemeral) {
     service_.use_any_server();
   } else {
     service_.use_host(options.catalog_host);

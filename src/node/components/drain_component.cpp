@@ -156,10 +156,8 @@ void DrainComponent::collect_remote_proxies() {
 
 std::vector<NodeId> DrainComponent::list_destinations() {
   std::vector<NodeId> destinations;
-  const Membership& membership = node_.get_membership();
-  for (const Member* server : membership.get_servers()) {
-    if (!server->is_draining && !membership.is_down(server->id)) destinations.push_back(server->id);
-  }
+  for (const Member* server : node_.get_membership().list_state_hosts())
+    destinations.push_back(server->id);
   return destinations;
 }
 

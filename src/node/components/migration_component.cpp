@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cluster/transfer/transfer.h"
 #include "codec/wire/node_blob.h"
+#include "node/components/ephemeral_nodes.h"
 #include "node/components/group_component.h"
 #include "node/components/name_component.h"
 #include "node/components/scope_component.h"
@@ -166,6 +167,8 @@ std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot
 void MigrationComponent::reserve_groups(const Payload& snapshot,
                                         std::function<void(std::shared_ptr<void>)> on_done) {
   const SnapshotReader reader(snapshot);
+  if (get_node().get_options().is_ephemeral && !may_run_on_ephemeral_node(reader.get_owner()))
+    return on_done(nullptr);
   ByteReader registrations(reader.get_registrations());
   groups_.reserve_groups(read_group_names(reader, registrations), std::move(on_done));
 }

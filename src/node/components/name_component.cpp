@@ -210,8 +210,9 @@ void NameComponent::send_name(const Registration& registration, NodeId fallback)
   const Member* host = membership.find_member(
       node_.get_component<SignalComponent>().get_signal_service().get_route(pid).node);
   const bool is_carried = carried_names_.contains(registration);
-  const bool can_host = host != nullptr && !host->is_client && host->id != node_.get_id() &&
-                        !membership.is_down(host->id) && (is_carried || !host->is_draining);
+  const bool can_host = host != nullptr && host->is_permanent_server() &&
+                        host->id != node_.get_id() && !membership.is_down(host->id) &&
+                        (is_carried || !host->is_draining);
   const NodeId destination = can_host ? host->id : fallback;
   const auto remove_name = [this, registration] {
     if (has_daemons_ && moving_names_.contains(registration)) {

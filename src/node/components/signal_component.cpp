@@ -11,6 +11,7 @@
 #include "codec/wire/wire.h"
 #include "data/printer.h"
 #include "node/components/drain_component.h"
+#include "node/components/ephemeral_nodes.h"
 #include "node/components/fence_component.h"
 #include "node/components/message_bursts.h"
 #include "node/components/name_requests.h"
@@ -246,8 +247,10 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
     signal.ref = get_global_id(watch->ref);
   }
   const std::lock_guard lock(event_loop_);
-  const NodeId destination = node_.get_component<DrainComponent>().redirect_spawn(
-      node_.find_node(get_symbol_name(node_name)), owner.client != kNoNode);
+  const NodeId requested_node = node_.find_node(get_symbol_name(node_name));
+  check_spawn_placement(node_.get_membership().find_member(requested_node), owner);
+  const NodeId destination =
+      node_.get_component<DrainComponent>().redirect_spawn(requested_node, owner.client != kNoNode);
   const SendResult result =
       signal_service_.get_sender().send_spawn(destination, signal, buffer, dependencies);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};

@@ -78,6 +78,16 @@ class ChargedAccount final : public BatchAccount {
 
   TaskLevel get_level() const override { return level_; }
   double get_memory_pressure() const override { return owner.account->get_memory_pressure(); }
+  bool has_computing_backlog() const override {
+    size_t process_count = 0;
+    size_t worker_count = 0;
+    for (WorkerSlot& slot : get_runtime().pool.get_slots()) {
+      process_count += slot.queue.count_preempted_processes(*owner.account);
+      ++worker_count;
+    }
+    return process_count >= worker_count;
+  }
+  bool is_job() const override { return !owner.id.job.empty(); }
   const std::shared_ptr<AttainedService>& get_service() const override { return service_; }
   void release_queue_memory() override { charge_.reset(); }
 

@@ -57,7 +57,8 @@ Rows sort_descending(Rows rows, const char* column) {
 const char* get_status(const ServerUsage& usage) {
   if (!usage.server.is_live()) return "down";
   if (!usage.report) return "unreachable";
-  return usage.server.is_draining ? "draining" : "up";
+  if (usage.server.is_draining) return "draining";
+  return usage.server.is_ephemeral ? "up (ephemeral)" : "up";
 }
 
 Rows list_node_rows(const ClusterUsage& previous, const ClusterUsage& current) {

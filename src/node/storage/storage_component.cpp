@@ -84,13 +84,13 @@ StorageComponent::StorageComponent(Node& node)
   quota_.set_limits(get_runtime().owners.get_budget(), MachineRoomReader());
   node.get_membership().set_store_id(catalog_.get_store_id());
   const NodeOptions& options = node.get_options();
-  if (options.is_client) {
+  if (options.is_client || options.is_ephemeral) {
     catalog_.add_cluster_id_listener([this, has_cluster = false]() mutable {
       if (std::exchange(has_cluster, true)) service_.discard_caches();
     });
   }
   if (options.is_client && !options.join_addresses.empty()) return;
-  service_.start_serving();
+  if (!options.is_ephemeral) service_.start_serving();
   add_statistics();
 }
 

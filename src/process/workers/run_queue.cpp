@@ -159,6 +159,14 @@ bool RunQueue::has_account(const Account& account) {
                             &AccountQueue::account) > 0;
 }
 
+size_t RunQueue::count_preempted_processes(const Account& account) {
+  if (get_size() == 0) return 0;
+  const std::lock_guard guard(lock_);
+  const auto queues = std::span(queues_).first(active_count_);
+  const auto queue = std::ranges::find(queues, &account, &AccountQueue::account);
+  return queue != queues.end() ? queue->lists[kPreemptedIndex].length : 0;
+}
+
 ServiceRank RunQueue::get_first_rank(const Policy& policy) {
   const std::lock_guard guard(lock_);
   const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_shares);

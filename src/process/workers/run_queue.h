@@ -56,6 +56,7 @@ class RunQueue {
   /// The first rank among the queued accounts that `policy` does not exclude.
   ServiceRank get_first_rank(const Policy& policy);
   bool has_account(const Account& account);
+  size_t count_preempted_processes(const Account& account);
 
  private:
   struct List {

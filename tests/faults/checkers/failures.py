@@ -51,7 +51,7 @@ def is_failure_justified(history, operation):
         return True  # A draining node accepts no process.
     if operation.name == "effect-job":  # A fault of its servers ends it, also before the wait.
         round_start = operation.actor.events[0]["time"]
-        if any(separates_any_pair(fault, history.servers)
+        if any(separates_any_pair(fault, history.executors)
                for fault in history.find_faults(round_start - RECOVERY_TIMEOUT, operation.end)):
             return True
     return (find_blocking_faults(history, operation) or was_target_lost(history, operation)

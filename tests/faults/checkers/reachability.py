@@ -13,7 +13,7 @@ JOB_RESULT_OPERATIONS = ("job", "effect-job", "stored-read")
 CATALOG_OPERATIONS = (
     *JOB_RESULT_OPERATIONS, "stored-list", "stored-drop", "stored-put", "stored-submit",
     "dataset-put", "dataset-drop", "dataset-nodes", "name-put", "name-read", "job-submit",
-    "job-log", "job-cancel", "job-state")
+    "job-log", "job-cancel", "job-state", "job-resumptions")
 
 
 def find_recent_faults(history, operation, kinds=NODE_FAULT_KINDS):
@@ -121,6 +121,6 @@ def find_blocking_faults(history, operation, ignored_faults=()):
         return faults if are_all_unreachable(faults, operation.node, candidates) else []
     nodes = find_needed_nodes(history, operation)
     if operation.name == "effect-map":  # Any server can take part.
-        nodes |= history.servers
+        nodes |= history.executors
     return group_faults + [fault for fault in faults
                            if separates_any_pair(fault, nodes) and fault not in group_faults]

@@ -36,6 +36,7 @@
     (map 1 ,run-map-round)
     (effects 1 ,run-effect-round)
     (jobs 1 ,run-job-round)
+    (long-jobs 1 ,run-long-job-round)
     (datasets 1 ,run-dataset-round)
     (dataset-jobs 1 ,run-dataset-job-round)
     (cancellation 1 ,run-cancellation-round)

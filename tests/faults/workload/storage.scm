@@ -26,7 +26,8 @@
                               (dataset-put! name (make-stored-value number (draw-stored-size actor)))
                               number))
          (zero? (draw-integer actor 4))
-         (record-operation! actor 'stored-drop (list 'key key) (lambda () (dataset-drop! name) #t)))))
+         (let ((remove! (draw-element actor (list dataset-drop! dataset-retire!))))
+           (record-operation! actor 'stored-drop (list 'key key) (lambda () (remove! name) #t))))))
 
 ;; Each run of the job would give another result.
 (define (store-job! actor key)

@@ -16,6 +16,7 @@
 #include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/files/file_requests.h"
 #include "cluster/tasks/relay_frames.h"
+#include "cluster/tasks/work_stealer.h"
 #include "cluster/transfer/transfer_frames.h"
 
 namespace alate {
@@ -384,6 +385,7 @@ void add_job_samples(FrameSamples& samples) {
   samples.add_request(JobFileNoticeRequest{.job_task = kPid, .job_name = "name"});
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
   samples.add_request(ListJobTasksRequest{kPid}, {kPid});
+  samples.add_request(StealTasksRequest{.max_count = 2, .cached_files = {{}}}, true);
   add_payload_request(
       samples, HoldJobReferencesRequest{.state = JobState::kRaised, .job_name = "name"}, true);
   samples.add_method(FetchJobReferencesRequest::kMethod,

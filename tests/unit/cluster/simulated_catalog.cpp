@@ -17,17 +17,17 @@ void SimulatedQuorum::start_outage(Duration duration) {
 
 bool SimulatedQuorum::has_access(const SimulatedNode& node) const {
   if (network_.get_now() < outage_end_time_) return false;
-  const bool is_client = node.membership.get_self().is_client;
+  const bool needs_gateway = !node.membership.get_self().is_permanent_server();
   size_t server_count = 0;
   size_t connected_count = 0;
   for (const auto& server : network_.get_nodes()) {
-    if (server->is_crashed || server->membership.get_self().is_client) continue;
+    if (server->is_crashed || !server->membership.get_self().is_permanent_server()) continue;
     ++server_count;
     if (!network_.are_connected(node.get_id(), server->get_id())) continue;
-    if (is_client && !server->is_paused && has_access(*server)) return true;
+    if (needs_gateway && !server->is_paused && has_access(*server)) return true;
     ++connected_count;
   }
-  return server_count == 0 || (!is_client && 2 * connected_count > server_count);
+  return server_count == 0 || (!needs_gateway && 2 * connected_count > server_count);
 }
 
 SimulatedCatalog::~SimulatedCatalog() {

@@ -32,7 +32,8 @@ struct SimulatedStorage {
   explicit SimulatedStorage(SimulatedNetwork& network) : quorum(network) {}
 
   SimulatedDrive& get_drive(const SimulatedNode& node) {
-    return drives[node.membership.get_self().machine];
+    const Member& member = node.membership.get_self();
+    return drives[member.is_ephemeral ? kSimulatedClientMachine : member.machine];
   }
 
   SimulatedQuorum quorum;

@@ -45,7 +45,7 @@ SimulatedNode& SimulatedNetwork::add_node(Member member) {
                                 .prefers_datagrams = !member.is_client};
   if (member.name.empty()) member.name = format_client_name(options.node_id);
   if (member.address.empty() && !member.is_client) member.address = member.name + ":1";
-  if (!member.is_client) member.store_id = get_simulated_store_id(member.machine);
+  if (member.is_permanent_server()) member.store_id = get_simulated_store_id(member.machine);
   SimulatedNode& node =
       *nodes_.emplace_back(std::make_unique<SimulatedNode>(*this, options, std::move(member)));
   nodes_by_id_[node.get_id()] = &node;
@@ -59,13 +59,16 @@ void SimulatedNetwork::request_join(SimulatedNode& node) {
   if (node.membership.get_join_state() != JoinState::kJoining) return;
   std::vector<NodeId> seeds;
   for (const auto& other : nodes_) {
-    if (!other->is_crashed && !other->membership.get_self().is_client &&
+    if (!other->is_crashed && other->membership.get_self().is_permanent_server() &&
         other->membership.get_join_state() == JoinState::kJoined) {
       seeds.push_back(other->get_id());
     }
   }
-  if (seeds.empty()) return node.membership.found_cluster();
-  node.membership.join_cluster(seeds[draw_integer(seeds.size())]);
+  if (!seeds.empty()) {
+    node.membership.join_cluster(seeds[draw_integer(seeds.size())]);
+  } else if (!node.membership.get_self().is_ephemeral) {
+    return node.membership.found_cluster();
+  }
   node.endpoint.start_timer(1s, [this, &node] { request_join(node); });
 }
 
@@ -79,6 +82,11 @@ std::vector<SimulatedNode*> SimulatedNetwork::add_servers(size_t server_count,
         {.name = 'n' + std::to_string(index), .machine = 'm' + std::to_string(machine_index)}));
   }
   return servers;
+}
+
+SimulatedNode& SimulatedNetwork::add_ephemeral_server() {
+  const std::string name = 'e' + std::to_string(nodes_.size());
+  return add_node({.name = name, .machine = name, .is_ephemeral = true});
 }
 
 SimulatedNode& SimulatedNetwork::add_client() {

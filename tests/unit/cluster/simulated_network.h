@@ -85,6 +85,8 @@ class SimulatedNetwork {
   SimulatedNode& add_node(Member member);
   /// Adds servers n0, n1, ... on `machine_count` machines (0: one each), without running.
   std::vector<SimulatedNode*> add_servers(size_t server_count, size_t machine_count = 0);
+  /// On a machine of its own.
+  SimulatedNode& add_ephemeral_server();
   SimulatedNode& add_client();
   const std::vector<std::unique_ptr<SimulatedNode>>& get_nodes() const { return nodes_; }
 

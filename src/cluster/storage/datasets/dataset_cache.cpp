@@ -44,6 +44,14 @@ void DatasetCache::finish_fetch(const UploadId& file_id, const ValueResult& resu
   for (const ValueCallback& callback : fetch.mapped()) callback(result);
 }
 
+std::vector<UploadId> DatasetCache::list_files(size_t max_count) const {
+  std::vector<UploadId> file_ids;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && file_ids.size() < max_count;
+       ++entry)
+    file_ids.push_back(entry->file_id);
+  return file_ids;
+}
+
 void DatasetCache::erase_value(const UploadId& file_id) {
   const auto position = positions_.extract(file_id);
   if (position.empty()) return;
@@ -53,7 +61,10 @@ void DatasetCache::erase_value(const UploadId& file_id) {
 
 // The most recently used value stays even if it alone exceeds the limit.
 void DatasetCache::evict_values() {
-  const uint64_t max_byte_count = std::min(kMaxCachedBytes, context_.quota.get_free_bytes() / 2);
+  uint64_t max_byte_count = context_.quota.get_free_bytes() / 2;
+  // An ephemeral server holds no dataset, so this cache is all that it stores.
+  if (!context_.membership.get_self().is_ephemeral)
+    max_byte_count = std::min(max_byte_count, kMaxCachedBytes);
   while (!entries_.empty() &&
          ((byte_count_ > max_byte_count && entries_.size() > 1) ||
           context_.endpoint.get_now() - entries_.front().last_use_time > kUnusedValueLifetime)) {

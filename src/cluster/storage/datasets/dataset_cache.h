@@ -20,6 +20,8 @@ class DatasetCache {
 
   /// `on_done` runs during the call if the value is cached.
   void fetch_value(const DatasetRecordPtr& record, ValueCallback on_done);
+  /// Up to `max_count`, the most recently used first.
+  std::vector<UploadId> list_files(size_t max_count) const;
   void erase_value(const UploadId& file_id);
 
  private:

@@ -29,7 +29,7 @@ void DatasetLoader::load_value(const DatasetRecordPtr& record, bool prefers_disk
   // A client's record may date from before a drop, which the holders would know of.
   const bool is_file_first =
       record->file.is_inline()
-          ? !self.is_client
+          ? self.is_permanent_server()
           : prefers_disk && record->file.find_replica(context_.get_store()) != nullptr;
   if (!record->metadata.has_content || !is_file_first)
     return load_from_nodes(record, sources, on_done);

@@ -72,6 +72,10 @@ class DatasetStore {
   void record_tasks(const std::string& name, size_t count, Duration duration) {
     extra_holders_.record_tasks(name, count, duration);
   }
+  /// Of the datasets that this node has read although it does not hold them.
+  std::vector<UploadId> list_cached_files(size_t max_count) const {
+    return cache_.list_files(max_count);
+  }
   /// Increases when this node learns of a drop. Thread-safe.
   uint64_t get_removal_count() const { return removal_count_; }
   void forget_node(NodeId node) { placement_history_.erase(node); }

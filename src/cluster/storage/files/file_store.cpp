@@ -87,7 +87,8 @@ class FileStore::Lookup : public std::enable_shared_from_this<Lookup> {
           !std::exchange(is_old_marker_usable_, true)) {
         ask_all_leaders();
         // A client may reach the leaders that this one is cut off from.
-        if (catalog_failure_ || !context_.membership.get_self().is_client) schedule_acceptance();
+        if (catalog_failure_ || context_.membership.get_self().is_permanent_server())
+          schedule_acceptance();
       }
     }
     if (pending_count_ > 0) return;

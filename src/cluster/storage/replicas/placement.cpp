@@ -38,6 +38,8 @@ const Placement::StoreMap& Placement::get_stores() const {
   available_servers_.clear();
   std::set<std::string_view> available_machines;
   std::vector<const Member*> servers = servers_.list_reachable_servers();
+  if (is_enabled(Safeguard::kEphemeralPlacement))
+    std::erase_if(servers, [](const Member* server) { return server->is_ephemeral; });
   std::ranges::sort(servers, {}, [](const Member* server) {
     return std::tuple(server->is_draining, server->join_order, server->id);
   });

@@ -48,7 +48,8 @@ class Placement {
   /// Increases when the reachable servers or their roles change, also if they change back.
   uint64_t get_version() const;
 
-  /// The stores that have a reachable server. Valid until the endpoint is next driven.
+  /// The stores that have a reachable server. An ephemeral one has none.
+  /// Valid until the endpoint is next driven.
   const StoreMap& get_stores() const;
   /// The stores with a server that is reachable, or is not known to have exited.
   size_t count_running_stores() const;

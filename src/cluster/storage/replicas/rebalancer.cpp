@@ -69,7 +69,7 @@ void Rebalancer::start_round() {
   round_ = std::make_unique<Round>();
   round_->next_rank = context_.endpoint.generate_random();
   std::map<StoreId, double> executor_counts;
-  for (const Member* executor : context_.placement.get_servers().list_executors())
+  for (const Member* executor : context_.placement.get_servers().list_permanent_executors())
     ++executor_counts[get_member_store(*executor)];
   for (const auto& [id, executor_count] : executor_counts) {
     if (stores_.get_state(id) != StoreState::kReachable) continue;
@@ -178,8 +178,8 @@ void Rebalancer::move_holder(const Move& move) {
     return std::pair(get_member_store(*executor) != context_.get_store(),
                      round_->held_bytes[executor->id]);
   };
-  const Member& target =
-      *std::ranges::min(context_.placement.get_servers().list_executors(), {}, rank_executor);
+  const Member& target = *std::ranges::min(
+      context_.placement.get_servers().list_permanent_executors(), {}, rank_executor);
   std::vector<NodeId> holders = context_.placement.compute_holders(*move.dataset);
   *std::ranges::find(holders, move.holder_source,
                      std::bind_front(&Rebalancer::get_node_store, this)) = target.id;

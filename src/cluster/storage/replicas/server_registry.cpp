@@ -17,7 +17,7 @@ std::string get_server_prefix(StoreId store) { return make_store_key("server/", 
 }  // namespace
 
 void ServerRegistry::register_server(seconds unix_time) {
-  if (!context_.host.is_durable()) return;
+  if (!context_.host.is_durable() || context_.membership.get_self().is_ephemeral) return;
   unix_epoch_ = context_.endpoint.get_now() - unix_time;
   update_record();
 }

@@ -15,7 +15,7 @@ class DatasetWorkload final : public Workload {
   DatasetWorkload(Simulation& simulation, const FaultInjector& faults)
       : Workload(simulation, faults) {
     for (size_t index = 0; index < datasets_.size(); ++index) {
-      datasets_[index] = {std::to_string(index), network_.draw_boolean(0.5),
+      datasets_[index] = {'(' + std::to_string(index) + ')', network_.draw_boolean(0.5),
                           network_.draw_boolean(0.3),
                           network_.draw_boolean(0.7) ? kMaxInlineFileSize : 0};
     }
@@ -29,7 +29,10 @@ class DatasetWorkload final : public Workload {
     run_on_random_node([&](ModelNode& node) {
       ++world_.dataset_operation_count;
       if (network_.draw_boolean(0.4)) return put_dataset(node, dataset);
-      if (dataset.may_be_dropped && network_.draw_boolean(0.3)) return drop_dataset(node, dataset);
+      if (dataset.may_be_dropped && network_.draw_boolean(0.3)) {
+        return operation_count_ % 3 == 0 ? retire_dataset(node, dataset)
+                                         : drop_dataset(node, dataset);
+      }
       if (network_.draw_boolean(0.1)) return list_datasets(node, dataset);
       network_.draw_boolean(0.5) ? read_dataset(node, dataset) : run_task(node, dataset);
     });
@@ -74,7 +77,9 @@ class DatasetWorkload final : public Workload {
     std::optional<char> value;  ///< The first that was confirmed or read.
     std::array<size_t, 2> possible_put_counts{};
     Operations puts;
-    Operations drops;
+    Operations drops;  ///< With the retirements.
+    bool may_be_retired = false;
+    bool is_retired = false;
 
     bool must_exist() const { return puts.is_latest(drops); }
   };
@@ -109,11 +114,13 @@ class DatasetWorkload final : public Workload {
     ++dataset.possible_put_counts.at(value);
     node.get_tasks().datasets.put_dataset(
         dataset.name, compute_content_hash(text), payload, "owner", {},
-        [=, this, &dataset, finish = begin_write(node, dataset.puts, dataset.drops)](
+        [=, this, &dataset, was_retired = dataset.is_retired,
+         finish = begin_write(node, dataset.puts, dataset.drops)](
             const std::optional<Failure>& failure) {
           finish(failure);
+          history_.check(failure || !was_retired, "datasets: a retired name was put again");
           if (!failure) return record_value(dataset, value);
-          if (failure->kind == FailureKind::kInvalidName)
+          if (failure->kind == FailureKind::kInvalidName && !dataset.may_be_retired)
             record_value(dataset, static_cast<char>(1 - value));
           if (failure->kind != FailureKind::kNodeDownUnknown)
             --dataset.possible_put_counts.at(value);
@@ -123,6 +130,18 @@ class DatasetWorkload final : public Workload {
   void drop_dataset(ModelNode& node, Dataset& dataset) {
     node.get_tasks().datasets.drop_dataset(dataset.name, "owner",
                                            begin_write(node, dataset.drops, dataset.puts));
+  }
+
+  void retire_dataset(ModelNode& node, Dataset& dataset) {
+    const std::string prefix = dataset.name.substr(0, dataset.name.size() - 1);
+    dataset.may_be_retired = true;
+    node.get_tasks().storage.get_retirer().retire_prefix(
+        prefix, "owner",
+        [&dataset, finish = begin_write(node, dataset.drops, dataset.puts)](
+            const std::optional<Failure>& failure) {
+          finish(failure);
+          dataset.is_retired |= !failure;
+        });
   }
 
   /// Returns whether `dataset` has had to exist ever since this call.
@@ -197,7 +216,7 @@ class DatasetWorkload final : public Workload {
     for (const auto& node : simulation_.get_nodes()) {
       const Member& member = node->get_member();
       if (!node->get_node().is_running() || member.is_client) continue;
-      if (!member.is_draining) available_machines.insert(member.machine);
+      if (!member.is_draining && !member.is_ephemeral) available_machines.insert(member.machine);
       if (node->get_tasks().datasets.find_held_value(dataset.name) != nullptr)
         holder_machines.insert(member.machine);
     }

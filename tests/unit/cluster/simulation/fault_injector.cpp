@@ -98,6 +98,19 @@ void FaultInjector::schedule_faults(Duration duration) {
   }
 }
 
+void FaultInjector::schedule_pool(Duration duration) {
+  network_.schedule_event(network_.draw_duration({}, duration / 2), [=, this] {
+    const Duration lifetime = network_.draw_duration(duration / 4, duration / 2);
+    for (size_t count = simulation_.get_server_count(); count > 0; --count) {
+      SimulatedNode& node = simulation_.add_ephemeral_server().get_node();
+      if (profile_ == FaultProfile::kBrokenConnections) continue;
+      network_.schedule_event(lifetime, [this, &node] {
+        if (!node.is_crashed) crash_node(node);
+      });
+    }
+  });
+}
+
 bool FaultInjector::is_affected(NodeId node) const {
   // A later node may have joined through an affected one.
   const auto later_nodes = std::span(network_.get_nodes()).subspan(initial_node_count_);

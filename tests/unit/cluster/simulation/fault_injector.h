@@ -24,6 +24,9 @@ class FaultInjector {
 
   /// The faults begin in the first half of `duration`, and end about when it does.
   void schedule_faults(Duration duration);
+  /// Adds as many ephemeral servers as there are permanent ones in the first half of `duration`,
+  /// and crashes them all at once in the second. That excuses no failure on another node.
+  void schedule_pool(Duration duration);
 
   FaultProfile get_profile() const { return profile_; }
   /// Whether several nodes or links may have failed at once.

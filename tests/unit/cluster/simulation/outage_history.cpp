@@ -55,7 +55,7 @@ std::map<std::string, const SimulatedNode*> OutageHistory::list_latest_servers()
   std::map<std::string, const SimulatedNode*> latest_servers;
   for (const auto& node : network_.get_nodes()) {
     const Member& member = node->membership.get_self();
-    if (!member.is_client) latest_servers[member.name] = node.get();
+    if (member.is_permanent_server()) latest_servers[member.name] = node.get();
   }
   return latest_servers;
 }
@@ -94,7 +94,7 @@ std::set<std::string> OutageHistory::list_denied_machines(NodeId node, Instant s
   std::set<std::string> machines = list_unavailable_machines();
   for (const auto& server : network_.get_nodes()) {
     const Member& member = server->membership.get_self();
-    if (!member.is_client &&
+    if (member.is_permanent_server() &&
         (has_recent_interval(machine_outages_, member.machine, start) ||
          has_recent_interval(link_outages_, make_link_key(node, member.id), start)))
       machines.insert(member.machine);
@@ -121,8 +121,9 @@ bool OutageHistory::has_write_outage(NodeId node, Instant start) const {
     for (const auto& second : network_.get_nodes()) {
       const Member& left = first->membership.get_self();
       const Member& right = second->membership.get_self();
-      if (left.is_client || right.is_client || left.machine == right.machine ||
-          machines.contains(left.machine) || machines.contains(right.machine))
+      if (!left.is_permanent_server() || !right.is_permanent_server() ||
+          left.machine == right.machine || machines.contains(left.machine) ||
+          machines.contains(right.machine))
         continue;
       if (!has_outage({left.id, right.id}, start)) return false;
       has_partitioned_pair = true;

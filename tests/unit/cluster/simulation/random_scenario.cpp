@@ -10,7 +10,8 @@
 //   failure of a server's tasks without effects. Under a single fault also: the same for a client
 //   that is not cut off.
 // - Datasets: one value per name; a confirmed dataset is never denied or lost; a put that is
-//   `not-applied` has no effect; holders and replicas are restored; no upload or replica leaks.
+//   `not-applied` has no effect; a retired name is never put again; holders and replicas are
+//   restored; no upload or replica leaks.
 //   Under a single fault also: every read of a confirmed dataset by an unaffected node succeeds.
 // - Jobs: one job per name, one outcome for every caller, no confirmed job or result lost, no
 //   repeated effect, no failure of a job that could be rerun, every job ends, a drop frees its
@@ -59,9 +60,18 @@ class RandomScenario {
     FaultInjector faults(simulation_);
     if (options.caches_reads) workloads_.push_back(make_cached_read_workload(simulation_, faults));
     if (options.runs_jobs) workloads_.push_back(make_job_workload(simulation_, faults));
+    if (options.has_pool) {
+      for (const auto make_workload :
+           {make_task_workload, make_dataset_workload, make_job_workload})
+        workloads_.push_back(make_workload(simulation_, faults));
+    }
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
     faults.schedule_faults(load_duration);
+    if (options.has_pool) {
+      faults.schedule_pool(load_duration);
+      delay_attempts();
+    }
     for (const auto& workload : workloads_) schedule_operation(*workload, 10ms);
     simulation_.run_receivers(load_duration);
     is_load_running_ = false;
@@ -84,10 +94,22 @@ class RandomScenario {
     simulation_.check_cleanup();
     ScenarioResult result = make_result();
     if (options.runs_jobs) result.event_counts["resumed jobs"] = world_.resumed_jobs.size();
+    for (const auto& node : simulation_.get_nodes()) {
+      if (options.has_pool)
+        result.event_counts["stolen tasks"] += node->get_tasks().executor.get_stolen_count();
+    }
     return result;
   }
 
  private:
+  /// Gives the current servers queues of batch work, from which ephemeral ones can steal.
+  void delay_attempts() {
+    for (const auto& node : simulation_.get_nodes()) {
+      node->get_tasks().start_delay = 200ms;
+      node->get_tasks().service->add_time(1h);
+    }
+  }
+
   void select_workloads(const FaultInjector& faults) {
     while (workloads_.empty()) {
       for (const auto make_workload :

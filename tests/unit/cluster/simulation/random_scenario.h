@@ -9,9 +9,11 @@ namespace alate {
 
 struct ScenarioOptions {
   uint64_t seed = 0;
-  size_t node_count = 0;          ///< Of servers. Zero lets the seed choose from 3 to 8.
-  bool caches_reads = false;      ///< Runs only the cells' workload, with speculative reads.
-  bool runs_jobs = false;         ///< Selects that workload, and no random ones.
+  size_t node_count = 0;      ///< Of servers. Zero lets the seed choose from 3 to 8.
+  bool caches_reads = false;  ///< Runs only the cells' workload, with speculative reads.
+  bool runs_jobs = false;     ///< Selects that workload, and no random ones.
+  /// Ephemeral servers join and vanish, under the workloads of tasks, datasets and jobs.
+  bool has_pool = false;
   bool blocks_datagrams = false;  ///< As behind a firewall, so each stall delays all packets.
 };
 

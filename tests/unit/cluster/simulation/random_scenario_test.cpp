@@ -63,6 +63,16 @@ TEST(RandomScenarioTest, ResumedJobsKeepEveryPromise) {
   EXPECT_GT(resumed_count, 10);
 }
 
+TEST(RandomScenarioTest, EphemeralPoolKeepsEveryPromise) {
+  uint64_t stolen_count = 0;
+  for (uint64_t seed = 0; seed < kSeedsPerCase / 2; ++seed) {
+    const ScenarioResult result = run_random_scenario({.seed = seed, .has_pool = true});
+    EXPECT_EQ(result.violation, "") << seed;
+    stolen_count += result.event_counts.at("stolen tasks");
+  }
+  EXPECT_GT(stolen_count, 10);
+}
+
 bool is_detected_without(Safeguard safeguard, std::string_view violation) {
   disabled_safeguard = safeguard;
   bool is_detected = false;

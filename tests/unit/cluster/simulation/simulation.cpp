@@ -19,6 +19,11 @@ void Simulation::add_node(SimulatedNode& node) {
       nodes_.emplace_back(std::make_unique<ModelNode>(world_, node)).get();
 }
 
+ModelNode& Simulation::add_ephemeral_server() {
+  add_node(get_network().add_ephemeral_server());
+  return *nodes_.back();
+}
+
 NodeId Simulation::add_client() {
   add_node(get_network().add_client());
   return nodes_.back()->get_node().get_id();
@@ -102,14 +107,15 @@ void Simulation::drain_and_stop_node(ModelNode& node, const std::function<void()
 
 void Simulation::restart_node(const SimulatedNode& node) {
   const Member& member = node.membership.get_self();
-  add_node(get_network().add_node({.name = member.name, .machine = member.machine}));
+  add_node(get_network().add_node(
+      {.name = member.name, .machine = member.machine, .is_ephemeral = member.is_ephemeral}));
 }
 
 void Simulation::restart_stopped_machines() {
   std::map<std::string, const SimulatedNode*> servers;
   for (const auto& node : get_network().get_nodes()) {
     const Member& member = node->membership.get_self();
-    if (!member.is_client && (!node->is_crashed || !servers.contains(member.machine)))
+    if (member.is_permanent_server() && (!node->is_crashed || !servers.contains(member.machine)))
       servers[member.machine] = node.get();
   }
   for (const auto& [machine, server] : servers) {

@@ -32,6 +32,7 @@ class Simulation {
   void add_server(size_t machine_count = 0) {
     add_node(*get_network().add_servers(1, machine_count)[0]);
   }
+  ModelNode& add_ephemeral_server();
   NodeId add_client();
   /// Each client that reaches no server contacts the initial servers again, as Joiner does.
   void reconnect_clients();

@@ -51,6 +51,38 @@ TEST(TaskPacer, DoesNotCountTasksThatHaveStarted) {
   run_tasks(cluster, {10s}, 5000, 11s);
 }
 
+TaskGroupPtr submit_map(TaskCluster& cluster, const TaskScript& script, size_t task_count) {
+  const auto group = std::make_shared<TaskGroup>();
+  group->ends_with_caller = true;
+  return cluster.submit_tasks(script, task_count, "", group);
+}
+
+TEST(TaskAdmission, RunsFewTasksOfAComputingMapAtOnce) {
+  TaskCluster cluster(1);
+  TaskNode& server = *cluster.servers[0];
+  server.has_computing_backlog = true;
+  expect_success(cluster, submit_map(cluster, {100ms}, 100));
+  EXPECT_LE(server.max_running_count, 4);
+}
+
+TEST(TaskAdmission, LetsOtherTasksPassAComputingMap) {
+  TaskCluster cluster(1);
+  cluster.servers[0]->has_computing_backlog = true;
+  submit_map(cluster, {1s}, 2000);
+  cluster.network.run_for(100ms);
+  expect_success(cluster, submit_map(cluster, {}, 10), 100ms);
+  expect_success(cluster, cluster.submit_tasks({}, 1), 100ms);
+}
+
+TEST(TaskAdmission, StartsAllTasksOfAComputingMapIfNoneEnds) {
+  TaskCluster cluster(1);
+  TaskNode& server = *cluster.servers[0];
+  server.has_computing_backlog = true;
+  submit_map(cluster, {1h}, 100);
+  cluster.network.run_for(4s);
+  EXPECT_EQ(server.running_count, 100);
+}
+
 TEST(TaskPacer, LetsASmallMapPassALargeOne) {
   TaskCluster cluster(1);
   cluster.servers[0]->start_delay = 100us;

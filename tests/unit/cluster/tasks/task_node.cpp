@@ -71,6 +71,8 @@ class TaskNode::FakeAccount final : public BatchAccount {
   double get_memory_pressure() const override {
     return node_.running_count * node_.pressure_per_task;
   }
+  bool has_computing_backlog() const override { return node_.has_computing_backlog; }
+  bool is_job() const override { return false; }
   const std::shared_ptr<AttainedService>& get_service() const override { return node_.service; }
   void release_queue_memory() override {}
 
@@ -86,7 +88,7 @@ TaskNode::TaskNode(SimulatedNode& simulated, SimulatedStorage& simulated_storage
       catalog(simulated_storage.quorum, simulated),
       disk(simulated_storage, simulated),
       effect_counts_(effect_counts) {
-  if (!node.membership.get_self().is_client) storage.start_serving();
+  if (node.membership.get_self().is_permanent_server()) storage.start_serving();
   node.requests.register_method("spawn_child", std::bind_front(&TaskNode::handle_spawn, this));
 }
 

@@ -89,6 +89,7 @@ class TaskNode final : private TaskHost {
   /// The memory pressure that each running task adds.
   double pressure_per_task = 0;
   bool is_fully_loaded = false;
+  bool has_computing_backlog = false;
   size_t core_count = 64;
   /// These make the attempts of one task differ.
   bool omits_effects = false;
