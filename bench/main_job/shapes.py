@@ -48,7 +48,7 @@ class Shape:
     result: str
     instruments: str
     launch: str
-    reports_progress: bool = False
+    reports_progress: bool
 
     def list_labels(self) -> list[str]:
         """Returns one label per dimension."""

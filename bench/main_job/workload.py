@@ -145,7 +145,8 @@ class Workload:
             high = np.clip(job_class.process_count // job_class.count_min_snapshot_blocks(),
                            low, high)
         shard_count = int(low * ((high + 1) / low) ** self.rng.random())
-        return Shape(min(shard_count, position_count, len(self.popularity)), **values)
+        return Shape(min(shard_count, position_count, len(self.popularity)),
+                     reports_progress=False, **values)
 
     def draw_job(self, job_class: JobClass, scheduled_time: float, size_scale: float = 1) -> Job:
         size_factor = size_scale * self.rng.lognormal(-SIZE_SIGMA**2 / 2, SIZE_SIGMA)

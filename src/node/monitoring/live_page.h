@@ -20,6 +20,7 @@ inline constexpr std::string_view kLivePage = R"html(<!doctype html>
   th, td { padding: 0.3rem 0.7rem; text-align: left; border-bottom: 1px solid #8884; }
   th { position: sticky; top: 0; background: Canvas; }
   td.string { overflow-wrap: anywhere; min-width: 4.5rem; max-width: 24rem; }
+  :is(#job_traces, #maps) td:last-child { min-width: 16rem; }
   .number { text-align: right; }
   td.time { white-space: nowrap; }
   header { position: sticky; top: 0; z-index: 1; padding: 0.5rem 0; background: Canvas; }
