@@ -29,7 +29,7 @@ class ScopeCluster {
   }
 
   /// The process arrives after `delay`, also across a partition.
-  void start_process(Process process, Duration delay = {}) {
+  void start_process(const Process& process, Duration delay = {}) {
     network.schedule_event(delay, [=, this] {
       network.run_on_node(*nodes[process.node_index], [=, this] {
         const ProcessPtr& started = processes.emplace_back(std::make_shared<Process>(process));
