@@ -16,6 +16,14 @@ can lose. `rating_migration` was 1.35 times slower than with `ALATE_LOOPS=off`. 
 
 Five consecutive trials below 0.97 drop the nest, with the usual backoff. A thread runs one trial per 2 ms of nests. Runs of over 5 us are not timed, since their exit does not matter.
 
+| A loop of 40 passes at the start of a long procedure, two runs | s |
+| --- | --- |
+| `ALATE_LOOPS=off` | 0.35-0.41 |
+| Without trials | 0.79-0.88 |
+| With trials | 0.38-0.41 |
+
+`rating_migration` no longer needs them, since its outer loop is [vectorized](vectorizer-coverage.md).
+
 ## What is still estimated
 
 A nest against the batches of the same loop. A list kernel with windows of 120 took 24.6 ms as a nest and 17.5 in batches, with estimates of 1,047 and 1,079 ns per iteration.

@@ -32,6 +32,7 @@ Kernels find one gap at a time. 80 one-line idioms over lists and vectors of 20 
 | `append-map` | A pass may push several elements, and the end of a short element stays a constant | 1,262 | 77 |
 | `map` of `map` | An element may contain a private list, which is copied into it | 4,708-10,884 | 1,704 |
 | `standard-deviation` | An intrinsic | 726 | 78 |
+| `mean` of a list of 3 | Its virtual pairs are copied to a private list | 111 | 28 |
 | `take-right`, `list-copy`, `(expt -1 k)` | Intrinsics | 351, 454, 1,366 | 52, 35, 122 |
 
 The capacities of nested lists multiply, so the margin over a profiled length fell from 64 to 16 plus the length.

@@ -217,6 +217,8 @@ FLOAT_FORMS = [
     " (+ 4 (modulo I 5))))",
     "(power F (modulo I 6))", "(let recur (($ (+ i 1))) | (if (= $ 0) F (/ (+ (remainder $ 3)"
     " (recur (quotient $ 3))) 3)))",
+    "(mean (list F F 0.5))", "(vector-ref (list->vector (list F F 0.5)) (modulo I 3))",
+    "(let* ((a (list F F)) (b (dot-product a a))) (set-car! a b) (variance (cons* F F a)))",
     "(fold - 0.0 (drop-right (list F F F) 1))",
     "(fold - 0.5 (make-list (modulo I 11) F))",
     "(fold - 0.0 (apply map - (list (list F F) (list F 1.0 2.0) (list 0.5 N))))",

@@ -165,6 +165,15 @@ Term load_pair_field(IntrinsicCall& call) {
 
 Term make_list(IntrinsicCall& call) { return call.model.make_list(call.state, call.arguments); }
 
+/// `cons*`.
+Term prepend_elements(IntrinsicCall& call) {
+  Term list = call.arguments.back();
+  for (size_t index = call.arguments.size() - 1; index-- > 0;)
+    list = call.model.allocate_object(call.state, &call.site, kPairType,
+                                      {call.arguments[index], list});
+  return list;
+}
+
 Term make_progression(IntrinsicCall& call) {
   Graph& graph = call.graph;
   const auto get_element = [&](NodeId index) {
@@ -436,12 +445,23 @@ Term collect_cars(IntrinsicCall& call) {
 
 // Procedures on any sequence of numbers.
 
+/// As unify_argument, but also copies a list of virtual pairs whose elements are floats.
+Term pack_argument(IntrinsicCall& call, size_t position) {
+  const Term list = unify_argument(call, position);
+  if (!call.model.is_virtual_pair(list) || !is_virtual_list(call, list) || call.graph.tape_nodes)
+    return list;
+  const std::vector<Term> elements = call.model.get_elements(call.state, list);
+  if (!std::ranges::all_of(elements, &Term::is_float)) return list;
+  return get_lists(call).concatenate_lists(
+      call.state, {&list, 1}, {{Representation::kFloat, kFloatTypes}}, std::ssize(elements));
+}
+
 /// A vector, an f64vector or a private list.
 class Sequence {
  public:
   Sequence(IntrinsicCall& call, size_t position, ObjectType type)
       : call_(call),
-        term_(unify_argument(call, position)),
+        term_(pack_argument(call, position)),
         type_(select_type(call, type, position)) {
     if (type == kPairType ? !is_private_list(call, term_)
                           : type != kVector && !is_float_vector(type)) {
@@ -600,6 +620,7 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"%get-cars", collect_cars},
     {"%get-cdrs", collect_cdrs},
     {"list", make_list, true},
+    {"cons*", prepend_elements, true},
     {"reverse", reverse_list},
     {"length", get_list_length},
     {"list-ref", get_list_element},
