@@ -40,6 +40,7 @@ front of it for messages and frames, since its inline path is a few instructions
   256 KB, 10-16 MB but 30% more faults on executors; from 768 KB, 11-17 MB and no more faults.
 - **Retaining on idle servers** left 22-31 MB after a broadcast. Only clients and servers whose shared space is growing retain.
 - **Purging every 20 ms near `--max-memory` was not enough.** `wide_sum_exceeds_max_memory` peaked at 266 MiB once. With a decay time of zero in that state it is 162-233 MiB, and glibc's 158-246.
+  That state ended as soon as it had taken effect, so most peaks came outside it. It now lasts 2 s, and the peaks are [128-172 MiB](intermittent-tests.md#margins-find-more-than-repeats).
 
 ## What remains
 

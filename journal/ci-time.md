@@ -70,3 +70,11 @@ Its cause was in the product: the supervisor took its own stall for a loss of th
 
 From a fresh clone and without a compiler cache, on 32 cores, one run each: 32.5 minutes beside other builds, and 26.8 on an idle machine. **That misses the target of 25.**
 The integration tests under ThreadSanitizer take 11 minutes of it, and end five minutes after the other queues of their phase. More workers there were not tried.
+
+## Two queues for ThreadSanitizer
+
+Later runs took 35.3 and 37.2 minutes. The integration tests under ThreadSanitizer took 15:24 and 19:24, and those under AddressSanitizer 9:23 and 12:13, so half of that phase's workers
+were idle for 6 or 7 minutes. A fifth of the former, selected by a hash of the test's name, now follows the latter in their queue. No more workers run at once than before.
+By those figures the phase ends 3 to 4 minutes earlier. That is an estimate, and still misses the target.
+
+Another shard would fit in the idle end of the second phase, for 1 to 2 minutes more. It would run beside the release tests whenever the cases end first, and those have the tightest timing checks, so it was not added.

@@ -51,3 +51,20 @@ These were found by reading the harness, and were not seen to fail:
 | `pause_node` raised if a thread exited while it read `/proc` | Such a thread is omitted. |
 | The benchmark driver's own cluster took random ports in the blocks that other tests had locked and not yet bound | One `PortAllocator` |
 | `test_a_user_gains_no_cpu_by_submitting_more_jobs` counted the steps of 30 jobs over a longer interval than those of the one, by the duration of 30 calls | One interval for all, and the same bound |
+
+### Margins find more than repeats
+
+A test that fails once in 200 runs needs hours of repeats. So a scratch copy of both harnesses logged each numeric check with its bound, and each wait that used over 35-45% of its timeout.
+Two passes at a load of 70 showed three cases within a factor of about two of their bounds, apart from fixed delays. The suites were also repeated, at loads of 40 to 150 on 32 cores.
+
+| Test | Evidence | Cause | Change |
+| --- | --- | --- | --- |
+| `wide_sum_exceeds_max_memory` | A peak of 243 of 256 MiB in one of three runs | I guessed unbounded parts or concurrent merges. A trace showed one merge at a time, of at most 34 MB. At every peak jemalloc was retaining free pages: with a decay time of zero, the resident size fell below the threshold at once, which ended that state before the next burst. | [The state lasts 2 s](allocator.md#what-went-wrong). Peaks of 128-172 MiB in 10 samples, from 154-243 in 20. A relay also frees its reports before the frame is copied, which was not measured alone. |
+| `table_add_column_is_slow_for_wide_table` | 0.41-0.72 s of 0.5, and one failure at a load of 150 | Elapsed time of 0.2 s of computation | CPU time, with the same bound. Likewise `memoize_hit_copies_large_argument`, which is not exclusive and took 0.46 s of 1. |
+| `test_leak_raises_a_limit_error_and_harms_no_other_client` | 3 of 8 runs | The killed helper's memory stayed charged until it had exited, so the client's next task was refused. | The charge ends before the kill. A task's new wait for memory had already hidden it in 16 runs. |
+| `cluster/tasks_test.scm`: a map of 3,000 tasks uses every server | 1 of 3 runs under ThreadSanitizer | Placement avoids a server whose answers are late, by design. Not traced in that run. | The test waits for one map that uses every server. |
+| `test_client_is_told_of_a_refusal_after_the_senders_exit` | 1 of 1 under ThreadSanitizer at a load of over 100; its neighbors took 19 and 24 of 30 s | Encoding 200 MB | Under a sanitizer, the message and the node are a quarter of the size. |
+| `tasks_test.scm`: `await` with a timeout of 0 | Read, not seen | The task slept for only 0.3 s. | It waits for a box. |
+
+Not changed, with their worst use of a timeout under ThreadSanitizer at that load: `test_connections_are_per_machine` 92 of 120 s, the runaway of write-once names 64 of 120 s,
+and `test_job_results_and_logs_on_disk_need_no_memory` 251 of 500 s. `many_monitors_delay_failure_report` took 4.0 of 5 s, of which 3.5 are the failure timeout.
