@@ -68,3 +68,8 @@ Two passes at a load of 70 showed three cases within a factor of about two of th
 
 Not changed, with their worst use of a timeout under ThreadSanitizer at that load: `test_connections_are_per_machine` 92 of 120 s, the runaway of write-once names 64 of 120 s,
 and `test_job_results_and_logs_on_disk_need_no_memory` 251 of 500 s. `many_monitors_delay_failure_report` took 4.0 of 5 s, of which 3.5 are the failure timeout.
+
+### Temporary directories
+
+The integration tests kept gigabytes in pytest's directory, and now remove the directory of each test that passes. A case that is started without `run_cases.py` still leaves its own.
+I had it remove them at its exit, and three cases then hung in `unlink` on their own FUSE disk, which was still set to hang. That was reverted.
