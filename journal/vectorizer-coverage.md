@@ -51,6 +51,18 @@ Its first result is in [held-out-kernels-2.md](held-out-kernels-2.md). **It has 
 `key_rate_durations` sometimes vectorizes its loop over 10 tenors, which takes 6 to 22 ms against 9 for the loop over bonds. Forcing a trial for such batches changed nothing; the cause is unknown.
 `trade_slippage` waits for cache misses on its trades and entries.
 
+## Result
+
+The speed over that of the faster twin, as the best of two processes at a load of 110. The twins ran in the same minute.
+
+| Kernels | Before | After | Minimum after | Target |
+| --- | ---: | ---: | ---: | ---: |
+| Both sets of `bench/pricing/held_out` | 1.16 | 1.60 | 0.09 | 2.0 |
+| Eight others | 1.82 | 1.71 | 0.79 | 2.5 |
+
+The loss on the eight is probably noise: with three longer runs, the two that had lost most were 3% faster than before.
+The main job's blocks of 10 scenarios take 17 to 39 ns per valuation, against 19 to 49 before and a target of 10.
+
 ## Wrong guesses
 
 - A nursery that fits the L2 cache. 512 KB, 1 MB and 4 MB took the same time. 16 MB helps kernels whose paths survive (31 to 20 ms, and 13.3 to 9.6), but was not adopted, for memory.

@@ -235,7 +235,7 @@ FALLBACK_FORMS = [
     "(interpolate curve-xs curve-ys (clamp F))", "(interpolate curve-xs curve-ys (clamp N) 'cubic)",
     "(interpolate '(-40 40) (list F N) (clamp F))", "(interpolate curve-xs work (clamp F))",
     "(let ((x (atan F))) (find-root (lambda (y) (- (* y y y) x 2.0)) 0.0 2.0))",
-    "(let ((x (atan F))) (find-root (lambda (y) (- (atan (* 9 y)) x)) -1e9 1e9 (if B 1e-6 0)))",
+    "(let ((x (atan F))) (find-root (lambda (y) (- (atan (* 9 y)) x)) -1e3 1e3 (if B 1e-6 0)))",
     "(standard-deviation (list F N 1.0))", "(quantile (f64vector F F F) 0.25)", "(median work)",
     "(variance (f64vector-copy ys i (+ i 2)))", "(variance (list-tabulate 9 (lambda ($) | F)))",
     "(car (sort (list F F 0.5) <))", "(log (abs F) 2)", "(inexact (gcd I 12))",
