@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import Any
 
 COMMAND_TIMEOUT = 180
+# A thread that waits for a hung disk takes no SIGSTOP, so its process may never stop.
+HUNG_DISK_TIMEOUT = 1
 PORT_BLOCK_SIZE = 200
 PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.
 
@@ -90,10 +92,12 @@ def send_signal(pids: Iterable[int], signal_number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
-    deadline = time.monotonic() + COMMAND_TIMEOUT
+    start_time = time.monotonic()
     for pid in pids if signal_number == signal.SIGSTOP else []:
-        while not _read_thread_states(pid).isdisjoint("RS"):
-            if time.monotonic() > deadline:
+        while not (states := _read_thread_states(pid)).isdisjoint("RS"):
+            if "D" in states and time.monotonic() > start_time + HUNG_DISK_TIMEOUT:
+                break
+            if time.monotonic() > start_time + COMMAND_TIMEOUT:
                 raise TimeoutError(f"process {pid} did not stop within {COMMAND_TIMEOUT} s")
             time.sleep(0.001)
 
