@@ -84,9 +84,10 @@ TEST_F(EphemeralPool, CanLoseATaskAnyNumberOfTimes) {
   network_.run_for(2s);
   const TaskGroupPtr group = cluster_.submit_tasks({.time_before_effect = 20s}, 1);
   for (int loss_count = 0; loss_count < 8; ++loss_count) {
-    network_.run_for(8s);
+    network_.run_for(3s);
+    // An announced exit is a loss at once. After a silent one, a hedge would replace the attempt.
     for (TaskNode* server : pool_) {
-      if (server->node.is_running() && server->running_count > 0) network_.crash_node(server->node);
+      if (server->node.is_running() && server->running_count > 0) network_.stop_node(server->node);
     }
   }
   expect_success(cluster_, group);
