@@ -47,5 +47,5 @@ Three machines of one thread, a pool of three more, and a job with 6,000 tasks o
 | `parallel-map` | 143 | 0.08 s | 249, 254 | 184, in the same run of the job |
 | `dataset-map` over six datasets of 8 MB | 151 | 0.07 s | 234, 251 | 174, in the same run of the job |
 
-A client's own map of 240 tasks of 0.14 to 0.23 s got the pool after 3 s, with several clusters running at once. The pool ran 35 to 87 tasks in 15 runs, and none in one run, for a reason that was not found.
+A client's own map of 240 tasks of 0.14 to 0.23 s got the pool after 3 s, with several clusters running at once. The pool ran 35 to 87 tasks in 13 runs, and none in one run, for a reason that was not found.
 Of a client's map of 2,400 tasks of 23 ms it ran 61, with no gain in time, because such a map is beyond half of a window and starts almost whole.
