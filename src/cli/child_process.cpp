@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 
 #include <climits>
 #include <csignal>
 #include <system_error>
 
 #include "net/private_files.h"
+#include "net/process_spawn.h"
 
 namespace alate {
 namespace {
@@ -50,18 +50,9 @@ pid_t ChildLauncher::spawn_child(std::vector<std::string> arguments,
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&actions, kReportDescriptor + 1);
 
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-
   pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, executable.c_str(), &actions, &attributes,
-                                  argument_pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
+  const int error =
+      spawn_in_new_group(pid, executable.c_str(), actions, argument_pointers.data(), environ);
   if (error != 0)
     throw std::system_error(error, std::generic_category(), "cannot run " + executable);
   return pid;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -17,6 +16,7 @@
 
 #include "base/descriptor_poller.h"
 #include "helper/protocol.h"
+#include "net/process_spawn.h"
 
 namespace alate {
 namespace {
@@ -39,13 +39,6 @@ pid_t spawn_helper(const std::array<int, 3>& descriptors) {
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
 
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-
   std::string program = "alate";
   std::string command = "helper";
   const std::array<char*, 3> arguments{program.data(), command.data()};
@@ -59,10 +52,8 @@ pid_t spawn_helper(const std::array<int, 3>& descriptors) {
     environment.push_back(*variable);
   environment.push_back(nullptr);
   pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, "/proc/self/exe", &actions, &attributes, arguments.data(),
-                                  environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
+  const int error =
+      spawn_in_new_group(pid, "/proc/self/exe", actions, arguments.data(), environment.data());
   if (error != 0) throw_start_error(error);
   return pid;
 }
