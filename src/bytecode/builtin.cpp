@@ -29,7 +29,8 @@ BuiltinTopic::BuiltinTopic(std::string_view title, std::span<const Builtin> buil
     const BuiltinEffect effect =
         builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect;
     *builtin.entry.traits = {.is_computation = effect >= BuiltinEffect::kComputes,
-                             .allows_speculation = effect >= BuiltinEffect::kObserves};
+                             .allows_speculation = effect >= BuiltinEffect::kObserves,
+                             .is_pure = effect >= BuiltinEffect::kComputes};
     if (!registry.builtins.emplace(builtin.get_name(), &builtin).second) {
       fail_check((std::string(builtin.signature) + " is unique").c_str(), __FILE__, __LINE__);
     }

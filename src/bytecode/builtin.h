@@ -37,6 +37,8 @@ struct BuiltinTraits {
   /// A process may call it before its cached reads are confirmed. One that writes a shared cell
   /// tests CallContext::is_speculating itself.
   bool allows_speculation = false;
+  /// A process may call it while CallContext::requires_purity; see builtins/services/purity.cpp.
+  bool is_pure = false;
   /// If not null, it replaces `function` inside `gradient`; see builtins/gradient/rules.h.
   Value (*derivative_rule)(CallContext& call, const Value* arguments, size_t count,
                            BuiltinFunction function) noexcept = nullptr;

@@ -176,6 +176,21 @@ enum class Safeguard : uint8_t {
   kEphemeralLoss,       ///< The loss of one does not count toward a task's reruns.
   kWorkStealing,        ///< An idle one takes over queued attempts.
 
+  // Services.
+  kShardFence,              ///< A commit requires that no other node has taken the shard over.
+  kHandlerFence,            ///< And that the service has not been upgraded or dropped.
+  kReplyAfterCommit,        ///< Every reply waits for the commit of its round.
+  kOwnCommitCheck,          ///< A repeated transaction recognizes its own earlier commit.
+  kStreamDeduplication,     ///< A chunk below its stream's next sequence number is not applied.
+  kStreamGapCheck,          ///< Nor is one above it.
+  kStreamCommit,            ///< The sequence numbers commit with the states.
+  kResultCommit,            ///< So do the unacknowledged replies.
+  kForgottenStreamRefusal,  ///< A stream that may have been forgotten is refused.
+  kKnownCommitRetention,    ///< A sender whose chunks may have been applied claims no later commit.
+  kCommittedSnapshot,       ///< A sum reads the states only between two rounds.
+  kShardLogCheck,           ///< A shard that lacks a file is not served.
+  kShardAdoptionWait,       ///< After a forced recovery, a takeover waits for all commit markers.
+
   // Relays and sums.
   kTaskEntry,              ///< A client sends a map to one server.
   kRelayTree,              ///< A node sends a map to a bounded number of others.

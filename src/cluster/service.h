@@ -40,6 +40,7 @@ enum class ServiceId : uint8_t {
   kClients,
   kMembership,
   kScopes,
+  kShards,
   kCount,
 };
 

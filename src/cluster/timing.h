@@ -35,6 +35,17 @@ struct Timing {
   /// Between the requests of an ephemeral executor for work.
   BackoffRange steal_retry{Milliseconds(10), Milliseconds(250)};
 
+  /// Between a stream's attempts to reach the owner of a shard.
+  BackoffRange service_retry{Milliseconds(10), Milliseconds(250)};
+  /// The requests to a shard fail once every attempt has failed for this long.
+  Duration service_outage_timeout = Milliseconds(30'000);
+  /// A service's transaction or file is repeated unless it has failed for this long.
+  Duration service_retry_duration = Milliseconds(900);
+  /// A shard may forget a stream that has been idle for this long.
+  Duration service_stream_lifetime = Milliseconds(600'000);
+  /// Shards move to their preferred owners once the servers have been unchanged for this long.
+  Duration shard_move_delay = Milliseconds(10'000);
+
   /// A paused sender of blobs must not delay the writes of other nodes to a full share for longer.
   Duration pin_release_timeout = Milliseconds(2000);
   /// A node that takes longer to answer is left out of a profile.

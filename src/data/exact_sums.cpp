@@ -117,6 +117,15 @@ void ExactSums::add_sums(const ExactSums& source, Run run) {
   }
 }
 
+bool ExactSums::try_add_floats(size_t index, std::span<const double> terms) {
+  if (!are_all_below(terms.data(), terms.size(), kMaxLayerTerm)) return false;
+  for (size_t offset = 0; offset < terms.size(); offset += kBlockLength) {
+    add_to_layer(0, index + offset,
+                 terms.subspan(offset, std::min(kBlockLength, terms.size() - offset)));
+  }
+  return true;
+}
+
 void ExactSums::compute_finite_sum(size_t index, mpq_ptr result) const {
   if (remainders_.contains(index)) mpq_set(result, remainders_[index].finite_sum);
   ScratchRational term;

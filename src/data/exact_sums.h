@@ -32,6 +32,9 @@ class ExactSums {
   void append_number(Value term);
 
   void add_sums(const ExactSums& source, Run run);
+  /// Adds `terms` to the sums from `index` on. Returns false, with no effect, if a term is too
+  /// large for a layer, or is not finite.
+  bool try_add_floats(size_t index, std::span<const double> terms);
 
   /// Returns the nearest double.
   double round_sum(size_t index) const;

@@ -15,6 +15,7 @@
 #include "node/heartbeat_responder.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"
+#include "node/services/service_component.h"
 #include "node/storage/storage_component.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
@@ -136,7 +137,10 @@ bool Node::is_refused() const {
 
 void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
-  if (options_.is_client) get_component<SignalComponent>().finish_sends();
+  if (options_.is_client) {
+    get_component<ServiceComponent>().finish_sends();
+    get_component<SignalComponent>().finish_sends();
+  }
   redirect_senders(*this);
   wait_for_acknowledgements();
   heartbeat_responder_.reset();

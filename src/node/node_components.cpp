@@ -21,6 +21,7 @@
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
+#include "node/services/service_component.h"
 #include "node/storage/storage_component.h"
 
 namespace alate {
@@ -51,6 +52,7 @@ void add_node_components(Node& node) {
   node.add_component<StorageComponent>();
   node.add_component<TaskComponent>();
   node.add_component<JobComponent>();
+  node.add_component<ServiceComponent>();
 
   // Operations.
   node.add_component<AdminComponent>();

@@ -17,6 +17,7 @@
 namespace alate {
 
 class Speculation;
+class UnconfirmedSends;
 
 /// What a suspended builtin waits for.
 struct Request : BlockAllocated {
@@ -93,6 +94,7 @@ struct ProcessExtension {
   size_t namespace_bytes = 0;  ///< What the compiler keeps for its top level.
   std::shared_ptr<void> critical_section;
   std::shared_ptr<Speculation> speculation;
+  std::shared_ptr<UnconfirmedSends> unconfirmed_sends;
   size_t checkpoint_bytes = 0;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.
   Duration clock_offset{};
@@ -133,7 +135,8 @@ struct ProcessFlags {
   bool was_preempted : 1 = false;     ///< In its last activation.
   /// Its current `recv` has taken every message that arrived before the deadline.
   bool has_taken_final_messages : 1 = false;
-  bool is_speculating : 1 = false;  ///< Its Speculation is active, or is about to be.
+  bool is_speculating : 1 = false;   ///< Its Speculation is active, or is about to be.
+  bool requires_purity : 1 = false;  ///< See CallContext.
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.

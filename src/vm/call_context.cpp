@@ -23,6 +23,14 @@ void CallContext::record_cell_sharing() {
               Value::from_fixnum(time.is_fixnum() ? (time.get_fixnum() + 1) | 1 : 1));
 }
 
+Value CallContext::check_restrictions(const BuiltinTraits& traits) noexcept {
+  if (requires_purity && !traits.is_pure) {
+    error_.emplace("a service's handler or sum procedure may only compute and read datasets");
+    return make_request(Request::kRaiseError);
+  }
+  return is_speculating && !traits.allows_speculation ? confirm_and_retry() : kUnspecified;
+}
+
 Value CallContext::handle_current_exception() noexcept {
   try {
     throw;

@@ -121,12 +121,18 @@ class CallContext {
   /// Invariant 3 of node/race_checks/cell_access_log.h.
   void record_cell_sharing();
 
+  /// Returns kSignal for a built-in procedure with `traits` that the running process may not call
+  /// now, and otherwise kUnspecified.
+  [[gnu::cold]] Value check_restrictions(const BuiltinTraits& traits) noexcept;
+
   /// Turns the C++ exception that is being handled into a request, and returns kSignal.
   Value handle_current_exception() noexcept;
 
   /// Whether the running process may yet be rolled back, so that it must have no effect; see
   /// process/speculation/speculation.h.
   bool is_speculating = false;
+  /// Whether the running process is a service's handler or sum, which may only compute.
+  bool requires_purity = false;
 
  protected:
   explicit CallContext(MachineHost& host) : host_(host) {}

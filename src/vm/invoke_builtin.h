@@ -131,8 +131,9 @@ struct Adapter {
 
   static Value invoke(CallContext& call, const Value* arguments, size_t count) noexcept {
     constexpr std::index_sequence_for<Parameters...> kIndexes;
-    if (call.is_speculating && !traits.allows_speculation) [[unlikely]]
-      return call.confirm_and_retry();
+    if ((call.is_speculating || call.requires_purity) && !traits.is_computation &&
+        call.check_restrictions(traits) == kSignal) [[unlikely]]
+      return kSignal;
     if (call.get_heap().registers.tape != nullptr && traits.derivative_rule != nullptr) [[unlikely]]
       return traits.derivative_rule(call, arguments, count, invoke);
     try {

@@ -11,6 +11,8 @@
 #   nodes; a lookup reflects every confirmed change.
 # - Tasks, jobs, datasets: answers, no doubled effect, output once, write-once names, no failure of
 #   work without effects.
+# - Services: each key is linearizable; a request is applied at most once and in its sender's order,
+#   and fails only after an outage of 30 s.
 # - Cancellation, refused migrations, drains: no process runs 5 s after its cancellation; a refusal
 #   breaks no link; the stop of a drained node kills no older process.
 # - Every operation, also one that never returns: no node-down unless a node or the quorum that it
@@ -23,7 +25,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checkers import deadlines, failures, messages, objects, processes, storage, tasks
+from checkers import deadlines, failures, messages, objects, processes, services, storage, tasks
 from history import read_history
 
 SAFETY_CHECKERS = (
@@ -35,12 +37,14 @@ SAFETY_CHECKERS = (
     processes.check_unexpected_errors, processes.check_progress, processes.check_refused_migrations,
     tasks.check_answers, tasks.check_effects, tasks.check_console_output, tasks.check_dataset_names,
     tasks.check_cancelled_jobs, storage.check_stored_values, storage.check_durability,
+    services.check_service_logs, services.check_service_replies,
 )
 # These hold only if the operating system runs each node at least every few seconds.
 TIMING_CHECKERS = (
     messages.check_silent_losses, failures.check_false_failures, failures.check_task_availability,
     failures.check_groups, processes.check_drains, deadlines.check_report_delays,
     deadlines.check_catalog_delays, deadlines.check_durations, deadlines.check_cancellations,
+    services.check_service_availability,
 )
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "internal error:")
 

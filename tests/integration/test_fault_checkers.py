@@ -3,7 +3,7 @@
 import pytest
 
 import check
-from checkers import deadlines, failures, messages, objects, processes, storage, tasks
+from checkers import deadlines, failures, messages, objects, processes, services, storage, tasks
 from history import Fault, History
 
 UNKNOWN = {"error": "node-down", "outcome": "unknown"}
@@ -142,6 +142,40 @@ def build_log(arguments):
 def build_concurrent_log_reads(result):
     return make_object_history(("log-append", 1, 9, True, 1), ("log-append", 1, 9, True, 2),
                                ("log-read", 1, 9, result, 0), ("log-read", 1, 9, [1, 2], 0))
+
+
+def make_service_call(start, value, completion):
+    return make_operation("service-call", start, start + 1, completion, service="s", key=0,
+                          value=value)
+
+
+@add_cases(services.check_service_logs, (True, [1, 2, 3]), (True, [2, 1, 3]), (True, [1, 3]),
+           (True, [1, 2, 2, 3]), (True, [3, 1, 2]))
+@add_cases(services.check_service_logs, (UNKNOWN, [2, 3]), (UNKNOWN, [2, 1, 3]),
+           (UNKNOWN, [3, 2]))
+def build_service_sends(arguments):
+    completion, log = arguments
+    return History(make_actor(
+        "", make_operation("service-sends", 1, 2, completion, service="s",
+                           requests=[[0, 1], [0, 2]]), make_service_call(3, 3, log)))
+
+
+@add_cases(services.check_service_logs, ([1], [[0, [1]]]), ([1], []), (NOT_APPLIED, [[0, [1]]]))
+def build_service_list(arguments):
+    return History(make_actor("writer", make_service_call(1, 1, arguments[0])) + make_actor(
+        "reader", make_operation("service-list", 3, 4, arguments[1], service="s",
+                                 **{"key-count": 2})))
+
+
+@add_cases(services.check_service_replies, [1, 2], [2, 1], [])
+def build_service_reply(reply):
+    return History(make_actor("", make_service_call(1, 2, reply)))
+
+
+@add_cases(services.check_service_availability, 20, 40)
+def build_failed_service_call(outage_start):
+    return History(make_actor("", make_service_call(50, 1, UNKNOWN)),
+                   [make_fault("pause", outage_start, 60, ["b", "c"])])
 
 
 @add_cases(objects.check_registers, (1, 2), (2, 1), (0, 2), (1, 3), (1, 4))

@@ -37,7 +37,10 @@ Value get_current_port(CallContext& call, StandardStream stream) {
                                get_builtin_closure(*find_builtin("current-error-port"))};
   const Value binding = find_association(call.get_dynamic(DynamicRegister::kParameters),
                                          keys[static_cast<size_t>(stream)]);
-  return binding.is_pair() ? get_cdr(binding) : get_console_port(stream).get_value();
+  if (binding.is_pair()) return get_cdr(binding);
+  if (call.requires_purity)
+    throw SchemeError("a service's handler or sum procedure may not use the console");
+  return get_console_port(stream).get_value();
 }
 
 BoundObject& get_input_port(CallContext& call, std::optional<Value> port, PortMode mode) {

@@ -12,6 +12,7 @@
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
+#include "process/unconfirmed_sends.h"
 #include "value/identity.h"
 #include "value/utf8.h"
 
@@ -175,6 +176,10 @@ Value kill_process(CallContext& call, PidRef target) {
 }
 
 Value exit_with_reason(CallContext& call, Value reason) {
+  // A return has the same reason, and first flushes the sends to services.
+  if (reason == get_process_symbols().normal && !get_process(call).is_root() &&
+      !call.get_process_local(get_unflushed_sends_key()).is_false())
+    return call.finish(kUnspecified);
   MessagePtr message = copy_to_message(call.get_heap(), reason, {.moves_large_graphs = false});
   const std::lock_guard guard(get_process(call).lock);
   get_runtime().request_exit(get_process(call), ExitKind::kExited, std::move(message));

@@ -2,6 +2,7 @@
 
 #include "base/payload.h"
 #include "codec/segments/segment_kind.h"
+#include "value/value.h"
 
 // Conversion between Payloads and the bytes of a stored file, which every later release must open:
 // see stored_tags.h. Both functions take time linear in the size, and may run on any thread.
@@ -29,6 +30,10 @@ inline std::string format_dataset_subject(std::string_view name) {
 /// values of two datasets are distinct objects if their `dataset_name` differs.
 Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view dataset_name = {},
                             uint32_t wire_version = 0);
+/// The same conversions without a Payload, inside a built-in call or under the NodeLock. `frozen`
+/// is a result of freeze_value with SegmentKind::kDataset, and a decoded value is like one.
+Bytes encode_stored_frozen(Value frozen);
+Value decode_stored_frozen(ByteView bytes);
 /// As decode_stored_value with SegmentKind::kDataset, but each record type is unqualified.
 Payload decode_unqualified_dataset(ByteView bytes, std::string_view dataset_name);
 

@@ -436,6 +436,10 @@ Payload decode_stored_value(ByteView bytes, SegmentKind kind, std::string_view d
   return payload;
 }
 
+Value decode_stored_frozen(ByteView bytes) {
+  return StoredReader(bytes, SegmentKind::kDataset).read_file();
+}
+
 Payload decode_unqualified_dataset(ByteView bytes, std::string_view dataset_name) {
   const MutatorScope scope;
   return encode_frozen(

@@ -530,4 +530,10 @@ Bytes encode_stored_value(const Payload& payload, StoredStamps stamps, uint32_t 
   return output;
 }
 
+Bytes encode_stored_frozen(Value frozen) {
+  Bytes output;
+  StoredWriter(frozen, /*is_thunk=*/false, StoredStamps::kOmit, {}, output).write_file({}, 0);
+  return output;
+}
+
 }  // namespace alate

@@ -108,10 +108,16 @@ class SumBuilder {
     }
     const Value summand =
         decode_value(heap_, Payload{Bytes(reader.get_remaining()), part.dependencies});
+    const size_t task_index = check_pair(summand).get_car().get_fixnum();
+    add_value(get_cdr(summand), task_index);
+  }
+
+  void add_value(Value value, size_t task_index) {
+    if (try_add_floats(value)) return;
     Bytes encoding;
-    SummandEncoder(heap_, check_pair(summand).get_car().get_fixnum(), [&](Value key) {
+    SummandEncoder(heap_, task_index, [&](Value key) {
       return intern_key(key);
-    }).append_encoding(get_cdr(summand), encoding);
+    }).append_encoding(value, encoding);
     tree_.add_encoded_sum(encoding, [](ByteView key) { return Bytes(key); });
   }
 
@@ -133,7 +139,21 @@ class SumBuilder {
     return heap_.make_pair(sum, heap_.make_list(custom_tables_));
   }
 
+  Value build_root_term() { return build_term(tree_.get_root()); }
+
  private:
+  bool try_add_floats(Value value) {
+    constexpr int64_t kMaxExactDouble = int64_t{1} << 53;
+    if (F64VectorRef::matches(value)) {
+      heap_.charge_fuel(F64VectorRef(value).get_length());
+      return tree_.try_add_floats(Kind::kF64Vector, F64VectorRef(value).get_elements());
+    }
+    if (is_float(value)) return tree_.try_add_floats(Kind::kInexact, std::array{get_float(value)});
+    if (!value.is_fixnum() || std::abs(value.get_fixnum()) > kMaxExactDouble) return false;
+    return value.get_fixnum() == 0 ||
+           tree_.try_add_floats(Kind::kExact, std::array{static_cast<double>(value.get_fixnum())});
+  }
+
   static PairRef check_pair(Value value) {
     if (!value.is_pair()) throw_decode_error("a part of a sum is malformed");
     return PairRef(value);
@@ -253,6 +273,13 @@ Value finish_sum_of_terms(Heap& heap, Value terms) {
   SumBuilder builder(heap);
   for (const Value term : ListElements(terms)) builder.add_term(term);
   return builder.build_result();
+}
+
+Value make_sum_term(Heap& heap, Value terms, VectorRef values) {
+  SumBuilder builder(heap);
+  for (const Value term : ListElements(terms)) builder.add_term(term);
+  for (const Value value : values.get_slots()) builder.add_value(value, 0);
+  return builder.build_root_term();
 }
 
 }  // namespace alate

@@ -25,5 +25,8 @@ std::optional<Bytes> merge_sums(std::span<const ByteView> parts);
 Value finish_sum(Heap& heap, std::span<const Payload> parts);
 /// As finish_sum, for a list of those terms.
 Value finish_sum_of_terms(Heap& heap, Value terms);
+/// Returns the unrounded term for the sum of the list `terms` and of `values`. Throws as both
+/// encode_summand and finish_sum.
+Value make_sum_term(Heap& heap, Value terms, VectorRef values);
 
 }  // namespace alate

@@ -43,6 +43,14 @@ class SumTree {
 
   /// Throws DecodeError, or SchemeError if the shapes differ. The tree is then unusable.
   void add_encoded_sum(ByteView encoding, const KeyTranslator& translate_key);
+  /// Adds the float, small exact integer or f64vector `terms` without an encoding, if the tree
+  /// already has its `kind` and length. Otherwise returns false, with no effect.
+  bool try_add_floats(Kind kind, std::span<const double> terms) {
+    const bool has_kind =
+        root_.kind == kind || (root_.kind == Kind::kInexact && kind == Kind::kExact);
+    return has_kind && root_.sum_count == terms.size() &&
+           sums_.try_add_floats(root_.sum_index, terms);
+  }
   Bytes encode() const { return encode_subtree(root_); }
   Bytes encode_subtree(const Node& node) const;
 

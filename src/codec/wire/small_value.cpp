@@ -22,6 +22,9 @@ bool is_plain_type(Header header) {
          (!header.has_slots() && !is_differentiated_type(header.get_type()));
 }
 
+enum class Purpose : uint8_t { kMessage, kDatum, kKey };
+
+template <Purpose kPurpose>
 class SmallEncoder {
  public:
   SmallEncoder(std::span<char> output, Value* objects, Value* identities)
@@ -70,7 +73,8 @@ class SmallEncoder {
     if (value.is_pointer()) {
       const bool is_shared = is_in_shared_space(value);
       if (!is_shared || !is_node_object(value)) {
-        return (!is_shared || is_literal(value)) && try_introduce_object(value);
+        return (!is_shared || kPurpose != Purpose::kMessage || is_literal(value)) &&
+               try_introduce_object(value);
       }
     } else if (!value.is_pid() && !value.is_ref()) {
       write_immediate(writer_, value);
@@ -114,13 +118,16 @@ class SmallEncoder {
     for (size_t index = 0; (address_bits_ & address_bit) != 0 && index < object_count_; ++index) {
       if (objects_[index] == object) return false;
     }
-    address_bits_ |= address_bit;
+    if (kPurpose != Purpose::kKey) address_bits_ |= address_bit;
     if (object.is_pair()) {
       word_count_ += 2;
       write_token(writer_, Token::kNewPair);
     } else {
       const Header header = get_header(object);
-      if (!is_plain_type(header)) return false;
+      if (!is_plain_type(header) ||
+          (kPurpose == Purpose::kDatum && header.get_type() > ObjectType::kF64Vector) ||
+          (kPurpose == Purpose::kKey && header.get_type() > ObjectType::kBytevector))
+        return false;
       word_count_ += header.get_word_count();
       write_object_header(writer_, header);
     }
@@ -227,12 +234,25 @@ class SmallDecoder {
   size_t introduced_word_count_ = 0;
 };
 
+template <Purpose kPurpose>
+size_t try_encode(Value value, std::span<char> output) {
+  Value objects[kMaxSmallWordCount / 2];
+  Value identities[kMaxIdentityCount];
+  return SmallEncoder<kPurpose>(output, objects, identities).encode_root(value);
+}
+
 }  // namespace
 
 [[gnu::flatten]] size_t try_encode_small_value(Value value, std::span<char> output) {
-  Value objects[kMaxSmallWordCount / 2];
-  Value identities[kMaxIdentityCount];
-  return SmallEncoder(output, objects, identities).encode_root(value);
+  return try_encode<Purpose::kMessage>(value, output);
+}
+
+[[gnu::flatten]] size_t try_encode_small_datum(Value value, std::span<char> output) {
+  return try_encode<Purpose::kDatum>(value, output);
+}
+
+[[gnu::flatten]] size_t try_encode_small_key(Value value, std::span<char> output) {
+  return try_encode<Purpose::kKey>(value, output);
 }
 
 [[gnu::flatten]] Value try_decode_small_value(ByteView bytes, std::span<Value> words,

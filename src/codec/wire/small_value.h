@@ -6,7 +6,8 @@
 #include "value/value.h"
 
 // A one-pass codec for the usual message: a small tree of plain data. Its bytes are exactly those
-// of GraphWriter, so either decoder reads the output of either encoder.
+// of GraphWriter, so either decoder reads the output of either encoder. Services store these bytes
+// (codec/stored/stored_datum.h), so every later release must decode them.
 
 namespace alate {
 
@@ -19,6 +20,12 @@ inline constexpr size_t kSmallEncodingCapacity = 1280;
 /// fit, exceeds kMaxSmallWordCount, reaches an object twice, or has anything but pairs, vectors,
 /// records, strings, numeric vectors, symbols, pids, refs, characters, integers and floats.
 size_t try_encode_small_value(Value value, std::span<char> output);
+
+/// As try_encode_small_value, but it also copies the parts of any segment, and refuses generators.
+size_t try_encode_small_datum(Value value, std::span<char> output);
+/// As try_encode_small_datum, but `equal?` values have the same result: it copies an object once
+/// per path to it, and refuses numeric vectors other than bytevectors.
+size_t try_encode_small_key(Value value, std::span<char> output);
 
 /// The number of words that `bytes` decode to, if that is at most kMaxSmallWordCount.
 inline size_t peek_small_word_count(ByteView bytes) {

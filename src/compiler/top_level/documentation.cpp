@@ -39,6 +39,7 @@ constexpr std::pair<std::string_view, std::string_view> kLibraryTopics[] = {
     {"supervisor", "Links and monitors"},
     {"syntax", "Syntax"},
     {"tables/matrix", "Linear algebra"},
+    {"services", "Services"},
     {"tables/numerical_methods", "Numerical methods"},
     {"gradient", "Numerical methods"},
     {"tables/data_files", "Ports and files"},

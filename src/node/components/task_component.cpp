@@ -145,8 +145,10 @@ StartedAttempt& get_current_attempt() {
 }
 
 StartedAttempt* find_current_attempt() {
-  if (Worker::find_current() == nullptr) return nullptr;
-  return static_cast<StartedAttempt*>(get_current_attachment());
+  void* attachment = Worker::find_current() != nullptr ? get_current_attachment() : nullptr;
+  // That of a service's handler has another type.
+  if (attachment == nullptr || !get_current_owner().get_id().is_task()) return nullptr;
+  return static_cast<StartedAttempt*>(attachment);
 }
 
 TaskLevel get_task_level(const OwnerId& caller) {

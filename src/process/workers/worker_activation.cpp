@@ -7,6 +7,7 @@
 #include "process/accounting/memory_review.h"
 #include "process/process_exit.h"
 #include "process/speculation/speculation.h"
+#include "process/unconfirmed_sends.h"
 #include "process/workers/worker.h"
 #include "value/allocation_count.h"
 
@@ -26,7 +27,9 @@ bool can_pause(const Process& process) {
   return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
          !process.flags.must_exit && !process.is_in_critical_section() &&
          !process.flags.defers_migration && !process.fiber.has_tape() &&
-         (!process.request || process.request->mobility != Request::Mobility::kFixed);
+         (!process.request || process.request->mobility != Request::Mobility::kFixed) &&
+         (find_unconfirmed_sends(process) == nullptr ||
+          find_unconfirmed_sends(process)->try_allow_pause());
 }
 
 Speculation& get_speculation(const Process& process) {
@@ -93,7 +96,10 @@ RunStatus Worker::run_machine(Process& process) {
     return detach_process(process, false);
 
   may_hand_off_ = true;
-  const RunStatus status = run_machine(process);
+  machine_.requires_purity = process.flags.requires_purity;
+  RunStatus status = run_machine(process);
+  if (status == RunStatus::kFinished && try_start_exit_flush(machine_, process))
+    status = RunStatus::kYielded;
   may_hand_off_ = false;
   send_buffer_.close_buffer(runtime_);
   if (has_buffered_signals) runtime_.transport->flush_signals();
@@ -154,6 +160,8 @@ RunStatus Worker::run_machine(Process& process) {
       const UnlimitedAllocation unlimited_allocation(get_heap());  // Nothing could handle an error.
       action(&machine_);
     }
+    if (on_paused && extension.unconfirmed_sends)
+      extension.unconfirmed_sends->save_errors(machine_);
     if (on_paused) on_paused(PauseStatus::kPaused);
     guard.lock();
   }

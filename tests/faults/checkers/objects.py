@@ -66,24 +66,28 @@ def check_doubled_additions(history):
             yield f"the additions with these values were applied twice: {operation}"
 
 
+def check_log(history, operations):
+    reads = [operation for operation in operations if operation.name == "log-read"]
+    appends = {operation.arguments["value"]: operation for operation in operations
+               if operation.name == "log-append"}
+    entries = max((read.result for read in reads), key=len, default=[])
+    positions = {read: len(read.result) - 0.5 for read in reads}
+    for read in reads:
+        if read.result != entries[:len(read.result)]:
+            yield f"not a prefix of the longest read: {read}"
+    for index, value in enumerate(entries):
+        if append := appends.pop(value, None):
+            positions[append] = index
+        else:
+            yield (f"{operations[0].arguments['object']} contains {value} twice, or although "
+                   "it was not applied")
+    positions.update({append: len(entries) for append in appends.values() if not append.error})
+    yield from check_positions(history, positions)
+
+
 def check_logs(history):
     for operations in group_by_object(history, "log-append", "log-read"):
-        reads = [operation for operation in operations if operation.name == "log-read"]
-        appends = {operation.arguments["value"]: operation for operation in operations
-                   if operation.name == "log-append"}
-        entries = max((read.result for read in reads), key=len, default=[])
-        positions = {read: len(read.result) - 0.5 for read in reads}
-        for read in reads:
-            if read.result != entries[:len(read.result)]:
-                yield f"not a prefix of the longest read: {read}"
-        for index, value in enumerate(entries):
-            if append := appends.pop(value, None):
-                positions[append] = index
-            else:
-                yield (f"{operations[0].arguments['object']} contains {value} twice, or although "
-                       "it was not applied")
-        positions.update({append: len(entries) for append in appends.values() if not append.error})
-        yield from check_positions(history, positions)
+        yield from check_log(history, operations)
 
 
 def check_zones(zones):

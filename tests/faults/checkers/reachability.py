@@ -14,6 +14,7 @@ CATALOG_OPERATIONS = (
     *JOB_RESULT_OPERATIONS, "stored-list", "stored-drop", "stored-put", "stored-submit",
     "dataset-put", "dataset-drop", "dataset-nodes", "name-put", "name-read", "job-submit",
     "job-log", "job-cancel", "job-state", "job-resumptions")
+SERVICE_REQUEST_OPERATIONS = ("service-call", "service-sends", "service-list")
 
 
 def find_recent_faults(history, operation, kinds=NODE_FAULT_KINDS):
@@ -107,12 +108,21 @@ def find_group_faults(history, operation, faults):
         and any(fault.separates_nodes(observer, host) for host in hosts)]
 
 
+def find_service_faults(history, operation, faults):
+    """Every operation needs the quorum. A list also needs a connection to each owner."""
+    quorum_faults = find_quorum_faults(history, faults, operation.node)
+    return [fault for fault in faults if fault in quorum_faults
+            or operation.name == "service-list" and fault.kind == "partial-partition"]
+
+
 def find_blocking_faults(history, operation, ignored_faults=()):
     """Returns the recent faults that made a node or the quorum unreachable for `operation`."""
     faults = [fault for fault in find_recent_faults(history, operation, OUTAGE_KINDS)
               if fault not in ignored_faults]
     if operation.name in CATALOG_OPERATIONS:
         return find_quorum_faults(history, faults, operation.node)
+    if operation.name in (*SERVICE_REQUEST_OPERATIONS, "service-change"):
+        return find_service_faults(history, operation, faults)
     group_faults = find_group_faults(history, operation, faults)
     faults = [fault for fault in faults if fault.kind in NODE_FAULT_KINDS]
     if operation.name in ("map", "sum", "async", "nodes", "dataset-map"):

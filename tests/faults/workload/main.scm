@@ -15,7 +15,7 @@
 (define (is-stopping?) (file-exists? (string-append history-directory "/stop")))
 
 (include "recording.scm" "samples.scm" "messages.scm" "streams.scm" "objects.scm" "tasks.scm"
-         "storage.scm" "cancellation.scm" "refusals.scm")
+         "storage.scm" "cancellation.scm" "refusals.scm" "services.scm")
 
 ;; Each entry is (name concurrent-round-count run-round).
 (define workloads
@@ -42,6 +42,7 @@
     (cancellation 1 ,run-cancellation-round)
     (refusals 1 ,run-refusal-round)
     (storage 1 ,run-storage-round)
+    (services 1 ,run-service-round)
     (names 1 ,run-name-round)))
 
 (define (await-exit pid) (recv (('down _ (? (lambda (other) (eqv? other pid))) _) #t)))

@@ -122,13 +122,14 @@
                              mobile? body))
               (iota count)))
 
+;; Returns the exit reasons.
 (define (await-actors parent handles)
-  (for-each (lambda (handle)
-              (recv (('down _ pid reason)
-                     (where (eqv? pid (handle-pid handle)))
-                     (record-event! parent 'child-down 'child (handle-name handle)
-                                    'reason reason))))
-            handles))
+  (map (lambda (handle)
+         (recv (('down _ pid reason)
+                (where (eqv? pid (handle-pid handle)))
+                (record-event! parent 'child-down 'child (handle-name handle) 'reason reason)
+                reason)))
+       handles))
 
 ;; Calls (body index) at least once, then at random intervals until the time `deadline`. Returns
 ;; the number of calls.

@@ -13,6 +13,7 @@
 #include "cluster/request_frames.h"
 #include "cluster/routing/routing_frames.h"
 #include "cluster/scopes/scope_frames.h"
+#include "cluster/services/shard_requests.h"
 #include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/files/file_requests.h"
 #include "cluster/tasks/relay_frames.h"
@@ -393,6 +394,24 @@ void add_job_samples(FrameSamples& samples) {
                      TrailingOptional<PayloadLayout>(make_payload()));
 }
 
+void add_service_samples(FrameSamples& samples) {
+  const ShardAddress shard{.name = "name", .service_id = 0xF1, .index = 3};
+  samples.add_request(ApplyRequest{.shard = shard,
+                                   .sender = kNode,
+                                   .owner = kOtherNode,
+                                   .known_commit_number = 300,
+                                   .first_unconfirmed = 4,
+                                   .first_sequence = 5,
+                                   .chunks = {{.kind = ChunkKind::kCall, .requests = "requests"}}},
+                      {.status = ApplyStatus::kForgotten,
+                       .reason = "reason",
+                       .owner = kNode,
+                       .commit_number = 301,
+                       .key_count = 6,
+                       .results = {{5, {.is_raised = true, .value = "value"}}}});
+  samples.add_request(AdoptShardRequest{.shard = shard}, true);
+}
+
 /// See RangeCodec::write_range().
 void skip_attempt_range(ByteReader& reader) {
   const uint8_t range_flags = reader.read_byte();
@@ -466,7 +485,7 @@ FrameSamples make_cluster_frame_samples() {
        {add_channel_samples, add_membership_samples, add_signal_samples, add_routing_samples,
         add_migration_samples, add_proxy_samples, add_transfer_samples, add_group_samples,
         add_catalog_samples, add_file_samples, add_dataset_samples, add_job_samples,
-        add_task_samples})
+        add_service_samples, add_task_samples})
     add_samples(samples);
   return samples;
 }

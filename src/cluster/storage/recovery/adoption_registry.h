@@ -23,6 +23,7 @@ class AdoptionRegistry {
   void read_records(const std::function<void(bool has_failed)>& on_done);
   /// The labels under which no store has been adopted. Empty if there has been no recovery.
   const std::set<std::string>& get_pending_machines() const { return pending_machines_; }
+  const CatalogHistory& get_history() const { return history_; }
   Revision get_recovery_revision() const { return history_.get_recovery_revision(); }
 
  private:

@@ -51,7 +51,7 @@ struct ModelWorld {
   /// The jobs of a scenario take a few seconds.
   static constexpr Timing kTiming{.job_checkpoint_interval = std::chrono::milliseconds(300)};
 
-  explicit ModelWorld(uint64_t seed) : network(seed, kTiming) {}
+  explicit ModelWorld(uint64_t seed, const Timing& timing = kTiming) : network(seed, timing) {}
 
   /// Whether a node that has not crashed has the process.
   bool is_running(GlobalId pid) const;
@@ -95,6 +95,7 @@ struct ModelWorld {
   uint64_t dataset_operation_count = 0;
   uint32_t job_count = 0;
   std::set<uint32_t> resumed_jobs;  ///< By TaskScript::job_number.
+  uint64_t service_request_count = 0;
 };
 
 /// The production protocols of one node, under a model of the scheduler.

@@ -20,6 +20,9 @@
 //   off.
 // - Groups: a lookup lists every process that was a member throughout, and none that never was
 //   during it; a refusal needs an outage of the catalog or of a recorded host; no record leaks.
+// - Services: each key's history is linearizable; a request is applied at most once, in its
+//   sender's order, and once if it is confirmed; an upgrade takes effect; a drop frees everything.
+//   With the default timeouts also: no request fails for a sender that has a quorum.
 //
 // Every 100 ms, under all faults, the simulator checks that no link, monitor, request or cell
 // operation has waited for an unreachable node for 5 s, and that no other operation has taken 15 s
@@ -30,6 +33,7 @@
 #include "unit/cluster/simulation/random_scenario.h"
 
 #include "base/mix_bits.h"
+#include "cluster/timing.h"
 #include "unit/cluster/simulation/deadline_checker.h"
 #include "unit/cluster/simulation/workload.h"
 
@@ -42,11 +46,16 @@ constexpr Duration kSettlingDuration = 29s;
 /// That of Joiner.
 constexpr Duration kReconnectionInterval = 3s;
 
+/// With it, requests to a service fail, streams are forgotten and shards move during the faults.
+constexpr Timing kShortServiceTiming{
+    .service_outage_timeout = 1s, .service_stream_lifetime = 300ms, .shard_move_delay = 500ms};
+
 class RandomScenario {
  public:
   /// A quarter of the seeds put about three servers on each machine.
-  RandomScenario(uint64_t seed, size_t server_count)
-      : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0) {
+  RandomScenario(uint64_t seed, size_t server_count, const Timing& timing)
+      : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0,
+                    timing) {
     world_.checks_false_reports = true;
     if (seed % 4 == 0) world_.max_handoff_delay = 30ms;  // As behind a stalled worker.
   }
@@ -65,6 +74,7 @@ class RandomScenario {
            {make_task_workload, make_dataset_workload, make_job_workload})
         workloads_.push_back(make_workload(simulation_, faults));
     }
+    if (options.uses_services) workloads_.push_back(make_service_workload(simulation_, faults));
     select_workloads(faults);
     const Duration load_duration = network_.draw_boolean(0.2) ? 24s : 12s;
     faults.schedule_faults(load_duration);
@@ -166,6 +176,8 @@ class RandomScenario {
                            {"dataset operations", world_.dataset_operation_count},
                            {"jobs", world_.job_count},
                            {"node-down reports", world_.node_down_count}}};
+    if (world_.service_request_count > 0)
+      result.event_counts["service requests"] = world_.service_request_count;
     for (const auto& node : simulation_.get_nodes()) {
       for (const auto& [name, count] : node->get_cells().get_confirmation_counts())
         result.event_counts[name] += count;
@@ -186,7 +198,9 @@ class RandomScenario {
 ScenarioResult run_random_scenario(const ScenarioOptions& options) {
   const size_t server_count =
       options.node_count != 0 ? options.node_count : 3 + mix_bits(options.seed) % 6;
-  return RandomScenario(options.seed, server_count).run_and_check(options);
+  const Timing& timing =
+      options.uses_services && options.seed % 2 == 1 ? kShortServiceTiming : ModelWorld::kTiming;
+  return RandomScenario(options.seed, server_count, timing).run_and_check(options);
 }
 
 }  // namespace alate

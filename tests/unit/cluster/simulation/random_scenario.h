@@ -15,6 +15,7 @@ struct ScenarioOptions {
   /// Ephemeral servers join and vanish, under the workloads of tasks, datasets and jobs.
   bool has_pool = false;
   bool blocks_datagrams = false;  ///< As behind a firewall, so each stall delays all packets.
+  bool uses_services = false;     ///< Runs only the services' workload.
 };
 
 struct ScenarioResult {

@@ -6,8 +6,9 @@ namespace alate {
 
 using namespace std::chrono_literals;
 
-Simulation::Simulation(uint64_t seed, size_t server_count, size_t machine_count)
-    : world_(seed), server_count_(server_count) {
+Simulation::Simulation(uint64_t seed, size_t server_count, size_t machine_count,
+                       const Timing& timing)
+    : world_(seed, timing), server_count_(server_count) {
   for (SimulatedNode* node : get_network().add_servers(server_count, machine_count))
     add_node(*node);
   world_.history.check(get_network().run_until_converged(), "membership: the nodes did not join");

@@ -14,7 +14,8 @@ namespace alate {
 class Simulation {
  public:
   /// Returns once `server_count` servers have joined, on `machine_count` machines (0: one each).
-  Simulation(uint64_t seed, size_t server_count, size_t machine_count = 0);
+  Simulation(uint64_t seed, size_t server_count, size_t machine_count = 0,
+             const Timing& timing = ModelWorld::kTiming);
 
   ModelWorld& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.network; }

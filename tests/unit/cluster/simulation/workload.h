@@ -48,6 +48,9 @@ std::unique_ptr<Workload> make_dataset_workload(Simulation& simulation,
                                                 const FaultInjector& faults);
 /// Submissions that race for a name, queries, cancellations and drops.
 std::unique_ptr<Workload> make_job_workload(Simulation& simulation, const FaultInjector& faults);
+/// Calls, sends, snapshots and upgrades of one service.
+std::unique_ptr<Workload> make_service_workload(Simulation& simulation,
+                                                const FaultInjector& faults);
 /// Processes that join and leave a group and migrate, and lookups of it.
 std::unique_ptr<Workload> make_group_workload(Simulation& simulation, const FaultInjector& faults);
 

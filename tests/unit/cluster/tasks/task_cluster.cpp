@@ -2,7 +2,9 @@
 
 namespace alate {
 
-TaskCluster::TaskCluster(size_t server_count, size_t machine_count, uint64_t seed) : network(seed) {
+TaskCluster::TaskCluster(size_t server_count, size_t machine_count, uint64_t seed,
+                         const Timing& timing)
+    : network(seed, timing) {
   for (SimulatedNode* server : network.add_servers(server_count, machine_count)) {
     servers.push_back(&attach_services(*server));
   }

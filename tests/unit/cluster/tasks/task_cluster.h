@@ -16,7 +16,8 @@ namespace alate {
 class TaskCluster {
  public:
   /// Starts the servers on `machine_count` machines (0: one each) and one client.
-  explicit TaskCluster(size_t server_count, size_t machine_count = 0, uint64_t seed = 1);
+  explicit TaskCluster(size_t server_count, size_t machine_count = 0, uint64_t seed = 1,
+                       const Timing& timing = kDefaultTiming);
 
   TaskNode& add_server();
   TaskNode& add_server(const Member& member);

@@ -5,10 +5,12 @@
 
 #include "cluster/jobs/job_protocol.h"
 #include "cluster/scopes/scope_service.h"
+#include "cluster/services/service_protocol.h"
 #include "cluster/storage/storage_service.h"
 #include "cluster/tasks/task_executor.h"
 #include "cluster/transfer/transfer.h"
 #include "unit/cluster/fake_blob_store.h"
+#include "unit/cluster/services/fake_service_host.h"
 #include "unit/cluster/simulated_disk.h"
 #include "unit/cluster/tasks/fake_job_host.h"
 #include "unit/cluster/tasks/fake_storage_host.h"
@@ -78,6 +80,9 @@ class TaskNode final : private TaskHost {
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage, dispatcher, job_host};
+  FakeServiceHost service_host{node.endpoint};
+  ServiceProtocol service_protocol{node.endpoint, node.membership, node.requests, catalog,
+                                   storage,       quota,           service_host};
   std::string nested_dataset_name;  ///< The dataset of the nested tasks that start here.
   /// Shared by all accounts.
   std::shared_ptr<AttainedService> service =
