@@ -13,7 +13,7 @@ from skew import Skew
 MAX_STARTING_CLIENT_COUNT = 8
 EXIT_TIMEOUT = 10
 SOURCE_NAMES = ("model.scm", "jobs.scm", "phases.scm", "requests.scm", "ticks.scm",
-                "background.scm")
+                "services.scm", "background.scm")
 
 
 @dataclass

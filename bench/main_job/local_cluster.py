@@ -84,21 +84,23 @@ class LocalCluster:
             self.last_machine_pids = [node.pid]
 
     def start_nodes(self, node_count: int, machine_count: int, cores_per_machine: int) -> None:
-        """Pins each machine to its own cores, as far as this host has enough."""
-        host_cores = itertools.cycle(self.host_cores)
         for index in range(machine_count):
-            cores = list(itertools.islice(host_cores, cores_per_machine))
-            count = len(range(index, node_count, machine_count))
-            base_port = self.ports.allocate_ports(count + 2)
-            self.start_relay(range(base_port, base_port + count))
-            machine = NodeGroup(build_pinned_command(self.alate, cores),
-                                self.directory / f"m{index}")
-            self.machines.append(machine)
-            self.cleanup.callback(machine.close)
-            machine.start_nodes(count, base_port, f"--name-prefix=m{index}n",
-                                f"--advertise-host={self.host}", *self.list_machine_options(index))
-            self.addresses.append(f"{self.host}:{base_port}")
-        self.last_machine_pids = [pid for name, pid in self.machines[-1].get_pids().items()
+            self.add_machine(len(range(index, node_count, machine_count)), cores_per_machine)
+
+    def add_machine(self, node_count: int, core_count: int) -> None:
+        """Pins each machine to its own cores, as far as this host has enough."""
+        index = len(self.machines)
+        cores = list(itertools.islice(itertools.cycle(self.host_cores), index * core_count,
+                                      (index + 1) * core_count))
+        base_port = self.ports.allocate_ports(node_count + 2)
+        self.start_relay(range(base_port, base_port + node_count))
+        machine = NodeGroup(build_pinned_command(self.alate, cores), self.directory / f"m{index}")
+        self.machines.append(machine)
+        self.cleanup.callback(machine.close)
+        machine.start_nodes(node_count, base_port, f"--name-prefix=m{index}n",
+                            f"--advertise-host={self.host}", *self.list_machine_options(index))
+        self.addresses.append(f"{self.host}:{base_port}")
+        self.last_machine_pids = [pid for name, pid in machine.get_pids().items()
                                   if name != "router"]
 
     def set_last_machine_paused(self, is_paused: bool) -> None:

@@ -10,6 +10,7 @@ from workload import BATCH, DESK, INTERACTIVE_CLASSES, Job
 PHASES = ("calm", "failure")
 TICK_BUCKET_RATIO = 1.05
 TICK_TARGET_MS = 20
+DURABLE_TICK_TARGET_MS = 250
 FAILURE_TARGET_FACTOR = 2
 # Seconds after the failure phase in which a node may still be reported as down.
 RECOVERY_TIMEOUT = 5
@@ -69,14 +70,15 @@ class Report:
         )
         self.problems += [f"{count} x {error}" for error, count in errors.items()]
 
-    def add_ticks(self, numbers: list[float], duration: float, failure_duration: float) -> None:
+    def add_ticks(self, numbers: list[float], duration: float, failure_duration: float,
+                  target_ms: float = TICK_TARGET_MS) -> None:
         """`numbers` is the result of collect-tick-reports in ticks.scm."""
         (position_count, reachable_count, sent_count, stopped_count, received_count,
          violation_count, *buckets) = map(int, numbers)
         size = len(buckets) // len(PHASES)
         for phase, counts in zip(PHASES, (buckets[:size], buckets[size:])):
             latencies = {TICK_BUCKET_RATIO**index / 1000: n for index, n in enumerate(counts)}
-            target = TICK_TARGET_MS if phase == "calm" else None
+            target = target_ms if phase == "calm" else None
             self.add_row("ticks", phase, Counter(latencies), target)
         self.figures["live positions"] = stopped_count
         self.figures["messages/s"] = received_count / duration

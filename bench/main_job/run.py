@@ -31,7 +31,7 @@ from clients import Client, ClientPool, Request
 from local_cluster import LocalCluster
 from phases import Calibration
 from reference import check_answer
-from report import RECOVERY_TIMEOUT, Report
+from report import DURABLE_TICK_TARGET_MS, RECOVERY_TIMEOUT, TICK_TARGET_MS, Report
 from shapes import DIMENSIONS, REVALUER_DEFINITIONS
 from workload import BATCH, Job, Workload
 
@@ -87,6 +87,9 @@ def parse_options() -> argparse.Namespace:
     for name, kind, default, fleet_value, description in SIZE_OPTIONS:
         parser.add_argument(f"--{name}", type=kind, default=default,
                             help=f"{description} (default {default}, fleet {fleet_value})")
+    parser.add_argument("--positions", choices=("processes", "service"), default="processes",
+                        help="what keeps the live positions; a service's ticks are timed until "
+                             "they are durable")
     parser.add_argument("--tick-interval", type=float, default=0.005,
                         help="seconds between two bursts of one feeder")
     parser.add_argument("--tick-order", choices=("sorted", "shuffled"), default="sorted",
@@ -241,11 +244,14 @@ class Benchmark:
         options, pool = self.options, self.pool
         controller = pool.start_client("market-data", LIBRARY)
         runs_ticks = options.live_positions > 0 and options.driver_index == 0
+        uses_service = options.positions == "service"
         setup_expressions = ["(list)"]
         if options.driver_index == 0:
             setup_expressions.append(f"(publish-shards! {options.shards})")
         if runs_ticks:
-            setup_expressions.append(f"(start-live-positions! {options.live_positions})")
+            setup_expressions.append(
+                f"(start-service-positions! {options.live_positions})" if uses_service
+                else f"(start-live-positions! {options.live_positions} run-feeder)")
         log_progress("starting the clients")
         setup = pool.start_request(controller, " ".join(setup_expressions),
                                    lambda _: log_progress("the servers' setup has ended"))
@@ -306,7 +312,9 @@ class Benchmark:
             if runs_ticks:
                 numbers = pool.evaluate(
                     controller, f"(collect-tick-reports {'#t' if failure_duration else '#f'})")
-                self.report.add_ticks(numbers, options.duration, failure_duration)
+                self.report.add_ticks(numbers, options.duration,
+                                      0 if uses_service else failure_duration,
+                                      DURABLE_TICK_TARGET_MS if uses_service else TICK_TARGET_MS)
             for kind, request in background_requests.items():
                 self.report.add_background(kind, pool.wait_for_numbers(request))
         except RuntimeError as error:

@@ -114,7 +114,7 @@
             (after 600 #f)))))
 
 ;; Starts the positions, and a process named tick-controller that keeps the feeders' pids.
-(define (start-live-positions! position-count)
+(define (start-live-positions! position-count run-feeder)
   (let* ((servers (list->vector (nodes)))
          (count-per-feeder (ceiling (/ position-count (vector-length servers))))
          (feeders (map (lambda (node)

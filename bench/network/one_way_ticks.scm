@@ -35,7 +35,7 @@
                                (/ (round (* 1e4 (get-quantile samples (/ percent 100.0)))) 10))))
             '(50 99)))
 
-(start-live-positions! process-count)
+(start-live-positions! process-count run-feeder)
 (sleep 1)
 (start-ticks! tick-rate 0.005 (+ warm-up-duration duration) +inf.0 +inf.0)
 (sleep warm-up-duration)

@@ -162,6 +162,11 @@ def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
     assert {job["instruments"] for job in report["jobs"]} == {"options", "mixed", "snapshots"}
 
 
+def test_the_benchmark_driver_keeps_the_positions_in_a_service(alate, tmp_path):
+    driver = start_driver(alate, None, tmp_path / "report.json", "--nodes=2", "--positions=service")
+    assert driver.wait() == 0
+
+
 @pytest.mark.parametrize("layout, round_trip_ms", [("spread", 0), ("spread", 3), ("packed", 3)])
 def test_the_benchmark_driver_checks_snapshot_jobs_on_its_own_cluster(
         alate, tmp_path, layout, round_trip_ms):

@@ -1,0 +1,131 @@
+;; The live positions of ticks.scm as the keys of a service. Each server runs a feeder, which sends
+;; one tick in ten to its hot key. A probe in each burst times a send until it is durable.
+
+(define hot-key-period 10)
+;; Longer than a node buffers sends. An earlier flush would hasten the commit.
+(define probe-flush-delay 0.015)
+
+;; A state is #(expected-sequence received-count violation-count value). A negative key is a probe.
+(define (apply-tick key state tick)
+  (let ((sequence (car tick)) (quotes (cdr tick)))
+    (values #t
+            (vector (+ sequence 1)
+                    (+ (vector-ref state 1) 1)
+                    (+ (vector-ref state 2) (if (= sequence (vector-ref state 0)) 0 1))
+                    (* 50.0 (+ (f64vector-ref quotes 0) (f64vector-ref quotes 1)))))))
+
+(define tick-quotes (freeze (make-f64vector 12 101.25)))
+
+(define (run-durability-probe collector key phase scheduled-time)
+  (guard (raised ((node-down-error? raised) #f))
+    (service-send 'live-positions key (cons 0 tick-quotes))
+    (sleep probe-flush-delay)
+    (service-flush 'live-positions)
+    (send collector (list 'echo phase scheduled-time (get-monotonic-seconds)))))
+
+;; Sends `rate` ticks per second, in one burst per `interval`. Returns the number sent.
+(define (feed-service first-key count collector rate interval duration failure-start failure-end)
+  (let ((sequences (make-vector count 1))
+        (quotes (f64vector-copy tick-quotes))
+        (start-time (+ (get-monotonic-seconds) (* interval (random-real)))))
+    (define (send-tick number)
+      (let* ((index (if (zero? (remainder number hot-key-period)) 0 (remainder (* 7919 number) count)))
+             (sequence (vector-ref sequences index)))
+        (vector-set! sequences index (+ sequence 1))
+        (service-send 'live-positions (+ first-key index) (cons sequence quotes))))
+    (define (start-probe burst offset)
+      (let ((phase (if (< failure-start offset failure-end) 1 0))
+            (key (- -1 (remainder burst 997)))
+            (scheduled-time (+ start-time offset)))
+        (spawn (lambda () (run-durability-probe collector key phase scheduled-time)))))
+    (let loop ((burst 1) (number 0))
+      (let ((offset (* burst interval)))
+        (cond ((< number (* rate offset)) (send-tick number) (loop burst (+ number 1)))
+              ((< offset duration)
+               (start-probe burst (- offset interval))
+               (sleep (max 0 (- (+ start-time offset) (get-monotonic-seconds))))
+               (loop (+ burst 1) number))
+              (else (service-flush 'live-positions) number))))))
+
+;; Returns the numbers of positions, received ticks and violations among `count` keys.
+(define (count-service-ticks first-key count)
+  (vector->list (service-sum 'live-positions
+                             (lambda (key state)
+                               (if (<= first-key key (+ first-key count -1))
+                                   (vector 1 (- (vector-ref state 1) 1) (vector-ref state 2))
+                                   #(0 0 0))))))
+
+;; Answers the calls that run-feeder does.
+(define (run-service-feeder servers count)
+  (let ((collector (spawn (lambda () (run-collector 0))))
+        (first-key (* count (vector-index (lambda (node) (eq? node (current-node))) servers))))
+    (do ((index 0 (+ index 1)))
+        ((= index count))
+      (service-send 'live-positions (+ first-key index) (cons 0 tick-quotes)))
+    (service-flush 'live-positions)
+    (recv (('call from 'ready) (reply from #t)))
+    (let ((sent-count (recv (('start . settings)
+                             (apply feed-service first-key count collector settings)))))
+      (recv (('call from 'report)
+             (let ((buckets (cdddr (call collector 'report))))
+               (reply from (append (list count count sent-count)
+                                   (count-service-ticks first-key count)
+                                   buckets))))
+            (after 600 #f)))))
+
+(define (start-service-positions! position-count)
+  (when (memq 'live-positions (services)) (service-drop! 'live-positions))
+  (service-start! 'live-positions #(0 0 0 0.0) apply-tick)
+  (start-live-positions! position-count run-service-feeder))
+
+;;; For services.py.
+
+;; Calls each of `key-count` keys `rate` times per second. Returns the median of all calls, and
+;; then the slowest call of each key, in seconds.
+(define (measure-service-calls key-count rate duration)
+  (define end-time (+ (get-monotonic-seconds) duration))
+  (define (time-calls key)
+    (let loop ((latencies '()))
+      (sleep (/ (* 2 (random-real)) rate))
+      (let ((start-time (get-monotonic-seconds)))
+        (service-call 'live-positions key (cons 0 tick-quotes))
+        (let ((latencies (cons (- (get-monotonic-seconds) start-time) latencies)))
+          (if (< start-time end-time) (loop latencies) latencies)))))
+  (let ((latencies-by-key (map-in-processes time-calls (iota key-count -1 -1))))
+    (cons (quantile (list->f64vector (concatenate latencies-by-key)) 0.5)
+          (map (lambda (latencies) (apply max latencies)) latencies-by-key))))
+
+;; Returns the median seconds of a historical simulation of `position-count` options: by
+;; `dataset-sum` over 48 datasets, and by `service-sum` with a key for each option and a new commit.
+(define (measure-service-sum position-count)
+  (define spots (f64vector-tabulate (lambda (day) (draw-spot 0 day)) historical-day-count))
+  (define (revalue-positions positions)
+    (f64vector-tabulate (lambda (day)
+                          (let ((spot (f64vector-ref spots day)))
+                            (vector-fold (lambda (total position)
+                                           (+ total (price-option-position position spot 1.0)))
+                                         0.0 positions)))
+                        historical-day-count))
+  (define (revalue-position key position)
+    (f64vector-map (lambda (spot) (price-option-position position spot 1.0)) spots))
+  (define (measure-median thunk)
+    (define (time-run index)
+      (service-call 'book (remainder index position-count) (generate-position 0 index #f))
+      (let ((start-time (get-monotonic-seconds)))
+        (thunk)
+        (- (get-monotonic-seconds) start-time)))
+    (quantile (f64vector-tabulate time-run 21) 0.5))
+  (define names (list-tabulate 48 (lambda (index) (list 'book position-count index))))
+  (define (sum-datasets) (dataset-sum revalue-positions names))
+  (define (sum-service) (service-sum 'book revalue-position))
+  (service-start! 'book #f (lambda (key state position) (values #t position)))
+  (for-each (lambda (name first-key)
+              (let* ((keys (iota (ceiling (/ (- position-count first-key) 48)) first-key 48))
+                     (positions (map (lambda (key) (generate-position 0 key #f)) keys)))
+                (dataset-put! name (list->vector positions))
+                (for-each (lambda (key position) (service-send 'book key position)) keys positions)))
+            names (iota 48))
+  (let ((ratio (/ (mean (sum-service)) (mean (sum-datasets))))
+        (medians (map-in-order measure-median (list sum-datasets sum-service))))
+    (service-drop! 'book)
+    (if (< (abs (- ratio 1)) 1e-9) medians (error "the two sums differ by the factor" ratio))))
