@@ -60,6 +60,19 @@ def test_each_send_is_applied_once_through_a_crash_and_a_drain(alate):
     assert repl.evaluate(f"(let ((count (call feeder 'stop))) (- count {SUM_TOTALS}))") == "0"
 
 
+def test_a_backup_under_load_restores_the_confirmed_sends(alate):
+    source, target = (alate.start_cluster(1, thread_count=1) for _ in range(2))
+    directory = alate.create_path("backup")
+    repl = source.start_repl()
+    repl.evaluate(START_TOTALS + SEND_TO_ALL_KEYS + "(service-flush 'totals)" + START_FEEDER)
+    source.run_client("backup", directory)
+    sent_count = int(repl.evaluate("(call feeder 'stop)"))
+    target.run_client("restore", directory)
+    restored_count = int(target.evaluate(SUM_TOTALS))
+    assert 5000 <= restored_count <= 5000 + sent_count
+    assert int(target.evaluate(SEND_TO_ALL_KEYS + SUM_TOTALS)) == restored_count + 5000
+
+
 def test_a_store_of_format_1_opens(alate):
     cluster = start_golden_store(alate, "stored_services_1.tar.xz")
     assert cluster.evaluate('(load "tests/golden/stored_services.scm") (check-golden-service)') == (
