@@ -13,6 +13,20 @@ constexpr Duration kMinHedgeDelay = 400ms;
 constexpr Duration kHedgeDelayPerByte = 50ns;
 constexpr size_t kMaxConcurrentAttemptCount = 4;
 
+/// With four or more machines, a write needs each of its stores, and does not tell which is silent.
+/// So each hedge uses as few of the `suspects` as possible, and omits another.
+std::vector<StoreId> select_hedge_stores(const StoreTable& table, std::vector<StoreId> suspects,
+                                         size_t hedge_index) {
+  std::vector<StoreId> stores;
+  for (const auto& [id, store] : table.get_stores()) {
+    if (store.state == StoreState::kReachable && std::ranges::count(suspects, id) == 0)
+      stores.push_back(id);
+  }
+  for (size_t count = 1; count < suspects.size() && stores.size() < kTargetReplicaCount; ++count)
+    stores.push_back(suspects[(hedge_index + count) % suspects.size()]);
+  return stores;
+}
+
 template <typename Record>
 Record decode_entry(const CatalogEntry& entry) {
   ByteReader reader(entry.value);
@@ -110,11 +124,15 @@ void ServiceFileWriter::start_attempt(const std::shared_ptr<Write>& write) {
     schedule_attempt(write, std::max(kMinHedgeDelay, 2 * last_duration_) +
                                 kHedgeDelayPerByte * write->content->size());
   }
-  const bool is_first = write->started_count++ == 0;
+  const size_t index = write->started_count++;
+  const std::vector<StoreId> stores =
+      index == 0
+          ? preferred_stores_
+          : select_hedge_stores(context_.files.get_store_table(), preferred_stores_, index - 1);
   context_.files.prepare_write(user_, write->content,
                                guard_.wrap([=, this](const FileStore::WriteResult& result) {
                                  finish_attempt(write, result);
-                               }))(is_first ? preferred_stores_ : std::vector<StoreId>());
+                               }))(stores);
 }
 
 void ServiceFileWriter::finish_attempt(const std::shared_ptr<Write>& write,

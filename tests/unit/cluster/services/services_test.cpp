@@ -274,13 +274,15 @@ TEST(Services, KeepCommitsThatOnlyALateMachineHasAfterAForcedRecovery) {
 }
 
 TEST(Services, AnswerWithinTenSecondsOfASilentCrashWhileTheOtherShardsContinue) {
-  ServiceCluster cluster(8);
-  run_calls(cluster, 1s);
-  cluster.network.crash_node(cluster.servers[3]->node);
-  std::vector<Duration> durations = run_calls(cluster, 9s);
-  std::ranges::sort(durations);
-  EXPECT_LT(durations[kShardCount - 3], 2s);
-  EXPECT_LT(durations.back(), 8s);
+  for (const size_t machine_count : {4, 8}) {
+    ServiceCluster cluster(machine_count);
+    run_calls(cluster, 1s);
+    cluster.network.crash_node(cluster.servers[3]->node);
+    std::vector<Duration> durations = run_calls(cluster, 9s);
+    std::ranges::sort(durations);
+    EXPECT_LT(durations[kShardCount - kShardCount / machine_count - 1], 2s);
+    EXPECT_LT(durations.back(), 8s);
+  }
 }
 
 TEST(Services, MoveToAMachineThatJoinsAndFromOneThatDrainsWithoutAFailure) {
