@@ -18,7 +18,7 @@ from clients import Client, ClientPool
 from local_cluster import LocalCluster
 from report import DURABLE_TICK_TARGET_MS, Report
 
-SAMPLE_COUNT = 6
+SAMPLE_COUNT = 12
 CALLED_KEY_COUNT = 32
 
 
@@ -76,7 +76,7 @@ class Benchmark:
         nodes = json.loads(top.stdout)["nodes"]
         catalog = self.cluster.machines[0].directory / "data/etcd/member/snap/db"
         print(f"{elapsed_time:6.0f} s: servers "
-              f"{sum(node.get('resident-bytes') or 0 for node in nodes) / 1e6:.0f} MB, files "
+              f"{sum(node.get('memory_bytes') or 0 for node in nodes) / 1e6:.0f} MB, files "
               f"{measure_replica_bytes(self.cluster.directory) / 1e6:.0f} MB, catalog "
               f"{catalog.stat().st_size / 1e6:.0f} MB", flush=True)
 
@@ -102,9 +102,8 @@ class Benchmark:
             figures["server cores busy"] = (cpu_seconds - initial_cpu_seconds) / duration
         median, *slowest_calls = pool.wait_for_numbers(calls)
         figures["median call ms"] = median * 1000
-        figures["slowest call ms"] = max(slowest_calls) * 1000
-        figures[f"keys of {CALLED_KEY_COUNT} that waited over 1 s"] = sum(
-            seconds > 1 for seconds in slowest_calls)
+        print("slowest call of each key, ms:",
+              *(round(seconds * 1000) for seconds in sorted(slowest_calls)))
         allows_loss = "#t" if options.event == "pause" else "#f"
         self.report.add_ticks(pool.evaluate(client, f"(collect-tick-reports {allows_loss})"),
                               duration, 0, DURABLE_TICK_TARGET_MS)
