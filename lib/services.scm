@@ -47,6 +47,7 @@
 ;; Calls `(procedure key state)` for each key of the service `name`, where its state is, and adds
 ;; the results as `parallel-sum` does. `procedure` may only compute and read datasets.
 (define (service-sum name procedure)
+  (define (compute-term key state) (%pass-term (procedure key state)))
   (%check-service-sum procedure)
   (%sum-values
    (%map-shard-parts name
@@ -55,7 +56,7 @@
                        (%fold-state-blocks blocks #t (%make-sum-term '() '#())
                                            (lambda (keys states term)
                                              (%make-sum-term (list term)
-                                                             (vector-map procedure keys states)))))
+                                                             (vector-map compute-term keys states)))))
                      (lambda (terms) (%make-sum-term terms '#())))))
 
 ;; Returns a (key . state) pair for each key of the service `name`, in any order.

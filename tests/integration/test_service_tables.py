@@ -60,6 +60,16 @@ def test_each_send_is_applied_once_through_a_crash_and_a_drain(alate):
     assert repl.evaluate(f"(let ((count (call feeder 'stop))) (- count {SUM_TOTALS}))") == "0"
 
 
+def test_an_ephemeral_server_sends_but_owns_no_shard(alate):
+    cluster = alate.start_cluster(1, thread_count=1)
+    server = alate.start_node("spot", "--ephemeral", "--join", cluster.address)
+    wait_until(lambda: "spot" in cluster.evaluate("(nodes)"))
+    assert cluster.evaluate(
+        f"{START_TOTALS} (await (async 'spot (lambda () {SEND_TO_ALL_KEYS} {SUM_TOTALS})))"
+    ) == "5000"
+    assert "event=shard_loaded" not in server.log_path.read_text()
+
+
 def test_a_backup_under_load_restores_the_confirmed_sends(alate):
     source, target = (alate.start_cluster(1, thread_count=1) for _ in range(2))
     directory = alate.create_path("backup")

@@ -140,7 +140,12 @@ void prepare_sum(CallContext& call) {
   require_purity(call);
 }
 
+Value pass_term(Value term) { return term; }
+
 constexpr Builtin kReadBuiltins[] = {
+    {"(%pass-term term)",
+     "Returns `term`. A loop that calls it is not vectorized, so its inner loops run as batches.",
+     invoke_builtin<pass_term>, BuiltinEffect::kComputes},
     {"(%list-shard-parts name)",
      "Waits for a commit of each shard. Returns a list of (owner part ...).",
      invoke_builtin<list_shard_parts>},
