@@ -37,3 +37,4 @@ Rule 9 came from a review: a batch that is refused for a gap recreates a forgott
   and the simulated test, with eight, missed that. Each hedge now omits another store of the stalled write.
 - **"The fence's test fails without the fence."** A former owner's file had the name of its successor's, and that conflict refused it too. The test now waits for a merge to delete that file.
 - **"A process's attachment is private."** The timer of compilations cast it to a task's attempt, and wrote into a handler's memory.
+- **"A sum runs as fast as its procedure."** The loop over the keys became a nest, which took 3.5 times as long as batches of the procedure's own loop. `%pass-term` prevents the nest: 322 ms fell to 121, against 87 for `dataset-sum`.
