@@ -24,10 +24,12 @@ import numpy as np
 import option_twins
 import risk_twins
 import second_set_twins
+import third_set_twins
 from support import Array, Kernel
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-KERNELS = option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
+KERNELS = (option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
+           | third_set_twins.KERNELS)
 CALLS_PER_RUN = 8
 RUN_COUNT = 3
 
