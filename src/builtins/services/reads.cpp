@@ -109,6 +109,7 @@ Value decode_block(Heap& heap, BytevectorRef blocks, size_t offset, bool is_read
     }
   });
   std::vector<ByteView> small_data;
+  small_data.reserve(small_entries.size());
   for (ByteReader data(small_bytes); const auto& [index, size] : small_entries)
     small_data.push_back(data.read_raw(size));
   const std::vector<Value> small_states = decode_small_data(small_data, kStateSubject);
