@@ -20,8 +20,8 @@ IS_SANITIZED = any(name in Path(EXECUTABLE).read_bytes() for name in (b"libasan"
 DEFAULT_TIMEOUT = 120
 
 
-def call_and_record_results(function):
-    """Returns the result of `function`, and a line with the result of each call that it makes."""
+def record_call_results(function):
+    """Calls `function`, and returns a line with the result of each call that it makes."""
     lines = []
 
     def record_result(frame, event, value):
@@ -30,20 +30,20 @@ def call_and_record_results(function):
 
     sys.setprofile(record_result)
     try:
-        return function(), lines
+        function()
     finally:
         sys.setprofile(None)
+    return lines
 
 
 def wait_until(predicate, timeout=30, interval=0.05):
     """Returns the first true result of `predicate`; fails after `timeout` seconds."""
     deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        if result := predicate():
-            return result
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, "\n".join(
+            [f"the predicate was false for {timeout} s; in one more call:",
+             *record_call_results(predicate)[-10:]])
         time.sleep(interval)
-    result, lines = call_and_record_results(predicate)
-    assert result, "\n".join([f"the predicate was false for {timeout} s", *lines[-10:]])
     return result
 
 

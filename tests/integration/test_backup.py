@@ -54,6 +54,7 @@ def test_restore_has_every_put_from_before_a_backup_under_load_and_faults(alate)
     assert writer.read_line() == "started"
     source.run_client("backup", directory)
     copied_files = {path: path.stat().st_mtime_ns for path in directory.glob("files/*")}
+    assert copied_files
     source.kill_node("d0")
     source.run_client("backup", directory)
     assert copied_files == {path: path.stat().st_mtime_ns for path in copied_files}
@@ -88,7 +89,8 @@ def test_golden_backup_restores(alate):
 def test_other_directories_are_refused(alate):
     directory = alate.create_path("documents")
     (directory / "files").mkdir(parents=True)
+    address = f"127.0.0.1:{alate.allocate_ports()}"
     for command in ("backup", "restore"):
-        result = alate.run_command(command, directory, "--connect", "127.0.0.1:1", check=False)
+        result = alate.run_command(command, directory, "--connect", address, check=False)
         assert result.returncode == 1 and "has no backup" in result.stderr
     assert [path.name for path in directory.iterdir()] == ["files"]

@@ -8,10 +8,14 @@ from harness import wait_until
 from testbed import send_signal
 
 # A task computes until the gate exists, unless it is on the pool. It returns (index . node).
+# It also ends after 12 s: a map without an exit for 20 s starts every task, so none can be stolen.
 DEFINITIONS = """
     (define (is-on-pool) (char=? #\\e (string-ref (symbol->string (current-node)) 0)))
     (define (run-task index)
-      (if (is-on-pool) (sleep 0.05) (do () ((file-exists? gate-path)) (iota 10000)))
+      (define end-time (+ (current-second) 12))
+      (if (is-on-pool)
+          (sleep 0.05)
+          (do () ((or (file-exists? gate-path) (> (current-second) end-time))) (iota 10000)))
       (cons index (current-node)))
     (define (count-pool-results results)
       (length (filter (lambda (result) (not (memq (cdr result) '(a0 b0 c0)))) results)))
@@ -92,7 +96,8 @@ def test_one_ephemeral_node_joins_and_stops(alate):
     assert node.evaluate("(dataset-put! 'price 1) (dataset-nodes 'price)") == "(permanent)"
     node.process.terminate()
     assert node.process.wait(timeout=30) == 0
-    assert server.evaluate("(list (nodes) (dataset-ref 'price))") == "((permanent) 1)"
+    wait_until(lambda: server.evaluate("(nodes)") == "(permanent)")
+    assert server.evaluate("(dataset-ref 'price)") == "1"
 
 
 @pytest.mark.parametrize("command", ["cluster start --nodes=1 --base-port={}",

@@ -458,12 +458,12 @@ def build_group_call_without_catalog(arguments):
 CLIENT_EVENTS = [{**event, "actor": "c"} for event in make_actor("")]
 
 
-@add_cases(deadlines.check_catalog_delays, ("catalog", 20, 54), ("catalog", 20, 56),
-           ("catalog", 5, 47), ("pause", 20, 47))
+@add_cases(deadlines.check_catalog_delays, ("catalog", 1, 20, 54), ("catalog", 1, 20, 56),
+           ("catalog", 1, 5, 47), ("pause", 1, 20, 47), ("catalog", 19.5, 20, 47))
 def build_slow_read_after_wake(arguments):
-    fault_kind, wake_time, end = arguments
+    fault_kind, sleep_time, wake_time, end = arguments
     return History(CLIENT_EVENTS + make_actor("", make_operation("name-read", 41, end)),
-                   [make_fault("pause", 1, wake_time, ["a"]),
+                   [make_fault("pause", sleep_time, wake_time, ["a"]),
                     make_fault(fault_kind, 40, 90, ["b", "d"])])
 
 

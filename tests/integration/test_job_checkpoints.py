@@ -1,8 +1,11 @@
 """Jobs that resume from a checkpoint, on real clusters. The simulator tests the protocol."""
 
+import signal
+
 import pytest
 
-from harness import wait_until
+from harness import kill_processes, wait_until
+from testbed import send_signal
 
 # The first half of a map's elements finish at once, and the others when the gate exists. Each
 # element reports whether the gate existed, so one that a resumed job has repeated says #t.
@@ -167,10 +170,14 @@ def test_jobs_resume_with_their_state_results_and_log(cluster, tmp_path, fault):
         for name, (_, obstacle) in obstructed_jobs.items():
             wait_until(lambda: obstacle in repl.evaluate(
                 f"(get-field '{name} 'checkpoint-obstacle)"))
-        cluster.kill_node("n0")
+        # The gate opens after the last step of n0, and before any job can start again.
+        pids = [cluster.get_nodes()["n0"]["os_pid"]]
+        send_signal(pids, signal.SIGSTOP)
+        (tmp_path / "gate").touch()
+        kill_processes(pids)
     else:
         cluster.run_client("drain", "n0")
-    (tmp_path / "gate").touch()
+        (tmp_path / "gate").touch()
 
     for name in names:
         assert repl.evaluate(f"""
@@ -187,5 +194,6 @@ def test_jobs_resume_with_their_state_results_and_log(cluster, tmp_path, fault):
     assert (sorted(repl.evaluate("(job-log 'stream)").strip('"').split())
             == sorted(repl.evaluate("(cdr (job-result 'stream))").strip("()").split()))
     for name in obstructed_jobs:
-        assert repl.evaluate(f"(list (get-flags '{name}) (get-field '{name} 'resume-count))") == (
-            f"({RESTARTED_FLAGS} 0)"), name
+        assert repl.evaluate(f"(get-flags '{name})") == RESTARTED_FLAGS, name
+        if name != "survivor":  # Its first map has no obstacle, and so may have a checkpoint.
+            assert repl.evaluate(f"(get-field '{name} 'resume-count)") == "0", name

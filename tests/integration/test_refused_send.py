@@ -43,7 +43,8 @@ def test_program_that_ends_with_an_oversize_send_reports_it(server):
     assert REPORT in server.run_program(f"{START_RECEIVER} {SEND_OVERSIZE}").stderr
 
 
-def test_program_that_ends_with_a_large_send_delivers_it(server):
+def test_program_that_ends_with_a_large_send_delivers_it(alate):
+    server = alate.start_node("small", "--max-memory", "128M")
     repl = server.start_repl()
     repl.evaluate("""
         (define main (self))

@@ -55,13 +55,17 @@
 (check-equal (parallel-map + '(1 2 3) '(10 20)) '(11 22))
 (check-equal (parallel-map (lambda (count) (apply + (parallel-map square (iota count)))) '(2 3 4))
              '(1 5 14))
-;; One map uses every server, except while a server's answers are late.
+;; Each map uses every server, except while a server's answers are late. One such map could be
+;; chance, so three consecutive ones are required.
 (let ((counter (box 0)))
   (define (get-node index) (box-add! counter 1) (current-node))
-  (wait-until (lambda ()
-                (let ((used-nodes (delete-duplicates (parallel-map get-node (iota 3000)))))
-                  (check-true (lset<= eq? used-nodes (nodes)))
-                  (lset= eq? used-nodes (nodes))))))
+  (define (uses-every-server? _)
+    (let ((used-nodes (delete-duplicates (parallel-map get-node (iota 3000)))))
+      (check-true (lset<= eq? used-nodes (nodes)))
+      (lset= eq? used-nodes (nodes))))
+  (do ((trial-count 1 (+ trial-count 1))) ((every uses-every-server? (iota 3)))
+    (check-true (< trial-count 30))
+    (sleep 1)))
 (check-equal (parallel-map (lambda (row) (vector-set! row 0 1) row) (list (vector 0))) '(#(1)))
 (check-equal (length (delete-duplicates (parallel-map (lambda (index) (random-real)) (iota 50)))) 50)
 

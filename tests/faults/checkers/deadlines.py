@@ -11,6 +11,8 @@ from history import STORAGE_FAULT_KINDS, WATCH_OPERATIONS
 OPERATION_TIMEOUT = 10
 # How long a client that has woken waits for its network.
 WAKE_TIMEOUT = 30
+# A client takes a stall of 1.75 s for a sleep. The rest is a margin for its scheduling.
+MIN_SLEEP_DURATION = 1
 # How long a client's work waits for it, once it has been reported as down.
 ABANDONMENT_TIMEOUT = 300
 
@@ -34,13 +36,14 @@ def find_deadline(history, operation, start):
     return deadline
 
 
-def extend_deadline_after_wake(history, operation, first_wake_time, deadline):
+def extend_deadline_after_wake(history, operation, first_wake_time, deadline, min_duration=0):
     """An operation on its own client may wait longer if that has woken since `first_wake_time`."""
     own_client = history.get_own_client(operation.actor)
     if operation.node != own_client:
         return deadline
-    return max([deadline, *(sleep.end + WAKE_TIMEOUT + REPORT_TIMEOUT for sleep in
-                            history.find_faults(first_wake_time, deadline, ["pause"], own_client))])
+    sleeps = history.find_faults(first_wake_time, deadline, ["pause"], own_client)
+    return max([deadline, *(sleep.end + WAKE_TIMEOUT + REPORT_TIMEOUT for sleep in sleeps
+                            if sleep.end - sleep.start >= min_duration)])
 
 
 def is_relayed(history, fault):
@@ -110,7 +113,7 @@ def check_catalog_delays(history):
             # A server that falls silent after the wake ends the wait. A failed catalog does not.
             lookback = WAKE_TIMEOUT if fault.kind in STORAGE_FAULT_KINDS else 0
             deadline = extend_deadline_after_wake(history, operation, fault.start - lookback,
-                                                  deadline)
+                                                  deadline, MIN_SLEEP_DURATION)
             latest_deadline = max(latest_deadline, deadline)
             if deadline < min(end, fault.active_end) and denies_quorum(history, [fault],
                                                                        operation.node, all):
