@@ -63,3 +63,21 @@ In three runs, 21-22 jobs/s then finished in the burst, against measured capacit
 
 `FlowLimiter`, `TaskPacer` and `TaskAdmission` were to become one queue. They remain three: the first two act on the placing node under its lock, and the third on an executor's workers without it.
 With 150 entries the credits exceed the number of clients, so the spread layout still needs a limit at the executors. Nothing was measured on real machines.
+
+## The backlog after a burst
+
+On real machines, packed, what-ifs that arrived 5-10 s after a burst took up to 15 s ([second run](where-the-time-goes-2.md)). Taking the newest ticket was not enough. The backlog filled every credit, so the executors always had 96 jobs. Jobs that had waited
+at their clients arrived as the newest. And a client's window at its entry was full of its own held jobs.
+
+Now a ticket whose job has waited for a second, anywhere, is *overdue*. Those get a third of the credits, new tickets do not count them, and small maps have their own window at the entry.
+8 machines under the full load, with bursts of 540 jobs/s for 10 s; two bursts per row. The last row ran on other machines, with shards of 4 MB instead of 20.
+
+| Build | Finished in the burst, jobs/s | What-ifs that arrive 5-10 s after it, p50 / p90 / p99 in ms |
+| --- | --- | --- |
+| The window for small maps alone | 186; 243 | 284 / 2,799 / 11,220; 125 / 688 / 4,696 |
+| Overdue tickets, first version; alternating with the above | 163; 148 | 8,288 / 18,640 / 23,384; 5,598 / 17,823 / 24,022 |
+| Overdue tickets | 241; 264 | **77 / 195 / 311; 60 / 146 / 392** |
+
+The first version admitted an overdue ticket whenever another user had two more admitted ones. With a user per client, that admitted the whole backlog at once.
+
+The three classes are still three, and none could be deleted. `FlowLimiter` bounds jobs, without which the second row happens. `TaskPacer` bounds the attempts in transit, and `TaskAdmission` the processes and their memory, without the node's lock.

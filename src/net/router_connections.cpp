@@ -15,8 +15,9 @@ constexpr Duration kMaxLocateInterval = 4s;
 constexpr Duration kMaxHoldTime = 1s;
 /// Connections that open within this time of each other, in opposite directions, are a tie.
 constexpr Duration kSimultaneousDialWindow = 2s;
-/// A client connects in advance to this many routers, so that their nodes need no relay.
-constexpr size_t kMaxEagerConnectionCount = 64;
+/// A client connects in advance to this many routers. A node of any other must ask all routers for
+/// a relay before its first frame to the client; see journal/congested-executors.md.
+constexpr size_t kMaxEagerConnectionCount = 256;
 
 const CloseReason kRedundant{"another connection is in use"};
 const CloseReason kNoServer{"no server node is running there"};

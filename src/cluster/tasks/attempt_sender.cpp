@@ -1,5 +1,6 @@
 #include "cluster/tasks/attempt_sender.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -129,13 +130,19 @@ void AttemptSender::handle_epoch_end(NodeId peer) {
   std::erase_if(unsent_ids_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 
-std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors) {
+std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors,
+                                         const std::function<Duration(NodeId)>& get_delay) {
   const bool is_flat = executors.size() <= kMaxFanOut || !is_enabled(Safeguard::kRelayTree);
   const size_t subtree_size = is_flat ? 1 : std::lround(std::sqrt(executors.size()));
   std::map<NodeId, NodeId> relays;
   NodeId relay = kNoNode;
   for (const NodeId executor : executors) {
-    if (relays.size() % subtree_size == 0) relay = executor;
+    if (relays.size() % subtree_size == 0) {
+      const auto first = executors.find(executor);
+      const auto last =
+          std::ranges::next(first, static_cast<ptrdiff_t>(subtree_size), executors.end());
+      relay = *std::ranges::min_element(first, last, {}, get_delay);
+    }
     relays.emplace(executor, relay);
   }
   return relays;

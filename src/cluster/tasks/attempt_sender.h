@@ -49,7 +49,8 @@ class AttemptSender {
 };
 
 /// Maps each of `executors` to the node that relays its attempts. Up to 16 are their own relays.
-/// Of n more, about the square root of n are.
-std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors);
+/// Of n more, about the square root of n are: in each subtree, the one with the least delay.
+std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors,
+                                         const std::function<Duration(NodeId)>& get_delay);
 
 }  // namespace alate

@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kTicketJoinDuration = 50ms;
 constexpr Duration kUnsaturatedTicketLifetime = 100ms;
 constexpr Duration kForcedExpiryInterval = 1s;
+constexpr Duration kOverdueAge = 1s;
+constexpr size_t kMinOverdueCreditCount = 2;
+constexpr size_t kCreditsPerOverdueCredit = 3;
 constexpr Duration kRetryInterval = 10ms;
 /// One in this many admissions takes the oldest ticket.
 constexpr uint64_t kOldestTicketPeriod = 4;
@@ -32,9 +35,9 @@ void FlowLimiter::add_flow(const TaskFlowPtr& flow) {
 }
 
 FlowLimiter::TicketPtr FlowLimiter::create_ticket(const TaskFlow& flow) {
-  auto ticket =
-      std::make_shared<FlowTicket>(FlowTicket{flow.serial, flow.level.account, flow.service,
-                                              flow.service->get_rank().user, endpoint_.get_now()});
+  auto ticket = std::make_shared<FlowTicket>(FlowTicket{
+      flow.serial, flow.level.account, flow.service, flow.service->get_rank().user,
+      endpoint_.get_now(), endpoint_.get_now() + kOverdueAge - flow.upstream_queue_time});
   if (waiting_tickets_.empty() && admitted_tickets_.size() >= credit_count_)
     expire_tickets(ticket->account);
   if (is_admissible(*ticket)) {
@@ -60,14 +63,22 @@ void FlowLimiter::remove_flow(TaskFlow& flow) {
 }
 
 bool FlowLimiter::is_admissible(const FlowTicket& ticket) const {
-  if (admitted_tickets_.size() < credit_count_) return true;
   const auto entry = ticket_counts_.find(ticket.user);
-  if (entry != ticket_counts_.end()) return entry->second + 2 <= max_user_ticket_count_;
-  return ticket_counts_.size() < credit_count_;
+  const bool has_ticket = entry != ticket_counts_.end();
+  if (has_ticket && entry->second + 2 <= max_user_ticket_count_) return true;
+  if (endpoint_.get_now() < ticket.overdue_time) {
+    return admitted_tickets_.size() - overdue_ticket_count_ < credit_count_ ||
+           (!has_ticket && ticket_counts_.size() < credit_count_);
+  }
+  const size_t max_count =
+      std::max(credit_count_ / kCreditsPerOverdueCredit, kMinOverdueCreditCount);
+  return admitted_tickets_.size() < credit_count_ &&
+         (overdue_ticket_count_ < max_count || !is_saturated_);
 }
 
 void FlowLimiter::admit_ticket(const TicketPtr& ticket) {
   ticket->admission_time = endpoint_.get_now();
+  ticket->was_overdue = ticket->admission_time >= ticket->overdue_time;
   admitted_tickets_.emplace(ticket->serial, ticket);
   count_tickets();
   for (const auto& weak_flow : std::exchange(ticket->held_flows, {})) {
@@ -101,11 +112,11 @@ void FlowLimiter::expire_tickets(std::optional<uint64_t> arriving_account) {
     return now - entry.second->admission_time;
   };
   credit_count_ = callbacks_.count_credits();
-  const bool is_saturated = callbacks_.is_saturated();
+  is_saturated_ = callbacks_.is_saturated();
   std::erase_if(admitted_tickets_, [&](const auto& entry) {
     const FlowTicket& ticket = *entry.second;
     return !ticket.service->is_interactive() ||
-           (!is_saturated &&
+           (!is_saturated_ &&
             (get_age(entry) >= kUnsaturatedTicketLifetime || ticket.account == arriving_account));
   });
   const auto oldest = std::ranges::max_element(admitted_tickets_, {}, get_age);
@@ -119,9 +130,11 @@ void FlowLimiter::expire_tickets(std::optional<uint64_t> arriving_account) {
 
 void FlowLimiter::count_tickets() {
   ticket_counts_.clear();
-  max_user_ticket_count_ = 0;
-  for (const auto& [serial, ticket] : admitted_tickets_)
+  max_user_ticket_count_ = overdue_ticket_count_ = 0;
+  for (const auto& [serial, ticket] : admitted_tickets_) {
     max_user_ticket_count_ = std::max(max_user_ticket_count_, ++ticket_counts_[ticket->user]);
+    overdue_ticket_count_ += size_t{ticket->was_overdue};
+  }
 }
 
 void FlowLimiter::schedule_admission(Duration delay) {

@@ -15,7 +15,9 @@ struct FlowTicket {
   std::shared_ptr<AttainedService> service;
   const void* user = nullptr;  ///< Only for comparison.
   Instant creation_time;
+  Instant overdue_time;
   Instant admission_time;
+  bool was_overdue = false;  ///< At its admission.
   size_t flow_count = 0;
   std::vector<std::weak_ptr<TaskFlow>> held_flows;
 };
@@ -32,6 +34,10 @@ struct FlowTicket {
 /// 3. Most admissions take the newest ticket, so latency recovers as soon as an overload ends. The
 ///    others take the oldest, so none starves.
 /// 4. A ticket's first flow never waits if it has one task.
+/// 5. A ticket is *overdue* once its job has waited for a second, here or at its client. While
+/// tasks wait for workers, those take
+///    at most a third of the credits, or two, and new tickets do not wait for them. So the backlog
+///    of a burst delays no later job, and leaves the executors' queues short.
 class FlowLimiter {
  public:
   struct Callbacks {
@@ -68,7 +74,10 @@ class FlowLimiter {
   TicketMap waiting_tickets_;                                      // By serial.
   boost::container::flat_map<const void*, size_t> ticket_counts_;  // Admitted, by user.
   size_t max_user_ticket_count_ = 0;
-  size_t credit_count_ = 0;  // As of the last expire_tickets.
+  size_t overdue_ticket_count_ = 0;  // Admitted.
+  // As of the last expire_tickets.
+  size_t credit_count_ = 0;
+  bool is_saturated_ = false;
   Instant forced_expiry_time_;
   uint64_t admission_count_ = 0;
   TimerId admission_timer_;

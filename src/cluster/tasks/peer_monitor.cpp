@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 constexpr Duration kMinProbeInterval = 8ms;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 10ms;  // Plus two round trips.
+constexpr Duration kMaxJitter = 40ms;
+/// The jitter is a maximum that decays over about this many answers.
+constexpr int kJitterSampleCount = 32;
 constexpr Duration kInitialClientRoundTripTime = 25ms;
 constexpr Duration kRoundTripSampleLifetime = 1s;
 // A probe waits for the frames before it: at 80 Mbit/s from a client, and 1 Gbit/s from a server.
@@ -70,7 +73,11 @@ void PeerMonitor::probe_peer(NodeId node) {
       peer.machine->degradation_end_time = peer.answer_time + kFailureTimeout;
     if (!is_acknowledged) return;
     record_round_trip(node, peer.answer_time - now);
-    if (peer.answer_time > deadline) record_late_answer(*peer.machine);
+    // A client's other entries lack its code, so it keeps one whose delay is ordinary.
+    const Duration delay = peer.answer_time - deadline;
+    if (delay > (membership_.get_self().is_client ? jitter_ : Duration::zero()))
+      record_late_answer(*peer.machine);
+    jitter_ = std::clamp(delay + kProbeTimeout, jitter_ - jitter_ / kJitterSampleCount, kMaxJitter);
   });
   endpoint_.request_urgency(node, urgency_limiter_);
 }

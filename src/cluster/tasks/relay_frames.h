@@ -12,12 +12,13 @@ class Transfer;
 
 /// Frames between TaskRelays. The first two go towards the executor, and the others back.
 enum class RelayFrame : uint8_t {
-  kRun,      ///< The account's service, an AttemptBatch, and any number of its ranges.
-  kCancel,   ///< AttemptSets to kill, apart from their direct attempts.
-  kStarted,  ///< AttemptSets that have left the sender's queue; see TaskPacer.
-  kAdopt,    ///< From an executor to the caller: AttemptSets that are now direct.
-  kReports,  ///< The sender's load and backlog, the flow's service and time per task, and
-             ///< AttemptReports.
+  kRun,         ///< The account's service, an AttemptBatch, and any number of its ranges.
+  kCancel,      ///< AttemptSets to kill, apart from their direct attempts.
+  kStarted,     ///< AttemptSets that have left the sender's queue; see TaskPacer.
+  kAdopt,       ///< From an executor to the caller: AttemptSets that are now direct.
+  kReports,     ///< The sender's load and backlog, the flow's service and time per task, and
+                ///< AttemptReports.
+  kCongestion,  ///< A CongestionNotice. It follows no path.
 };
 
 /// What became of some attempts of one group.

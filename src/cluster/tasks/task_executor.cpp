@@ -39,6 +39,10 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
                 }}) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
   relay.set_executor(*this);
+  relay.get_congestion().set_dataset_test([&datasets] { return datasets.lacks_values(); });
+  datasets.get_extra_holders().set_congestion_tests(
+      {std::bind_front(&CongestionMonitor::is_overloaded, &relay.get_congestion()),
+       std::bind_front(&CongestionMonitor::is_congested, &relay.get_congestion())});
   services.requests.register_method(
       Bytes(kExclusiveRunMethod),
       std::bind_front(&TaskExecutor::handle_exclusive_run_request, this));
@@ -202,12 +206,12 @@ void TaskExecutor::abandon_attempt(Result result) {
 void TaskExecutor::complete_attempts(RangeResults results) {
   const RangeHeader& header = results.range->header;
   const Duration duration = services_.endpoint.get_now() - results.range->arrival_time;
+  const bool is_interactive = header.batch->account->get_service()->is_interactive();
   for (const auto& [dataset, count] : results.dataset_counts)
-    datasets_.record_tasks(dataset->name, count, duration);
+    datasets_.get_extra_holders().record_tasks(dataset->name, count, duration, is_interactive);
   relay_.record_task_times(*header.batch, results.ids.get_size(), results.run_time);
   if (!results.report.ids.is_empty()) relay_.report_attempts(std::move(results.report));
   if (!results.direct_results.empty()) {
-    const bool is_interactive = header.batch->account->get_service()->is_interactive();
     std::vector<Result>& queue = unsent_results_[results.ids.get_caller()];
     for (auto& [serial, value, charge, phases] : results.direct_results) {
       if (!results.ids.has_serial(serial)) continue;
@@ -239,8 +243,9 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
   const bool is_large_summand = batch->is_sum && kind == ResultKind::kReturned &&
                                 value.bytes.size() > SumMerger::kMaxUnthrottledSize;
   if (attempt->dataset != nullptr) {
-    datasets_.record_tasks(attempt->dataset->name, 1,
-                           services_.endpoint.get_now() - attempt->start_time);
+    datasets_.get_extra_holders().record_tasks(attempt->dataset->name, 1,
+                                               services_.endpoint.get_now() - attempt->start_time,
+                                               batch->account->get_service()->is_interactive());
   }
   if (kind == ResultKind::kReturned) relay_.record_task_times(*batch, 1, run_time);
   const bool awaits_decision =

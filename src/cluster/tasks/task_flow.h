@@ -56,6 +56,8 @@ struct TaskFlow {
   bool are_reports_due = false;
   bool awaits_upstream_merge = false;  ///< Its last partial sum was large. See SumMerger.
   std::shared_ptr<FlowTicket> ticket;
+  Duration upstream_queue_time{};  ///< For which its first attempts waited to be sent here.
+  bool is_small = false;           ///< A map of few tasks. See TaskWindow.
   bool is_held = false;            ///< It waits in the FlowLimiter.
   bool is_deferred = false;        ///< It waits in the TaskPacer.
   size_t deferred_call_count = 0;  ///< The maps or calls of `async` that it stands for there.

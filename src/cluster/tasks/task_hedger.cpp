@@ -1,13 +1,15 @@
 // Each node probes the next hop of its attempts, and reports them to the caller if an answer takes
 // 10 ms more than two round trips to its fastest peer. An older task needs a longer silence, and
-// batch work, or an attempt that waits for a segment, 200 ms. The caller then starts hedges, which
-// it cancels 50 ms after the node recovers. It also hedges the last tasks of a map that has taken
-// 1.5 times as long as its first half, and an executor starts those only if it has an idle worker.
+// batch work, or an attempt that waits for a segment, 200 ms. A relay, or a node with over 32
+// tasks, must also outlast the recent jitter of the answers, up to 40 ms. The caller then starts
+// hedges, which it cancels 50 ms after the node recovers. It also hedges the last tasks of a map
+// that has taken 1.5 times as long as its first half, and an executor starts those only if it has
+// an idle worker.
 //
 // A client that is receiving much data hedges only after 1 s of silence. A hedge that would wait
-// for room is dropped. Hedges are at most a quarter of the attempts that a node places, apart from
-// a burst of 2,048 and the repeated hedges for a machine that alone stays silent. A machine that
-// gave most of a node's recent late answers is avoided for 15 s.
+// for room is dropped. Hedges are at most a quarter of the attempts that a node places and 128 per
+// second, apart from a burst of 2,048 and the repeated hedges for a machine that alone stays
+// silent. A machine that gave most of a node's recent late answers is avoided for 15 s.
 
 #include "cluster/tasks/task_hedger.h"
 

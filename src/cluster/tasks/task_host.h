@@ -33,8 +33,10 @@ class TaskHost {
                                                      size_t byte_count) = 0;
   /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
   virtual void kill_untracked_attempt(const AttemptId& id) = 0;
-  /// Whether a process of an account that is not batch work waits for a worker.
-  virtual bool has_interactive_backlog() = 0;
+  /// The least service of the accounts that are not batch work, and have a task or computation that
+  /// waits for a worker. Duration::max() if there is none.
+  virtual Duration find_backlog_service() = 0;
+  bool has_interactive_backlog() { return find_backlog_service() != Duration::max(); }
   /// How many cores the workers of this node can use. Other nodes of its machine share them.
   virtual size_t get_core_count() const = 0;
   /// Calls `add_sums` without the node's lock, and `on_done` with it, after this call returns.

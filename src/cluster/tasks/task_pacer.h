@@ -15,6 +15,9 @@ struct TaskWindow {
   TaskLevel level;
   NodeId node = kNoNode;
   bool is_entry = false;  ///< They wait there to be placed, and not to be started.
+  /// A client's small maps have their own window at its entry, which a backlog of large ones that
+  /// wait for admission cannot fill.
+  bool has_small_maps = false;
 
   friend bool operator==(const TaskWindow&, const TaskWindow&) = default;
   friend size_t hash_value(const TaskWindow& window) {

@@ -42,13 +42,20 @@ constexpr size_t kPreferredSampleSize = 3;
 constexpr double kSaturatedTransferCost = 1e6;
 /// A degraded node gets only the attempts for which no other has room.
 constexpr double kDegradedNodeCost = 1e9;
-/// With fewer executors, doing without one costs more than its delays do.
-constexpr size_t kMinExecutorCountForAvoidance = 4;
+/// A map waits for its slowest executor, so a delay costs more than its mean.
+constexpr double kCongestionWeight = 8;
+/// Stands in for an unknown time. If the tasks are much longer, they are rebalanced.
+constexpr Duration kAssumedTaskTime = 100us;
+constexpr double kMaxCongestionCost = 256;
+constexpr double kMaxUnbalancedCongestionCost = 3;
 
 constexpr int kAvoidedPenalty = 1;
 constexpr int kDrainingPenalty = 2;
 constexpr int kSilentPenalty = 4;
 constexpr int kDownPenalty = 8;
+
+/// Uniform in [0, 1].
+double draw_fraction(uint64_t seed) { return std::ldexp(static_cast<double>(mix_bits(seed)), -64); }
 
 }  // namespace
 
@@ -56,11 +63,14 @@ constexpr int kDownPenalty = 8;
 /// then raises. So neighboring attempts, which often take a similar time, are spread evenly.
 class TaskPlacement::Plan {
  public:
-  Plan(TaskPlacement& placement, const AttemptRange& range, const TaskLevel& level)
+  Plan(TaskPlacement& placement, const AttemptRange& range, const TaskFlow& flow,
+       NodeId preferred_entry)
       : placement_(placement),
         services_(placement.services_),
         header_(range),
-        level_(level),
+        level_(flow.level),
+        is_small_map_(flow.is_small),
+        preferred_entry_(preferred_entry),
         serial_(++placement.plan_count_),
         uses_entry_(placement.needs_entry(range)),
         is_holder_(range.executor == kNoNode && range.elements.front().dataset != nullptr),
@@ -69,7 +79,7 @@ class TaskPlacement::Plan {
         opening_cost_(is_holder_ && range.number == 1
                           ? placement.estimate_opening_cost(range.batch->code_key)
                           : kMinOpeningCost),
-        placed_count_(placement.get_attempt_count(kNoNode, level.account)),
+        placed_count_(placement.get_attempt_count(kNoNode, flow.level.account)),
         element_count_(range.elements.size()) {
     if (is_holder_ && !uses_entry_ && range.elements.size() > 1) count_coverage(range);
   }
@@ -92,6 +102,9 @@ class TaskPlacement::Plan {
   struct Choice {
     NodeId node = kNoNode;
     Candidate* candidate = nullptr;  // Null until it is compared.
+    /// A substitute that may not have the dataset in memory. Loading it takes far longer than a
+    /// queue.
+    bool is_standby = false;
   };
   /// The candidates for the attempts with one dataset, or with none.
   struct Choices {
@@ -112,10 +125,13 @@ class TaskPlacement::Plan {
 
   void place_on_entry(RangeElement element) {
     if (!entry_) {
-      entry_ = placement_.select_entry(header_.avoided_node);
+      entry_ =
+          preferred_entry_ != kNoNode && placement_.compute_penalty(preferred_entry_, kNoNode) == 0
+              ? preferred_entry_
+              : placement_.select_entry(header_.avoided_node);
       if (header_.hedge_reason != HedgeReason::kNone && placement_.peers_.is_silent(*entry_))
         entry_ = kNoNode;
-      open_window(entry_candidate_, {level_, *entry_, true});
+      open_window(entry_candidate_, {level_, *entry_, true, is_small_map_});
     }
     if (*entry_ != kNoNode && has_room(entry_candidate_)) {
       add_to_candidate(entry_candidate_, Outcome::kEntry, *entry_, std::move(element));
@@ -135,10 +151,10 @@ class TaskPlacement::Plan {
       const int penalty = best.candidate != nullptr ? best.candidate->penalty : kDownPenalty;
       const bool is_hedge = header_.hedge_reason != HedgeReason::kNone;
       if (penalty < kDownPenalty && penalty <= choices.blocked_penalty &&
-          (!is_hedge || (penalty == 0 && may_help_straggler(best.node)))) {
+          (!is_hedge || (penalty == 0 && may_help_hedge(best)))) {
         Piece& piece =
             add_to_candidate(*best.candidate, Outcome::kExecutor, best.node, std::move(element));
-        if (opening_cost_ > 1 && piece.unused_holder == kNoNode)
+        if ((opening_cost_ > 1 || has_congested_holder_) && piece.unused_holder == kNoNode)
           record_unused_holder(choices, *best.candidate, piece);
         return;
       }
@@ -151,16 +167,19 @@ class TaskPlacement::Plan {
 
   static void record_unused_holder(const Choices& choices, const Candidate& best, Piece& piece) {
     if (best.attempt_count <= best.thread_count) return;
-    for (const auto& [node, candidate] : choices.open) {
-      if (candidate == nullptr || candidate->penalty != 0 || candidate->attempt_count > 0) continue;
+    for (const auto& [node, candidate, is_standby] : choices.open) {
+      if (candidate == nullptr || is_standby || candidate->penalty != 0 ||
+          candidate->attempt_count > 0)
+        continue;
       piece.unused_holder = node;
       piece.holder_count = choices.open.size();
     }
   }
 
-  bool may_help_straggler(NodeId node) const {
+  bool may_help_hedge(const Choice& choice) const {
+    if (choice.is_standby) return header_.hedge_reason == HedgeReason::kLongSilence;
     return header_.hedge_reason != HedgeReason::kStraggler ||
-           placement_.has_less_work(node, header_.avoided_node, level_.account);
+           placement_.has_less_work(choice.node, header_.avoided_node, level_.account);
   }
 
   /// Returns this node, or the next in the account's own order of the executors, if that has a free
@@ -191,7 +210,7 @@ class TaskPlacement::Plan {
     size_t sample_size = open.size() <= kFullComparisonLimit ? open.size() : kSampleSize;
     size_t index = ++placement_.rotation_ + (mix_bits(services_.endpoint.get_node_id()) >> 32);
     const auto get_rank = [](const Choice& choice) {
-      return std::pair(choice.candidate->penalty, choice.candidate->cost);
+      return std::tuple(choice.candidate->penalty, choice.is_standby, choice.candidate->cost);
     };
     Choice best;
     for (size_t count = open.size(); count > 0 && sample_size > 0; --count) {
@@ -223,7 +242,11 @@ class TaskPlacement::Plan {
       for (const Member* server : services_.servers.list_executors())
         choices.open.push_back({server->id});
     } else if (const DatasetLocation* location = services_.locator.find_location(dataset->name)) {
-      for (const NodeId node : location->holders) choices.open.push_back({node});
+      for (const NodeId node : location->holders) {
+        choices.open.push_back({.node = node,
+                                .is_standby = std::ranges::count(location->substitutes, node) > 0 &&
+                                              placement_.congestion_.lacks_datasets(node)});
+      }
     }
     return choices;
   }
@@ -237,6 +260,7 @@ class TaskPlacement::Plan {
     candidate.attempt_count = placement_.get_attempt_count(node, level_.account);
     candidate.base_cost = placement_.estimate_base_cost(node, level_.account);
     if (node != services_.endpoint.get_node_id()) add_remote_costs(node, candidate);
+    add_congestion_cost(node, candidate);
     update_cost(candidate);
     open_window(candidate, {level_, node});
     return candidate;
@@ -253,14 +277,23 @@ class TaskPlacement::Plan {
       candidate.opening_cost = opening_cost_;
     }
     if (!is_holder_) return;
-    candidate.base_cost +=
-        kMaxAffinityCost * std::ldexp(static_cast<double>(mix_bits(node + level_.account)), -64);
+    candidate.base_cost += kMaxAffinityCost * draw_fraction(node + level_.account);
     // Prefers the holder that can take the most of the range without opening another.
     if (const auto entry = coverage_.find(node); entry != coverage_.end()) {
       const double capacity = candidate.thread_count * std::ceil(opening_cost_);
       const double coverage = std::min(static_cast<double>(entry->second), capacity);
       candidate.opening_cost -= kMaxCoverageBonus * (1 - 1 / coverage);
     }
+  }
+
+  void add_congestion_cost(NodeId node, Candidate& candidate) {
+    // Few executors share tasks without a dataset evenly, whatever those cost.
+    if (!fills_threads_ || !placement_.congestion_.is_congested(node)) return;
+    const double cost = placement_.estimate_congestion_cost(node, header_.batch->code_key,
+                                                            level_.account + serial_);
+    // Only the attempts on a dataset are rebalanced, so others pass over `node` for few rounds.
+    candidate.opening_cost += is_holder_ ? cost : std::min(cost, kMaxUnbalancedCongestionCost);
+    has_congested_holder_ |= is_holder_ && header_.number == 1;
   }
 
   void update_cost(Candidate& candidate) const {
@@ -331,6 +364,8 @@ class TaskPlacement::Plan {
   const ClusterServices& services_;
   const RangeHeader& header_;
   const TaskLevel level_;
+  const bool is_small_map_;
+  const NodeId preferred_entry_;
   const uint64_t serial_;
   const bool uses_entry_;
   const bool is_holder_;
@@ -339,6 +374,7 @@ class TaskPlacement::Plan {
   const double opening_cost_;
   size_t placed_count_;  // By this node, for the account.
   const size_t element_count_;
+  bool has_congested_holder_ = false;
   boost::unordered_flat_map<NodeId, size_t>
       coverage_;  // How many of the attempts each holder can run.
   std::optional<NodeId> entry_;
@@ -352,8 +388,9 @@ class TaskPlacement::Plan {
 };
 
 std::vector<TaskPlacement::Piece> TaskPlacement::split_range(AttemptRange& range,
-                                                             const TaskLevel& level) {
-  Plan plan(*this, range, level);
+                                                             const TaskFlow& flow,
+                                                             NodeId preferred_entry) {
+  Plan plan(*this, range, flow, preferred_entry);
   for (RangeElement& element : std::exchange(range.elements, {}))
     plan.place_element(std::move(element));
   return plan.take_pieces();
@@ -366,8 +403,15 @@ bool TaskPlacement::is_still_blocked(const Blockage& blockage, const TaskLevel& 
          });
 }
 
-bool TaskPlacement::needs_entry(const RangeHeader& header) const {
-  return header.executor == kNoNode && !header.bypasses_entry && services_.servers.is_on_client() &&
+bool TaskPlacement::needs_entry(const AttemptRange& range) const {
+  // A hedge does not wait for a lookup, so the entry places it if this node knows no holder.
+  const auto has_location = [this](const RangeElement& element) {
+    return element.dataset == nullptr || services_.locator.find_record(element.dataset->name);
+  };
+  const bool bypasses_entry =
+      range.bypasses_entry && (range.hedge_reason == HedgeReason::kNone ||
+                               std::ranges::all_of(range.elements, has_location));
+  return range.executor == kNoNode && !bypasses_entry && services_.servers.is_on_client() &&
          !services_.membership.get_servers().empty() && is_enabled(Safeguard::kTaskEntry);
 }
 
@@ -384,6 +428,7 @@ NodeId TaskPlacement::select_entry(NodeId avoided_node) {
   entry_expiry_time_ = endpoint.get_now() + kEntryLifetime;
   const auto get_rank = [&](const Member* server) {
     return std::tuple(compute_penalty(server->id, avoided_node), peers_.is_degraded(server->id),
+                      congestion_.is_congested(server->id),
                       mix_bits(server->id ^ mix_bits(endpoint.get_node_id())));
   };
   return entry_ = std::ranges::min(servers, {}, get_rank)->id;
@@ -415,6 +460,16 @@ double TaskPlacement::estimate_opening_cost(uint64_t code_key) const {
   return std::clamp(kOpeningTime / time, kMinOpeningCost, kMaxOpeningCost);
 }
 
+// The random factor divides the maps among holders with similar delays, which all nodes would
+// otherwise rank alike until the next notice.
+double TaskPlacement::estimate_congestion_cost(NodeId node, uint64_t code_key,
+                                               uint64_t random_seed) const {
+  const Duration time = estimate_task_time(code_key);
+  const double cost = kCongestionWeight * Seconds(congestion_.get_delay(node)) /
+                      (time != Duration() ? time : kAssumedTaskTime);
+  return std::min(cost, kMaxCongestionCost) * (0.5 + draw_fraction(node + mix_bits(random_seed)));
+}
+
 void TaskPlacement::record_task_times(uint64_t code_key, size_t count, Duration mean_time) {
   if (code_key == 0 || mean_time <= Duration()) return;
   if (task_times_.size() >= kMaxTaskTimeCount) task_times_.clear();
@@ -441,7 +496,7 @@ double TaskPlacement::estimate_base_cost(NodeId node, uint64_t account) {
   const bool has_recent_load = endpoint.get_now() - executor.load_time < kLoadLifetime;
   const double foreign_load = has_recent_load ? 0.5 * executor.load / kFullLoad : 0;
   const bool is_avoided = peers_.is_degraded(node) && services_.servers.list_executors().size() >=
-                                                          kMinExecutorCountForAvoidance;
+                                                          CongestionMonitor::kMinExecutorCount;
   const size_t neighbor_count =
       get_attempt_count(executor.machine_key, account) - get_attempt_count(node, account);
   return kMachineWeight * neighbor_count / executor.thread_count + foreign_load +

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_services.h"
+#include "cluster/tasks/congestion_monitor.h"
 #include "cluster/tasks/peer_monitor.h"
 #include "cluster/tasks/task_pacer.h"
 
@@ -32,17 +33,19 @@ class TaskPlacement {
     std::vector<RangeElement> elements;
     size_t byte_count = 0;  ///< For a WindowShare.
     Blockage blockage;      ///< For kNoRoom.
-    /// Set if attempts queue on `node` only because their code has been fast: another holder of
-    /// their dataset, and how many holders it has.
+    /// Set if attempts queue on `node` only because their code has been fast, or another holder is
+    /// congested: that holder of their dataset, and how many holders it has.
     NodeId unused_holder = kNoNode;
     size_t holder_count = 0;
   };
 
-  TaskPlacement(const ClusterServices& services, PeerMonitor& peers, const TaskPacer& pacer)
-      : services_(services), peers_(peers), pacer_(pacer) {}
+  TaskPlacement(const ClusterServices& services, PeerMonitor& peers,
+                const CongestionMonitor& congestion, const TaskPacer& pacer)
+      : services_(services), peers_(peers), congestion_(congestion), pacer_(pacer) {}
 
   /// Moves the elements of `range` to pieces, which fit in their windows together.
-  std::vector<Piece> split_range(AttemptRange& range, const TaskLevel& level);
+  /// A client uses `preferred_entry` if that answers.
+  std::vector<Piece> split_range(AttemptRange& range, const TaskFlow& flow, NodeId preferred_entry);
   bool is_still_blocked(const Blockage& blockage, const TaskLevel& level) const;
 
   /// Adds `change` to the number of attempts that this node has placed on `executor`.
@@ -81,11 +84,13 @@ class TaskPlacement {
     Candidate candidate;
   };
 
-  bool needs_entry(const RangeHeader& header) const;
+  bool needs_entry(const AttemptRange& range) const;
   NodeId select_entry(NodeId avoided_node);
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
   /// The time that using another executor costs, in the times of one task.
   double estimate_opening_cost(uint64_t code_key) const;
+  /// What the congestion of `node` costs a map that uses it, in the times of one task.
+  double estimate_congestion_cost(NodeId node, uint64_t code_key, uint64_t random_seed) const;
   double estimate_nested_transfer_cost(const TaskLevel& level) const;
   /// What delays a task on `node`, apart from the attempts that this node has placed there.
   double estimate_base_cost(NodeId node, uint64_t account);
@@ -94,6 +99,7 @@ class TaskPlacement {
 
   ClusterServices services_;
   PeerMonitor& peers_;
+  const CongestionMonitor& congestion_;
   const TaskPacer& pacer_;
   boost::unordered_map<NodeId, Executor> executors_;
   /// By a node, an Executor::machine_key or kNoNode for all, and an account. Never zero.

@@ -15,6 +15,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/frame_codec.h"
+#include "cluster/routing/undelivered_messages.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -22,6 +24,8 @@ namespace {
 
 /// The caller supplies further attempts while no more than these wait for room.
 constexpr size_t kMaxBlockedAttemptCount = 512;
+/// See TaskWindow::has_small_maps.
+constexpr size_t kMaxSmallMapSize = 256;
 /// For the FlowLimiter. A job also waits for the network, so one per core would leave cores idle.
 constexpr size_t kCreditsPerCore = 3;
 /// An entry may be cut off from the catalog, so after this long the client looks up the dataset.
@@ -33,12 +37,13 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
     : services_(services),
       host_(host),
       peers_(services.endpoint, services.membership),
+      congestion_(services.endpoint, services.servers, host),
       pacer_(services.endpoint, services.membership,
              {std::bind_front(&TaskRelay::place_attempts, this),
               [this](const TaskLevel& level, Instant time) {
                 executor_->set_unplaced_time(level, time);
               }}),
-      placement_(services, peers_, pacer_),
+      placement_(services, peers_, congestion_, pacer_),
       limiter_(services.endpoint, {std::bind_front(&TaskRelay::count_flow_credits, this),
                                    [this] {
                                      return saturation_.is_saturated(
@@ -55,7 +60,10 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
 
 void TaskRelay::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const RelayFrame type = read_enum(reader, RelayFrame::kReports);
+  const RelayFrame type = read_enum(reader, RelayFrame::kCongestion);
+  if (type == RelayFrame::kCongestion)
+    return congestion_.handle_notice(source,
+                                     decode_frame<CongestionNotice>(reader.get_remaining()));
   if (type == RelayFrame::kRun) return handle_run(source, reader);
   if (type == RelayFrame::kReports) return handle_reports(source, reader);
   while (!reader.is_at_end()) {
@@ -89,6 +97,7 @@ void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
   batch->account->get_service()->inherit_time(service);
   batch->arrival_time = services_.endpoint.get_now();
   placement_.record_load(get_self(), host_.get_load());
+  congestion_.record_tasks(is_client_node(services_.membership, source) ? source : kNoNode);
   for (AttemptRange& range : ranges) accept_range(source, std::move(range));
 }
 
@@ -120,9 +129,16 @@ void TaskRelay::accept_range(NodeId source, AttemptRange range) {
   const AttemptSet ids = range.list_ids();
   if (!routes_.select_parts(ids).empty()) throw DecodeError("task attempt is already running");
   const TaskFlowPtr& flow = obtain_flow(source, *range.batch);
-  const auto route = std::make_shared<Route>(Route{flow, services_.endpoint.get_now(), ids,
-                                                   range.needs_start_report,
-                                                   range.hedge_reason != HedgeReason::kStraggler});
+  // A sum of several hedges is discarded whole if the first attempts of one of them win.
+  const bool is_summable =
+      range.hedge_reason == HedgeReason::kNone ||
+      (range.hedge_reason != HedgeReason::kStraggler && ids.get_size() > kMaxSmallRouteSize);
+  const auto route = std::make_shared<Route>(
+      Route{flow, services_.endpoint.get_now(), ids, range.needs_start_report, is_summable});
+  if (flow->route_count == 0) {
+    flow->is_small = !flow->is_coalesced && ids.get_size() <= kMaxSmallMapSize;
+    flow->upstream_queue_time = range.queue_time;
+  }
   add_route(route);
   request_flush(flow);
   if (range.executor == kNoNode && range.hedge_reason != HedgeReason::kNone &&
@@ -245,12 +261,17 @@ std::list<UnplacedRange> TaskRelay::place_range(const TaskFlowPtr& flow, Attempt
     pacer_.count_step_range(0);
     return {};
   }
+  // Only the node that has placed a straggler knows its executor, so the hedge takes the same
+  // entry.
+  NodeId preferred_entry = kNoNode;
   if (range.hedge_reason == HedgeReason::kStraggler && range.avoided_node == kNoNode) {
-    if (const RoutePtr first = routes_.find_value({route->ids.get_first_id().task, 1}))
-      range.avoided_node = first->executor;
+    if (const RoutePtr straggler = find_earlier_route(route->ids.get_first_id())) {
+      range.avoided_node = straggler->executor;
+      if (straggler->executor == kNoNode) preferred_entry = straggler->next_hop;
+    }
   }
   std::list<UnplacedRange> blocked_ranges;
-  for (TaskPlacement::Piece& piece : placement_.split_range(range, flow->level)) {
+  for (TaskPlacement::Piece& piece : placement_.split_range(range, *flow, preferred_entry)) {
     AttemptRange part{static_cast<const RangeHeader&>(range), std::move(piece.elements)};
     const bool is_hedge = range.hedge_reason != HedgeReason::kNone;
     if (piece.outcome == kNoRoom && !is_hedge) {
@@ -276,7 +297,7 @@ void TaskRelay::place_piece(const RoutePtr& source, AttemptRange range,
   const RoutePtr route = split_route(source, range.list_ids());
   send_start_report(*route, route->ids);
   route->needs_start_report = false;
-  route->window = {route->flow->level, piece.node, is_entry};
+  route->window = {route->flow->level, piece.node, is_entry, is_entry && route->flow->is_small};
   route->unstarted_ids = route->ids;
   route->window_byte_count = piece.byte_count;
   route->placement_time = services_.endpoint.get_now();
@@ -294,6 +315,7 @@ void TaskRelay::place_piece(const RoutePtr& source, AttemptRange range,
 }
 
 void TaskRelay::admit_hedges(AttemptRange& range) {
+  hedge_budget_.advance_time(services_.endpoint.get_now());
   AttemptSet refused_ids(range.batch->group.node, range.number);
   std::erase_if(range.elements, [&](const RangeElement& element) {
     if (admit_hedge(range.hedge_reason)) return false;
@@ -362,7 +384,8 @@ void TaskRelay::forward_placed_ranges() {
         !peers_.is_degraded(range.executor))
       executors.insert(range.executor);
   }
-  const std::map<NodeId, NodeId> relays = plan_relay_tree(executors);
+  const std::map<NodeId, NodeId> relays =
+      plan_relay_tree(executors, std::bind_front(&CongestionMonitor::get_delay, &congestion_));
   for (AttemptRange& range : ranges) {
     const RoutePtr route = find_route(range);
     if (!route) continue;
@@ -403,7 +426,10 @@ void TaskRelay::remove_attempt(const AttemptId& id) {
 }
 
 void TaskRelay::forget_attempts(const AttemptSet& ids) {
-  for (const auto& [route, part] : routes_.select_parts(ids)) remove_from_route(*route, part);
+  for (const auto& [route, part] : routes_.select_parts(ids)) {
+    route->progress_time = services_.endpoint.get_now();
+    remove_from_route(*route, part);
+  }
 }
 
 void TaskRelay::cancel_attempts(Route& route, const AttemptSet& ids) {

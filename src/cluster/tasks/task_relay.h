@@ -87,6 +87,7 @@ class TaskRelay final : public Service {
   void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
   SumMerger& get_sum_merger() { return sum_merger_; }
+  CongestionMonitor& get_congestion() { return congestion_; }
   TaskPacer& get_pacer() { return pacer_; }
   /// The number of attempts and flows that this node tracks.
   size_t get_entry_count() const { return routes_.get_size() + flows_.size(); }
@@ -115,8 +116,11 @@ class TaskRelay final : public Service {
 
     AttemptSet silent_ids;  // Reported by this node or a later one.
     Duration reported_silence{};
-    Instant silence_time;  // When `next_hop` was last found silent.
+    Instant silence_time;   // When `next_hop` was last found silent.
+    Instant progress_time;  // When a result last bypassed `next_hop`.
   };
+  /// The hedge of a larger route costs much, and its results are too many to travel one by one.
+  static constexpr size_t kMaxSmallRouteSize = 32;
   using RoutePtr = std::shared_ptr<Route>;
 
   NodeId get_self() const { return services_.endpoint.get_node_id(); }
@@ -143,6 +147,8 @@ class TaskRelay final : public Service {
   // Bookkeeping, in task_relay_routes.cpp.
   /// Removes the cancelled attempts of `range`, and returns the route of the others, or null.
   RoutePtr find_route(AttemptRange& range);
+  /// The route of the latest earlier attempt of the task of `id`, or null.
+  RoutePtr find_earlier_route(const AttemptId& id) const;
   void add_route(const RoutePtr& route);
   /// Returns a route that has exactly `ids`, which are some of those of `route`, and no window.
   RoutePtr split_route(const RoutePtr& route, const AttemptSet& ids);
@@ -176,6 +182,8 @@ class TaskRelay final : public Service {
   void check_awaited_nodes();
   void handle_tick();
   void report_silent_hops();
+  /// For how long the next hop of `route` must be silent before it is first reported.
+  Duration compute_min_silence(const Route& route) const;
   /// Cancels `ids`, and has the caller run their tasks again.
   void abandon_attempts(Route& route, const AttemptSet& ids, NodeId avoided_node);
   /// `piece`, which has `route`, has an unused holder. If its code turns out to be slow, the caller
@@ -187,6 +195,7 @@ class TaskRelay final : public Service {
   Caller* caller_ = nullptr;
   Executor* executor_ = nullptr;
   PeerMonitor peers_;
+  CongestionMonitor congestion_;
   TaskPacer pacer_;
   TaskPlacement placement_;
   SaturationMeter saturation_;

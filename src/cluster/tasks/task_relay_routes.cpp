@@ -19,6 +19,16 @@ TaskRelay::RoutePtr TaskRelay::find_route(AttemptRange& range) {
   return route;
 }
 
+TaskRelay::RoutePtr TaskRelay::find_earlier_route(const AttemptId& id) const {
+  // Each refused hedge has used a number, so the first attempt may be far behind.
+  constexpr uint32_t kMaxDistance = 16;
+  for (uint32_t number = id.number - 1; number > 1 && id.number - number <= kMaxDistance;
+       --number) {
+    if (RoutePtr route = routes_.find_value({id.task, number})) return route;
+  }
+  return routes_.find_value({id.task, 1});
+}
+
 void TaskRelay::add_route(const RoutePtr& route) {
   routes_.insert_attempts(route->ids, route);
   route->flow->route_count += route->ids.get_size();
@@ -112,6 +122,8 @@ void TaskRelay::release_window(Route& route, const AttemptSet& ids) {
 
 void TaskRelay::set_silent(Route& route, const AttemptSet& ids, bool is_silent) {
   if (!is_silent && route.silent_ids.is_empty()) return;
+  // A sum that included these attempts would be discarded whole if one of their hedges won.
+  if (is_silent) route.is_summable = false;
   route.flow->silent_route_count -= route.silent_ids.get_size();
   is_silent ? route.silent_ids.add_attempts(ids) : route.silent_ids.remove_attempts(ids);
   route.flow->silent_route_count += route.silent_ids.get_size();

@@ -45,11 +45,12 @@ void TaskRelay::check_awaited_nodes() {
   for (const NodeId node : awaited_nodes_) {
     if (checked_nodes.contains(node)) continue;
     endpoint.probe_peer(node);
-    endpoint.start_timer(kMinBatchSilence, [this, &endpoint, node, time = endpoint.get_now()] {
-      if (endpoint.has_answered_since(node, time - 1ms)) return;
-      send_time_ = endpoint.get_now();
-      schedule_tick();
-    });
+    endpoint.start_timer(std::min(kMinBatchSilence, 4 * peers_.get_probe_timeout()),
+                         [this, &endpoint, node, time = endpoint.get_now()] {
+                           if (endpoint.has_answered_since(node, time - 1ms)) return;
+                           send_time_ = endpoint.get_now();
+                           schedule_tick();
+                         });
   }
 }
 
@@ -63,6 +64,16 @@ void TaskRelay::handle_tick() {
       is_on_time && !limiter_.has_waiting_ticket())
     report_silent_hops();
   schedule_tick();
+}
+
+// The longer a task has run, the longer a silence it takes to start it again. A hedge of many tasks
+// must also outlast the ordinary delays of the network, because it adds to their cause.
+Duration TaskRelay::compute_min_silence(const Route& route) const {
+  const Duration age = services_.endpoint.get_now() - route.start_time;
+  const bool is_costly = route.ids.get_size() > kMaxSmallRouteSize ||
+                         (route.executor != kNoNode && route.next_hop != route.executor);
+  return std::max((age - 2 * peers_.get_probe_timeout()) / 4,
+                  is_costly ? peers_.get_jitter() : Duration::zero());
 }
 
 void TaskRelay::report_silent_hops() {
@@ -84,14 +95,13 @@ void TaskRelay::report_silent_hops() {
     count += ids.get_size();
     const Duration silence = peers_.get_overdue_duration(route.next_hop);
     const bool was_reported = route.reported_silence > Duration::zero();
-    // The longer a task has run, the longer a silence it takes to start it again. The report is
-    // repeated, because a hedge may be refused.
+    // The report is repeated, because a hedge may be refused.
     const Duration min_silence =
-        was_reported ? 2 * route.reported_silence + kRecoveryDelay
-                     : (now - route.start_time - 2 * peers_.get_probe_timeout()) / 4;
+        was_reported ? 2 * route.reported_silence + kRecoveryDelay : compute_min_silence(route);
     if (silence > Duration::zero()) {
       route.silence_time = now;
       if (silence >= std::max(min_silence, link_delay) &&
+          now - route.progress_time >= peers_.get_probe_timeout() &&
           (silence >= kMinBatchSilence || route.flow->service->is_interactive())) {
         route.reported_silence = silence;
         set_silent(route, ids, true);

@@ -1,6 +1,7 @@
 // Executors and relays add the results of a sum, for up to 50 ms, into a partial sum that lists its
 // attempts. They add only attempts with the same number and path, so none has a task twice. Direct
-// attempts and the hedges of stragglers return single terms. The caller accepts a partial sum
+// attempts and the hedges of stragglers return single terms. Relays add neither the sum of a node
+// that was silent nor that of a hedge of up to 32 tasks to others. The caller accepts a partial sum
 // whole, and it replaces single terms that arrived earlier. If another attempt of one of its tasks
 // had an effect or output, or is already in a sum, the caller discards it and reruns the other
 // tasks.

@@ -398,11 +398,11 @@ std::optional<Bytes> TaskComponent::add_sums(const std::vector<Bytes>& parts) {
   return sum;
 }
 
-bool TaskComponent::has_interactive_backlog() {
-  const RunQueue::Policy policy;
-  return std::ranges::any_of(get_runtime().pool.get_slots(), [&](WorkerSlot& slot) {
-    return slot.queue.get_size() > 0 && slot.queue.get_first_rank(policy).is_interactive;
-  });
+Duration TaskComponent::find_backlog_service() {
+  Duration service = Duration::max();
+  for (WorkerSlot& slot : get_runtime().pool.get_slots())
+    service = std::min(service, slot.queue.find_backlog_service());
+  return service;
 }
 
 uint8_t TaskComponent::get_load() {

@@ -55,7 +55,7 @@ class TaskComponent final : private TaskHost {
  private:
   std::unique_ptr<BatchAccount> open_account(const AttemptBatch& batch, size_t byte_count) override;
   void kill_untracked_attempt(const AttemptId& id) override;
-  bool has_interactive_backlog() override;
+  Duration find_backlog_service() override;
   size_t get_core_count() const override { return core_count_; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
   bool start_attempt(StartedAttempt attempt) override;

@@ -167,6 +167,19 @@ size_t RunQueue::count_preempted_processes(const Account& account) {
   return queue != queues.end() ? queue->lists[kPreemptedIndex].length : 0;
 }
 
+Duration RunQueue::find_backlog_service() {
+  Duration service = Duration::max();
+  if (get_size() == 0) return service;
+  const std::lock_guard guard(lock_);
+  for (size_t index = update_candidates(); index < active_count_; ++index) {
+    const AccountQueue& queue = queues_[index];
+    const ServiceRank rank = queue.account->get_rank();
+    if (rank.is_interactive && queue.length > queue.lists[kWokenIndex].length)
+      service = std::min(service, rank.account_service);
+  }
+  return service;
+}
+
 ServiceRank RunQueue::get_first_rank(const Policy& policy) {
   const std::lock_guard guard(lock_);
   const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_shares);

@@ -57,6 +57,9 @@ class RunQueue {
   ServiceRank get_first_rank(const Policy& policy);
   bool has_account(const Account& account);
   size_t count_preempted_processes(const Account& account);
+  /// The least service of an interactive account that has a task or computation here, or
+  /// Duration::max(). Woken processes do not count, because a feed always has some.
+  Duration find_backlog_service();
 
  private:
   struct List {

@@ -16,6 +16,7 @@
 #include "cluster/services/shard_requests.h"
 #include "cluster/storage/datasets/dataset_requests.h"
 #include "cluster/storage/files/file_requests.h"
+#include "cluster/tasks/congestion_monitor.h"
 #include "cluster/tasks/relay_frames.h"
 #include "cluster/tasks/work_stealer.h"
 #include "cluster/transfer/transfer_frames.h"
@@ -367,7 +368,8 @@ void add_dataset_samples(FrameSamples& samples) {
                      FetchDatasetRequest{.file_id = kUploadId, .name = "name"},
                      TrailingOptional<PayloadLayout>(make_payload()));
   samples.add_request(LoadDatasetRequest{record}, true);
-  samples.add_request(OfferDatasetRequest{.value_size = 1, .record = record}, true);
+  samples.add_request(
+      OfferDatasetRequest{.value_size = 1, .is_interactive = true, .record = record}, true);
   samples.add_request(AssignDatasetsRequest{.revision = 1, .records = {record}});
   samples.add_request(ReassignDatasetsRequest());
   samples.add_request(AssignSubstitutesRequest());
@@ -466,6 +468,8 @@ void add_task_samples(FrameSamples& samples) {
       {.ids = ids, .kind = ResultKind::kUnplaced, .node = kNode, .failure = make_failure()}};
   samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kReports,
                     make_tuple(kFullLoad, true, uint32_t{1}, uint32_t{2}, reports));
+  samples.add_frame(ServiceId::kTaskRelay, RelayFrame::kCongestion,
+                    CongestionNotice{kDuration, true});
 
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),

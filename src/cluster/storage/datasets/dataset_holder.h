@@ -42,6 +42,8 @@ class DatasetHolder {
   /// Whether this node is a holder whose memory is too small for all of its datasets, and so loads
   /// `name` for each task that finds it absent.
   bool loads_on_demand(const std::string& name) const;
+  /// Whether this node has yet to load some of its datasets, or has no room for all of them.
+  bool lacks_values() const { return background_bytes_ > 0 || memory_.is_oversubscribed(); }
   void record_use(const std::string& name);
   /// Loads the dataset ahead of those that nobody waits for. After success, find_value() is not
   /// null during `on_done`.

@@ -4,6 +4,7 @@
 
 #include "cluster/storage/datasets/dataset_locator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/storage/datasets/dataset_requests.h"
@@ -214,7 +215,14 @@ void DatasetLocator::update_location(Entry& entry) {
       holders.empty() ? Instant::max() : context_.endpoint.get_now() + kProbedLocationLifetime;
   std::erase_if(holders, [this](NodeId node) { return !probe_server(node); });
   if (holders.empty()) holders = context_.placement.compute_all_holders(record);
-  entry.location = {record.metadata.digest, std::move(holders)};
+  std::vector<NodeId> substitutes = holders;
+  std::erase_if(substitutes, [&](NodeId node) {
+    const Member* member = context_.membership.find_member(node);
+    return member == nullptr ||
+           std::ranges::count(record.metadata.holder_names, member->name) > 0 ||
+           std::ranges::count(record.metadata.extra_holders, node) > 0;
+  });
+  entry.location = {record.metadata.digest, std::move(holders), std::move(substitutes)};
 }
 
 bool DatasetLocator::probe_server(NodeId node) {

@@ -14,8 +14,9 @@
 namespace alate {
 
 struct DatasetLocation {
-  ContentHash hash{};           ///< DatasetMetadata::digest.
-  std::vector<NodeId> holders;  ///< A hint: some may be down, or may not have loaded the value.
+  ContentHash hash{};               ///< DatasetMetadata::digest.
+  std::vector<NodeId> holders;      ///< A hint: some may be down, or may not have loaded the value.
+  std::vector<NodeId> substitutes;  ///< Those of `holders` that replace one that is unavailable.
 };
 
 /// A node's cache of dataset records, from which it computes their holders.

@@ -84,6 +84,7 @@ struct OfferDatasetRequest {
   static constexpr std::string_view kMethod = "dataset.offer";
   using Reply = bool;
   uint64_t value_size = 0;
+  bool is_interactive = false;  ///< The tasks that need another holder precede batch work.
   DatasetRecordPtr record;
 };
 

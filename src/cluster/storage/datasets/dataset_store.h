@@ -58,6 +58,7 @@ class DatasetStore {
   bool accepts_tasks(const std::string& name) const {
     return holder_.find_value(name) != nullptr || holder_.loads_on_demand(name);
   }
+  bool lacks_values() const { return holder_.lacks_values(); }
   void drop_dataset(const std::string& name, const std::string& user,
                     const CompletionCallback& on_done);
   /// The holders that can serve the value. It waits for those that are loading it.
@@ -69,9 +70,7 @@ class DatasetStore {
 
   /// The value if it is in this node's memory as a holder, else null.
   const Payload* find_held_value(const std::string& name) const { return holder_.find_value(name); }
-  void record_tasks(const std::string& name, size_t count, Duration duration) {
-    extra_holders_.record_tasks(name, count, duration);
-  }
+  ExtraHolders& get_extra_holders() { return extra_holders_; }
   /// Of the datasets that this node has read although it does not hold them.
   std::vector<UploadId> list_cached_files(size_t max_count) const {
     return cache_.list_files(max_count);

@@ -20,7 +20,8 @@ class FlowLimiterTest : public testing::Test {
                  .serial = ++flow_count_,
                  .reports = ReportBuffer(false),
                  .service = std::make_shared<AttainedService>(user_totals_.at(user)),
-                 .route_count = task_count});
+                 .route_count = task_count,
+                 .upstream_queue_time = upstream_queue_time_});
     limiter_.add_flow(flow);
     return flow;
   }
@@ -35,6 +36,7 @@ class FlowLimiterTest : public testing::Test {
 
   TaskCluster cluster_{1};
   bool is_saturated_ = true;
+  Duration upstream_queue_time_{};
   uint64_t flow_count_ = 0;
   std::deque<TaskFlowPtr> admitted_flows_;
   std::vector<std::shared_ptr<AttainedService::UserTotal>> user_totals_{
@@ -74,6 +76,19 @@ TEST_F(FlowLimiterTest, ExpiresOneTicketPerSecondUnderOverload) {
   EXPECT_NE(first->is_held, second->is_held);
   cluster_.network.run_for(200ms);
   EXPECT_FALSE(first->is_held || second->is_held);
+}
+
+TEST_F(FlowLimiterTest, AdmitsFewOverdueTicketsAndNewOnesBesideThem) {
+  std::vector<TaskFlowPtr> backlog;
+  upstream_queue_time_ = 1s;
+  for (uint64_t account = 4; account < 10; ++account) backlog.push_back(add_flow(account));
+  for (int count = 0; count < 3; ++count) finish_flow();
+  EXPECT_EQ(std::ranges::count(backlog, false, &TaskFlow::is_held), 2);
+  upstream_queue_time_ = {};
+  for (uint64_t account = 10; account < 13; ++account) EXPECT_FALSE(add_flow(account)->is_held);
+  EXPECT_TRUE(add_flow(13)->is_held);
+  cluster_.network.run_for(12s);
+  EXPECT_EQ(std::ranges::count(backlog, true, &TaskFlow::is_held), 0);
 }
 
 TEST_F(FlowLimiterTest, HoldsAFurtherJobOfAnAdmittedAccountOnlyUnderOverload) {

@@ -351,6 +351,66 @@ TEST(TaskHedger, BypassesOneSilentMachineAfterItsBudgetIsSpent) {
   }
 }
 
+// The paused server returns while the others still run, after its hedges have finished.
+TEST(TaskSums, AreNotRerunBecauseAHedgeOfSomeTasksWon) {
+  TaskCluster cluster(4);
+  TaskNode& entry = find_entry(cluster);
+  TaskNode& paused = find_other_server(cluster, entry);
+  cluster.network.pause_node(paused.node);
+  entry.start_delay = 8ms;
+  const Sum sum = submit_sum(cluster, {1ms}, 24);
+  cluster.network.run_for(18ms);
+  cluster.network.resume_node(paused.node);
+  expect_correct_sum(cluster, sum);
+  EXPECT_GT(cluster.client->dispatcher.get_counters().hedged_count, 0);
+  EXPECT_EQ(cluster.client->dispatcher.get_counters().rerun_count, 0);
+}
+
+TEST(TaskHedger, LearnsNotToRepeatAMapForTheOrdinaryDelayOfItsEntry) {
+  TaskCluster cluster(3);
+  const uint64_t& hedged_count = cluster.client->dispatcher.get_counters().hedged_count;
+  const auto count_hedges = [&](Duration pause_duration) {
+    SimulatedNode& entry = find_entry(cluster).node;
+    const uint64_t initial_count = hedged_count;
+    cluster.network.pause_node(entry);
+    const Sum sum = submit_sum(cluster, {1ms}, 100);
+    cluster.network.run_for(pause_duration);
+    cluster.network.resume_node(entry);
+    expect_correct_sum(cluster, sum);
+    cluster.network.run_for(100ms);
+    return hedged_count - initial_count;
+  };
+  EXPECT_EQ(count_hedges(25ms), 100);
+  EXPECT_EQ(count_hedges(25ms), 0);
+  EXPECT_EQ(count_hedges(70ms), 100);
+}
+
+TEST(TaskHedger, UsesAnEntryForATaskThatBypassesItIfTheClientKnowsNoHolder) {
+  TaskCluster cluster(4);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  cluster.client = &cluster.add_client();
+  cluster.network.pause_node(find_entry(cluster).node);
+  const auto group = std::make_shared<TaskGroup>();
+  // The first 16 tasks would have the client look up their dataset.
+  for (int count = 0; count < 16; ++count) group->add_task({}, "");
+  cluster.submit_tasks({1ms}, 4, "a", group);
+  cluster.network.run_for(1ms);
+  for (Task& task : group->tasks) task.bypasses_entry = true;
+  expect_success(cluster, group, 100ms);
+}
+
+TEST(HedgeBudget, RefillsWithTime) {
+  HedgeBudget budget;
+  const auto count_admissions = [&](Instant now) {
+    budget.advance_time(now);
+    size_t count = 0;
+    while (budget.admit_hedge(HedgeReason::kSilence)) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_admissions(Instant(1h)), 2048);
+  EXPECT_EQ(count_admissions(Instant(1h + 2s)), 256);
+}
+
 TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
   TaskCluster cluster(2);
   const Sum sum = submit_sum(cluster, {.time_before_effect = 5ms, .has_effect = 1}, 1000, 40'000);

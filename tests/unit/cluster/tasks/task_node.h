@@ -129,7 +129,9 @@ class TaskNode final : private TaskHost {
   }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
-  bool has_interactive_backlog() override { return is_fully_loaded; }
+  Duration find_backlog_service() override {
+    return is_fully_loaded ? Duration() : Duration::max();
+  }
   size_t get_core_count() const override { return core_count; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
   void kill_member(const ScopeHolder::Member& member);
