@@ -411,6 +411,26 @@ TEST(HedgeBudget, RefillsWithTime) {
   EXPECT_EQ(count_admissions(Instant(1h + 2s)), 256);
 }
 
+TEST(TaskSums, NeverAddTwoAttemptsOfOneTask) {
+  TaskCluster cluster(1);
+  SumMerger& merger = cluster.servers[0]->relay.get_sum_merger();
+  ReportBuffer reports(true);
+  const auto add_term = [&](uint64_t serial, uint32_t number) {
+    reports.add_report({.ids = AttemptSet(AttemptId{{cluster.client->get_id(), serial}, number}),
+                        .values = {encode_fields(serial)},
+                        .is_summable = true});
+  };
+  add_term(1, 1);
+  add_term(1, 2);
+  add_term(2, 2);
+  ASSERT_TRUE(reports.start_merge(merger, [] {}));
+  cluster.network.run_for(1s);
+  const std::vector<AttemptReport> sums = reports.take_reports();
+  ASSERT_EQ(sums.size(), 2);
+  EXPECT_TRUE(sums[0].values == std::vector{encode_fields(uint64_t{1})});
+  EXPECT_TRUE(sums[1].values == std::vector{encode_fields(uint64_t{3})});
+}
+
 TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
   TaskCluster cluster(2);
   const Sum sum = submit_sum(cluster, {.time_before_effect = 5ms, .has_effect = 1}, 1000, 40'000);
@@ -453,9 +473,10 @@ TEST(TaskSums, CompleteWhenRangesFromTwoEntriesMeetOnOneExecutor) {
   }
 }
 
-TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
+/// Checks one sum per seed, with `task_counts[seed % 2]` tasks. Returns how many had hedges.
+size_t race_hedges_with_sums(uint64_t seed_count, std::array<size_t, 2> task_counts) {
   size_t hedged_run_count = 0;
-  for (uint64_t seed = 1; seed <= 1200; ++seed) {
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(seed);
     TaskCluster cluster(3, 0, seed);
     SimulatedNetwork& network = cluster.network;
@@ -465,7 +486,7 @@ TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
       server->omits_effects = network.draw_boolean(0.7);
     }
     SimulatedNode& paused = cluster.servers[network.draw_integer(3)]->node;
-    const Sum sum = submit_sum(cluster, {.has_effect = 1}, seed % 2 == 0 ? 30 : 6);
+    const Sum sum = submit_sum(cluster, {.has_effect = 1}, task_counts[seed % 2]);
     network.run_for(network.draw_duration(0ms, 20ms));
     network.pause_node(paused);
     network.run_for(network.draw_duration(15ms, 50ms));
@@ -473,7 +494,16 @@ TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
     expect_correct_sum(cluster, sum);
     hedged_run_count += count_starts(cluster) > sum.terms.size() + 1 ? 1 : 0;
   }
-  EXPECT_GT(hedged_run_count, 100);
+  return hedged_run_count;
+}
+
+TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
+  EXPECT_GT(race_hedges_with_sums(1200, {30, 6}), 100);
+}
+
+// Relays add the results of a hedge only if it has over 32 tasks.
+TEST(TaskSums, CountEachTaskOnceWhenSummedHedgesRaceWithPartialSums) {
+  EXPECT_GT(race_hedges_with_sums(200, {120, 200}), 100);
 }
 
 }  // namespace
