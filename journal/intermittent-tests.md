@@ -59,7 +59,7 @@ Two passes at a load of 70 showed three cases within a factor of about two of th
 
 | Test | Evidence | Cause | Change |
 | --- | --- | --- | --- |
-| `wide_sum_exceeds_max_memory` | A peak of 243 of 256 MiB in one of three runs | I guessed unbounded parts or concurrent merges. A trace showed one merge at a time, of at most 34 MB. At every peak jemalloc was retaining free pages: with a decay time of zero, the resident size fell below the threshold at once, which ended that state before the next burst. | [The state lasts 2 s](allocator.md#what-went-wrong). Peaks of 128-172 MiB in 10 samples, from 154-243 in 20. A relay also frees its reports before the frame is copied, which was not measured alone. |
+| `wide_sum_exceeds_max_memory` | A peak of 243 of 256 MiB in one of three runs | I guessed unbounded parts or concurrent merges. A trace showed one merge at a time, of at most 34 MB. At every peak jemalloc was retaining free pages: with a decay time of zero, the resident size fell below the threshold at once, which ended that state before the next burst. | [The state lasts 2 s](allocator.md#what-went-wrong). Peaks of 128-172 MiB in 10 samples, from 154-243 in 20. A relay also frees its reports before the frame is copied, which was not measured alone. With that and later changes to hedging: 122-142 MiB in 6 samples. |
 | `table_add_column_is_slow_for_wide_table` | 0.41-0.72 s of 0.5, and one failure at a load of 150 | Elapsed time of 0.2 s of computation | CPU time, with the same bound. Likewise `memoize_hit_copies_large_argument`, which is not exclusive and took 0.46 s of 1. |
 | `test_leak_raises_a_limit_error_and_harms_no_other_client` | 3 of 8 runs | The killed helper's memory stayed charged until it had exited, so the client's next task was refused. | The charge ends before the kill. A task's new wait for memory had already hidden it in 16 runs. |
 | `cluster/tasks_test.scm`: a map of 3,000 tasks uses every server | 1 of 3 runs under ThreadSanitizer | Placement avoids a server whose answers are late, by design. Not traced in that run. | The test waits for one map that uses every server. |
