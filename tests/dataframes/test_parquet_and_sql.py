@@ -75,21 +75,32 @@ def test_others_read_the_files(session, tmp_path, read_rows):
     session.evaluate(f"""
         (write-parquet (make-table '((count 1 #f) (price 0.1 #f) (name "é" #f) (flag #t #f)
                                      (amount -11/10 #f) (day "2027-01-08" #f)
-                                     (time "2027-01-08 09:30:00.25" #f) (missing #f #f)))
-                       "{path}" '((day . date) (time . timestamp) (missing . float)))""")
+                                     (time "2027-01-08 09:30:00.25" #f) (missing #f #f)
+                                     (zoned "2027-01-08T11:30:00.25+02:00" #f)))
+                       "{path}"
+                       '((day . date) (time . timestamp) (missing . float) (zoned . timestamp)))""")
     first = {"count": 1, "price": 0.1, "name": "é", "flag": True, "amount": Decimal("-1.1"),
-             "day": TIME.date(), "time": TIME, "missing": None}
+             "day": TIME.date(), "time": TIME, "missing": None, "zoned": TIME}
     assert read_rows(path) == [first, {**dict.fromkeys(first), "flag": False}]
 
 
 @pytest.mark.parametrize("array", [pyarrow.array([[1]]), pyarrow.array([b"x"]),
-                                   pyarrow.array([None, True]), pyarrow.array([TIME.time()])])
+                                   pyarrow.array([None, True]), pyarrow.array([TIME.time()]),
+                                   pyarrow.array([Decimal("0.1")], pyarrow.decimal256(40, 2))])
 def test_unsupported_column_is_named_and_can_be_omitted(session, tmp_path, array):
     path = tmp_path / "input.parquet"
     pyarrow.parquet.write_table(pyarrow.table({"legs": array, "id": range(len(array))}), path)
     with pytest.raises(alate.Error, match=r"column legs .*cast"):
         session.call("read-rows", str(path))
     assert list(session.call("read-parquet", str(path), [alate.Symbol("id")])) == ["id"]
+
+
+def test_columns_keep_their_exact_names(session, tmp_path):
+    path = tmp_path / "input.parquet"
+    columns = {"legs": [{"t": [0], "u": 0}], "t": [1], "T": [2], "": [3]}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path)
+    table = session.call("read-parquet", str(path), list(map(alate.Symbol, ["", "T", "t"])))
+    assert list(table.iloc[0].items()) == [("", 3), ("T", 2), ("t", 1)]
 
 
 def test_as_of_join_and_window_match_polars(session):

@@ -71,7 +71,7 @@ VectorRef build_column(Heap& heap, const TableView& table, size_t index, auto&& 
       } else if (header.type == ColumnType::kBoolean) {
         throw_error(
             "the boolean column {0} has nulls, which #f cannot tell from false; cast it, as in "
-            "CAST({0} AS INTEGER)",
+            "CAST({0} AS INTEGER), or omit it",
             header.name);
       }
     }

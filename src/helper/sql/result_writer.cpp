@@ -89,13 +89,14 @@ std::optional<ColumnConversion> select_conversion(Handle type) {
 
 }  // namespace
 
-void write_query_result(const QueryResult& result, HelperChannel& channel,
-                        std::string_view advice) {
+void write_query_result(const QueryResult& result, HelperChannel& channel, std::string_view advice,
+                        std::span<const std::string> names) {
   const duckdb::Api& api = get_api();
   std::vector<ColumnHeader> headers;
   std::vector<ChunkWriter> writers;
   for (size_t index = 0; index < api.column_count(result.get()); ++index) {
-    const char* const name = api.column_name(result.get(), index);
+    const std::string name =
+        index < names.size() ? names[index] : api.column_name(result.get(), index);
     const duckdb::LogicalType type(api.column_logical_type(result.get(), index));
     const std::optional<ColumnConversion> conversion = select_conversion(type.get());
     if (!conversion) {

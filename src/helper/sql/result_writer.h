@@ -5,7 +5,8 @@
 namespace alate {
 
 /// Appends `result` as a table. For a column of an unsupported type, it throws a HelperError that
-/// ends with `advice`.
-void write_query_result(const QueryResult& result, HelperChannel& channel, std::string_view advice);
+/// ends with `advice`. `names`, unless it is empty, replaces those of the columns.
+void write_query_result(const QueryResult& result, HelperChannel& channel, std::string_view advice,
+                        std::span<const std::string> names = {});
 
 }  // namespace alate

@@ -82,25 +82,70 @@ FileDescriptor open_source_file(ByteReader& request) {
   return file;
 }
 
+struct FileColumn {
+  std::string name;
+  int64_t precision;
+};
+
+/// The top-level columns as the file has them. DuckDB changes a name that is empty or differs from
+/// another only in case, and reads a decimal that it cannot hold as a float.
+std::vector<FileColumn> list_file_columns(Database& database, const FileDescriptor& file,
+                                          HelperChannel& channel) {
+  const std::string query =
+      fmt::format("SELECT name, precision, num_children FROM parquet_schema('{}') OFFSET 1",
+                  get_descriptor_path(file));
+  const size_t start = channel.get_size();
+  write_query_result(run_file_query(database, query, file), channel, {});
+  ByteReader reader(channel.get_content().substr(start));
+  std::vector<FileColumn> columns;
+  int64_t nested_count = 0;
+  for (const TableChunk& chunk : read_table(reader).chunks) {
+    for (size_t row = 0; row < chunk.row_count; ++row) {
+      if (nested_count == 0) {
+        columns.push_back({std::string(chunk.columns[0].get_string(row)),
+                           chunk.columns[1].get_value<int64_t>(row)});
+      } else {
+        --nested_count;
+      }
+      nested_count += chunk.columns[2].get_value<int64_t>(row);
+    }
+  }
+  channel.truncate(start);
+  return columns;
+}
+
 void answer_parquet_read(ByteReader& request, HelperChannel& channel) {
+  constexpr std::string_view kAdvice =
+      "Omit it from column-names, or cast it to a string when the file is written.";
   Database& database = prepare_database<Database::Trust::kOwnQueries>(request);
   const FileDescriptor file = open_source_file(request);
-  std::vector<std::string> columns;
-  for (size_t count = request.read_count(); count > 0; --count)
-    columns.push_back(fmt::format("input.{0} AS {0}", quote_identifier(request.read_bytes())));
-  if (columns.empty()) columns.emplace_back("*");
-  const std::string query = fmt::format("SELECT {} FROM read_parquet('{}') AS input",
-                                        fmt::join(columns, ", "), get_descriptor_path(file));
-  write_query_result(run_file_query(database, query, file), channel,
-                     "Omit it from column-names, or cast it to a string when the file is written.");
+  std::vector<std::string> names(request.read_count());
+  for (std::string& name : names) name = request.read_bytes();
+  const std::vector<FileColumn> columns = list_file_columns(database, file, channel);
+  if (names.empty()) std::ranges::transform(columns, std::back_inserter(names), &FileColumn::name);
+  std::vector<size_t> numbers;
+  for (const std::string& name : names) {
+    const auto column = std::ranges::find(columns, name, &FileColumn::name);
+    if (column == columns.end()) throw HelperError("the file has no column named " + name);
+    if (column->precision > kMaxDecimalDigitCount)
+      throw HelperError(
+          fmt::format("the column {} has decimals of over 38 digits. {}", name, kAdvice));
+    numbers.push_back(column - columns.begin() + 1);
+  }
+  const std::string query = fmt::format("SELECT #{} FROM read_parquet('{}')",
+                                        fmt::join(numbers, ", #"), get_descriptor_path(file));
+  write_query_result(run_file_query(database, query, file), channel, kAdvice, names);
 }
 
 /// With a `type`, a column that has only #f is null, not false.
 std::string format_typed_column(const ColumnHeader& header, ByteView type) {
   std::string name = quote_identifier(header.name);
   if (type.empty()) return name;
-  if (header.type != ColumnType::kBoolean)
-    return fmt::format("CAST({0} AS {1}) AS {0}", name, type);
+  if (header.type != ColumnType::kBoolean) {
+    // A direct cast would ignore an offset from UTC.
+    const ByteView first_type = type == "TIMESTAMP_NS" ? "TIMESTAMPTZ_NS" : type;
+    return fmt::format("{0}::{1}::{2} AS {0}", name, first_type, type);
+  }
   return fmt::format(
       "CAST(CASE WHEN {0} THEN error('a column with #t takes no type') END AS {1}) AS {0}", name,
       type);
