@@ -82,10 +82,11 @@ def check_twins(kernel: Kernel, executable: str, result: str) -> None:
 
 def measure_kernel(name: str, input_path: Path, executable: str,
                    baseline: str) -> dict[str, list[float]]:
-    """Returns the seconds of each run by configuration. Raises if two results differ."""
+    """Returns the seconds of each run by configuration. Raises if a result is wrong."""
     kernel = KERNELS[name]
     seconds = defaultdict(list)
-    results = defaultdict(set)
+    results: dict[str, set[str]] = defaultdict(set)
+    baseline_results: dict[str, set[str]] = defaultdict(set)
     for _ in range(RUN_COUNT):
         for label, run in (
                 ("alate", run_driver(executable, name, input_path)),
@@ -94,15 +95,17 @@ def measure_kernel(name: str, input_path: Path, executable: str,
             seconds[label].append(min(run.cpu_seconds[1:]))
             seconds[f"{label}, first call"].append(run.cpu_seconds[0])
             seconds[f"{label}, first call, elapsed"].append(run.elapsed_seconds[0])
+            # An earlier release may round otherwise, as in least-squares.
             for result in run.results:
-                results[result].add(label)
+                (baseline_results if label == "baseline" else results)[result].add(label)
         for label, twin in (("NumPy", kernel.run_numpy), ("Numba", kernel.run_numba)):
             seconds[label].append(min(timeit.repeat(
                 bind_twin(kernel, twin, np.random.default_rng(1)), timer=time.process_time,
                 number=1, repeat=CALLS_PER_RUN)[1:]))
     if len(results) > 1:
         raise AssertionError(f"the results of {name} differ: {dict(results)}")
-    check_twins(kernel, executable, next(iter(results)))
+    for result in results.keys() | baseline_results.keys():
+        check_twins(kernel, executable, result)
     return seconds
 
 
