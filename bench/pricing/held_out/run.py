@@ -32,6 +32,8 @@ KERNELS = (option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
            | third_set_twins.KERNELS)
 CALLS_PER_RUN = 8
 RUN_COUNT = 3
+# These call least-squares, which rounds differently in 0.3.0.
+KERNELS_WITH_CHANGED_ROUNDING = {"fama_macbeth"}
 
 
 @dataclass(frozen=True)
@@ -95,9 +97,9 @@ def measure_kernel(name: str, input_path: Path, executable: str,
             seconds[label].append(min(run.cpu_seconds[1:]))
             seconds[f"{label}, first call"].append(run.cpu_seconds[0])
             seconds[f"{label}, first call, elapsed"].append(run.elapsed_seconds[0])
-            # An earlier release may round otherwise, as in least-squares.
+            may_differ = label == "baseline" and name in KERNELS_WITH_CHANGED_ROUNDING
             for result in run.results:
-                (baseline_results if label == "baseline" else results)[result].add(label)
+                (baseline_results if may_differ else results)[result].add(label)
         for label, twin in (("NumPy", kernel.run_numpy), ("Numba", kernel.run_numba)):
             seconds[label].append(min(timeit.repeat(
                 bind_twin(kernel, twin, np.random.default_rng(1)), timer=time.process_time,
