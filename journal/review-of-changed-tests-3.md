@@ -6,7 +6,7 @@ A change that lets a test pass looks like a fix. I am a model, and wrote none of
 that has changed since 5fe297cc, and asked: can it still fail for its bug, and does CI still run it? A verdict rests on reading unless it gives a result.
 The corrections below are mine, and have had no second reviewer.
 
-99 files were modified, and none was deleted. CI lost no check. Four checks had become weaker, and are marked in bold.
+101 files were modified, and none was deleted. CI lost no check. Five checks had become weaker, and are marked in bold.
 
 ## Modified files
 
@@ -23,12 +23,14 @@ The corrections below are mine, and have had no second reviewer.
 | `bench/main_job/shapes.py` | Adds `reports_progress`. | As strict: the calls are unchanged when it is false. |
 | `bench/main_job/ticks.scm` | The feeder is a parameter. | As strict: existing callers pass the old one. |
 | `bench/main_job/workload.py` | Sets `reports_progress` to false. | As strict: no random draw is added. |
+| `bench/network/one_way_ticks.scm` | Passes the feeder. | As strict: the same feeder. |
+| `bench/pricing/held_out/run.py` | More kernels; the baseline's results need no longer have the same bits. | **Was weaker**, for every kernel, although only `least-squares` has changed its rounding. The exception now names its one kernel. I checked that with stubs, and did not run the benchmark. |
 | `scripts/fuzz.sh` | Adds the table fuzzer. | Stricter: the others keep their time and seed. |
 | `scripts/packages/build.txt` | Adds libffi-dev. | No check. |
 | `scripts/run_ci.py` | Adds the QuantLib stage, and splits ThreadSanitizer's integration tests in two. | No check is lost: the shards collect 1,167 and 295 of 1,462 tests, and have separate reports. |
-| `tests/cases/expected_failures.txt` | Removes eight entries. | Stricter: those cases must now pass, and none was deleted. Two were rewritten; see their rows. |
+| `tests/cases/expected_failures.txt` | Removes eight entries, and adds one. | Stricter: those cases must now pass, and none was deleted. Two were rewritten; see their rows. The new entry is a new case, `memoize_ignores_store_to_box_argument`: an open wrong answer, in 0.3.0 too. |
 | `tests/cases/harness.py` | Uses the shared `send_signal`. | As strict: a pause has now begun when the call returns. |
-| `tests/cases/issues_without_tests.md` | Removes three issues. | Justified: two have new cases, which fail at 5fe297cc. The third is the exception in `deadlines.py`. |
+| `tests/cases/issues_without_tests.md` | Removes three issues, and adds new ones. | Justified: two have new cases, which fail at 5fe297cc. The third is the exception in `deadlines.py`. |
 | `tests/cases/language/memoize_hit_copies_large_argument.scm` | CPU time instead of elapsed time, with the same bound. | As strict for a copy, which is computation. No release has the bug; with a copy added to each call, 300 calls took 7.9 s. |
 | `tests/cases/tables/table_add_column_is_slow_for_wide_table.scm` | Likewise. | As strict: 0.3.0 fails it, with 2.1 s of 0.5. |
 | `tests/cases/tasks/wide_map_leaves_processes_after_cancellation.py` | Counts the surviving processes for up to 30 s, instead of their effects at a fixed time. | As strict for the bug, whose survivors never end: one added survivor fails it. The bug is a race, and 5fe297cc failed 1 of 9 runs, and 0 of 2 of the old version. `Scopes.KillExactlyTheProcessesOfTheModel` is the deterministic test. The fault checker keeps the limit of 5 s. |
