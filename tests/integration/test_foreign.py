@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import REPOSITORY_ROOT, is_process_running, wait_until
+from harness import IS_SANITIZED, REPOSITORY_ROOT, is_process_running, wait_until
 
 
 def compile_library(source, path, *options):
@@ -222,10 +222,11 @@ def test_helper_ends_with_its_killed_node(alate, repl):
 
 
 def test_leak_raises_a_limit_error_and_harms_no_other_client(alate, library):
-    cluster = alate.start_cluster(1, "--max-memory", "400M")
+    # With AddressSanitizer, a helper takes 180 MB before its first call.
+    cluster = alate.start_cluster(1, "--max-memory", "1600M" if IS_SANITIZED else "400M")
     leaker, other = (start_repl(cluster, library) for _ in range(2))
     get_helper_id = "(await (async 'n0 get-process-id))"
-    assert leaker.evaluate(get_helper_id) != other.evaluate(get_helper_id)
+    assert int(leaker.evaluate(get_helper_id)) != int(other.evaluate(get_helper_id))
     assert leaker.evaluate("""
         (define leak (bind "leak_megabytes" '(int32) 'void))
         (guard (error ((limit-error? error) 'stopped)) (await (async 'n0 (lambda () (leak 4000)))))

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import EXECUTABLE, REPOSITORY_ROOT
+from harness import EXECUTABLE, IS_SANITIZED, REPOSITORY_ROOT
 
 PRELUDE = """
     (define (query-rows . arguments) (table->rows (apply sql arguments)))
@@ -168,7 +168,8 @@ def test_tasks_use_the_files_of_their_client(alate, cluster):
 
 
 def test_query_beyond_the_memory_share_raises_a_limit_error(alate):
-    repl = start_repl(alate.start_cluster(1, "--max-memory", "600M"))
+    # With AddressSanitizer, a helper takes 220 MB before its first query.
+    repl = start_repl(alate.start_cluster(1, "--max-memory", "1600M" if IS_SANITIZED else "600M"))
     assert repl.evaluate("""
         (define (run-on-server query) (await (async 'n0 (lambda () (query-rows query)))))
         (list (guard (error ((limit-error? error) 'stopped))
