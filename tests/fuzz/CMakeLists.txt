@@ -19,6 +19,7 @@ add_fuzzer(value codec)
 add_fuzzer(verifier vm)
 add_fuzzer(frame cluster ../unit/cluster/simulated_network.cpp
            ../unit/cluster/simulated_catalog.cpp ../unit/cluster/simulated_disk.cpp
+           ../unit/cluster/tasks/model_map_job.cpp
            ../unit/cluster/tasks/task_cluster.cpp ../unit/cluster/tasks/task_node.cpp)
 target_link_libraries(frame_fuzzer PRIVATE GTest::gtest)
 
