@@ -45,3 +45,5 @@ Every machine runs `machine.py` with its own index: first the servers, then the 
 - Record `perf record -a -e cpu-clock -F 199` during a run, and run `perf report` only after it.
 - In the rate steps the hot set moves at second 20, together with the rate.
 - Ticks that are lost between `--failure-at` and its end are allowed, so look for false losses in the runs without a fault.
+- Storing the shards took 3-4 minutes packed in the third run. A data directory can be reused: restarted servers need only about two minutes to load it.
+- To compare two variants of the code, switch between them within one run; see [congested-executors.md](congested-executors.md).
