@@ -71,3 +71,14 @@ Packed, three machines were last in 56% of the jobs. Spread, none was in over 5%
 3. **Packed capacity is CPU.** A burst finishes 240-260 jobs/s on 32 cores, of which ticks take about 40%. New small jobs now [recover](overload.md) within 5 s of it. The target of 1,000 needs a job to cost under 20 ms.
 
 Not measured: a third repeat, the loss of the first voter, a pause, packet loss, jobs alone, and the spread capacity above 300 jobs/s.
+
+## On one machine
+
+`bench/main_job/run.py --fleet --shard-mb 2 --duration 30` on 32 cores, alternating, with one driver. Desk VaR p50 / p99 in ms, and in parentheses the seconds for which the machine's cores waited for its host:
+
+| Comparison | New | Old |
+| --- | --- | --- |
+| With 5fe297cc | 38 / 152 (71), 31 / 103 (3), 32 / 142 (35) | 39 / 137 (31), 32 / 101 (6), 34 / 102 (11) |
+| With 0.3.0 | 29 / 139 (2), 30 / 99 (2), 28 / 99 (1) | 57 / 4,862 (2), 71 / 4,779 (1), 67 / 5,100 (8) |
+
+**No gain over 5fe297cc is shown here**, although a job's server CPU fell by 40% in [a serial test](fixed-cost.md): both versions follow the host's waits. A p99 is the second slowest of 168 jobs, so two runs at 99 do not show that the target is met.
