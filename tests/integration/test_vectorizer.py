@@ -31,10 +31,13 @@ def run_source(alate, source, mode, *options):
     path.write_text(source)
     alate.environment.update({"ALATE_NATIVE": "on", "ALATE_LOOPS": "on", "ALATE_LOOP_ISA": "",
                               "ALATE_LOOP_EXECUTOR": "", "ALATE_LOOP_LOG": "decisions", **mode})
-    return alate.run_command("run", *options, path, timeout=500)
+    return alate.run_command("run", *options, path, timeout=1200 if IS_SANITIZED else 500)
 
 
 # Odd seeds mostly generate fallback forms. Further even ones give SEED_COUNT programs without them.
+# ThreadSanitizer slows the interpreter of loops 45 times, so that one seed takes about 800 s.
+@pytest.mark.slow
+@pytest.mark.timeout(2400 if IS_SANITIZED else 600)
 @pytest.mark.parametrize("seed", [*range(SEED_COUNT),
                                   *range(SEED_COUNT, 0 if IS_SANITIZED else 2 * SEED_COUNT, 2)])
 def test_random_loops_print_the_same_in_every_mode(alate, seed):
