@@ -73,3 +73,11 @@ and `test_job_results_and_logs_on_disk_need_no_memory` 251 of 500 s. `many_monit
 
 The integration tests kept gigabytes in pytest's directory, and now remove the directory of each test that passes. A case that is started without `run_cases.py` still leaves its own.
 I had it remove them at its exit, and three cases then hung in `unlink` on their own FUSE disk, which was still set to hang. That was reverted.
+
+## A nested scan at the memory limit
+
+`test_evicted_datasets_keep_the_identity_of_their_parts` raised a limit error once in CI under ThreadSanitizer, and in 6 of 48 loaded repeats. A task whose dataset was cached took no room in a scan window,
+so tasks that waited for nested ones could lease the whole cache, and each further load was charged to the client. Now a cached value counts while the node's datasets do not all fit. The unchanged test then passed 48 of 48.
+
+The first idea was to run two tasks at a time in the test, and to list the wide form as an expected failure. A model reviewer rejected that as weaker, and it was dropped.
+Not measured: what this costs a job on the hot set beside a scan. If other windows are full, it gets one dataset at a time.

@@ -235,10 +235,20 @@ void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, NodeId co
   put->on_done(failure);
 }
 
+namespace {
+
+/// Otherwise waiting tasks could lease the whole cache, and leave no room for their nested ones.
+bool is_outside_windows(const DatasetHolder& holder, const std::string& name) {
+  return holder.find_value(name) != nullptr && !holder.get_memory().is_oversubscribed();
+}
+
+}  // namespace
+
 LeasedValue DatasetStore::lease_held_value(const std::string& name,
                                            const std::optional<ContentHash>& digest) {
   const DatasetRecordPtr record = locator_.find_record(name);
-  if (!record || (digest && *digest != record->metadata.digest) || !holder_.find_value(name))
+  if (!record || (digest && *digest != record->metadata.digest) ||
+      !is_outside_windows(holder_, name))
     return nullptr;
   holder_.record_use(name);
   return holder_.get_memory().lease_value(name);
@@ -258,8 +268,9 @@ void DatasetStore::lease_dataset(const std::string& name, const std::optional<Co
   const auto request_load =
       [=, this, weak_lease = std::weak_ptr(lease)](const DatasetLocator::LookupResult& result) {
         if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
-        const int64_t size =
-            holder_.find_value(name) ? 0 : std::get<DatasetRecordPtr>(result)->get_value_size();
+        const int64_t size = is_outside_windows(holder_, name)
+                                 ? 0
+                                 : std::get<DatasetRecordPtr>(result)->get_value_size();
         scan_windows_.request_load(level, name, size, weak_lease, start_load, [on_done] {
           on_done(Failure{FailureKind::kCancelled, "the task was cancelled"});
         });

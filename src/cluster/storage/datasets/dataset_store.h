@@ -52,7 +52,7 @@ class DatasetStore {
   void lease_dataset(const std::string& name, const std::optional<ContentHash>& digest,
                      const TaskLevel& level, const std::shared_ptr<ScanWindows::Lease>& lease,
                      const FetchCallback& on_done);
-  /// The result of fetch_dataset() if this node has the value as a holder, and otherwise null.
+  /// The result of fetch_dataset() if this node holds the value and no window limits it, or null.
   LeasedValue lease_held_value(const std::string& name, const std::optional<ContentHash>& digest);
   /// Whether a task on `name` belongs on this node, which has the value or loads it on demand.
   bool accepts_tasks(const std::string& name) const {
