@@ -3,6 +3,7 @@ include(GNUInstallDirs)
 install(TARGETS alate)
 install(DIRECTORY examples tools/jupyter DESTINATION ${CMAKE_INSTALL_DATADIR}/alate)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/alate.service DESTINATION lib/systemd/system)
 
 # The licence notices of the code in the executables, and the licence texts that they refer to. The

@@ -49,3 +49,7 @@ A client's first job of each size still faults. Its results are copied five time
 
 With ranges, this entry and the shared code together, against cbcf1865 at the same time on the same cores (one run): executors 203 to 125 ms per desk VaR, and the client 14.1 to 13.5 ms with the profiler attached.
 The kernel is then 25% of the client, and compiling the code that builds and reduces a job 18%.
+
+## Current rules and thresholds
+
+A node keeps no free memory while its resident size exceeds three quarters of `--max-memory`.

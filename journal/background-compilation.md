@@ -61,3 +61,8 @@ With the vectorizer's later changes, at a load of 98, the ten demonstrators were
 - An outer loop waits for its budget while the inner one gains nothing (mixed_book_var, 0.7-1.0 before and 1.1-2.0 now).
 - A nest can be slower than the native tier, which now searches and reverses short lists inline (cva_exposure, stress_grid). Its speed is estimated and never timed, because
   it does not count its iterations.
+
+## Current rules and thresholds
+
+One thread per node compiles, while the loop continues in the native tier; if no core is free for it, a worker does. Otherwise only the profile delays a worker, by about 5% of the time that the loop has run for. It skips the later passes of a long
+inner loop that has one exit; another loop with long iterations may be vectorized only in its second or third call. A translation is abandoned after a fixed number of steps, or about 0.15 s.

@@ -5,6 +5,7 @@
 - **Cause:** The check compared each element only with a running extreme.
 - **Fix:** Up to 16 elements, all pairs are compared. No fix exists for long inputs: an inconsistent comparison can invert any one pair, so
   finding it takes quadratic time.
+- **Longer inputs:** Each element is compared with the extreme of those before it. Over 2,048 elements that are all tied with their neighbors raise if a key is NaN.
 - **Cost:** Up to 105 more comparisons.
 - **Failed attempt:** adding the check to `%check-order` broke stored continuations, in whose frames `less?` was no longer live. It is now
   the last branch of `%has-inversion?`.

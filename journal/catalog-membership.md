@@ -35,3 +35,7 @@ The rejected options were ruled out by reasoning, not built.
 On a loaded host, `cluster start` took 1.05, 0.31, 0.38, 0.08 and 0.51 s for machines one to five; the first waits for an election.
 With five idle voters, observing etcd every second instead of every 250 ms (and statuses every 500 ms) took the leader's etcd
 from 6.2% to 3.9% of a core and its router from 2.8% to 1.8%; a follower's from 3.9% to 2.7% and from 1.7% to 1.1%.
+
+## Current rules and thresholds
+
+A recovered store dials its former cluster's addresses until a store with a cluster id answers at each.

@@ -78,3 +78,7 @@ were idle for 6 or 7 minutes. A fifth of the former, selected by a hash of the t
 By those figures the phase ends 3 to 4 minutes earlier. That is an estimate, and still misses the target.
 
 Another shard would fit in the idle end of the second phase, for 1 to 2 minutes more. It would run beside the release tests whenever the cases end first, and those have the tightest timing checks, so it was not added.
+
+## Current rules and thresholds
+
+With 16 cores or more, CI runs stages concurrently, and confines the compilers to some cores while tests run.

@@ -52,3 +52,11 @@ Ninety tasks that each built and put 10 MB there reached 292 MiB and a limit err
 
 The scan reaches 30-50% of this disk, against a target of 70%. Each byte is hashed twice, for the file and for the chunks of its blob, and copied three times: from the page cache, into its segment, and into a chunk for the hash.
 The record could carry the blob's chunk hashes, or they could be computed only when a peer asks for the value. The scan is also latency-bound on a small node, which has two loads of 8 MB in flight.
+
+## Current rules and thresholds
+
+- If all datasets of a node fit in 5/8 of `--max-memory`, it keeps them all. Otherwise it keeps up to half, and less as its processes grow. Their shares count up to a quarter of `--max-memory` in the cache as free.
+- The value with the fewest recent uses is evicted first, but never one whose task is running. A use counts half after 10 minutes, and at most 16 count. So a scan does not flush a hot set.
+- Values without a replica on the node's own disk stay, up to a quarter of the cache.
+- A load reserves its memory first. One client's tasks have at most a quarter of the cache loaded for them at a time, or one dataset. The others wait, except nested ones.
+  If the node's datasets do not all fit, cached ones count too. That limit rises while the tasks leave workers idle. A value for which the cache has no room is charged to its task.

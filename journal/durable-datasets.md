@@ -49,3 +49,22 @@ load average near 55 on 32 cores, so these are lower bounds. Real machines and t
 With 18 clients that put and drop on four machines, six runs gave 2,500 to 4,000 pairs/s at a load average of 63 to 88. Per pair,
 the three etcd members used about 0.95 ms of CPU, the routers 0.45 ms and the nodes 0.3 ms. etcd is the bottleneck, not the dataset protocol.
 `GOGC=400` saved about 7% of its CPU in two runs, and was not adopted. 900,000 pairs and the loss of a machine after them took 270 s.
+
+## Current rules and thresholds
+
+A dataset's *holders* run its tasks, and keep it in memory if it fits. An unavailable holder is replaced by a node on another machine than the remaining holder's, preferably one with a replica. A node that
+reaches no more than half of the servers loads such a dataset only when a task needs it. After a restart, holders load in the background, and what a task needs goes first.
+
+Concurrent puts take turns by user and by the prefixes of their names.
+
+| Event | Response |
+| --- | --- |
+| A holder fails or is drained | Another node loads the dataset, from its own disk if that has a replica. Among four executors or more, tasks prefer the other holders while that node is loading or full. When the holder returns, it takes the dataset back. |
+| A holder's machine stalls often, or its tasks wait for workers | Among four executors or more, tasks prefer the other holders. |
+| Tasks keep a holder overloaded for 1.5 to 2.5 s | A node with spare time becomes a holder of its most used dataset too, up to 16 in all, until it has not used the dataset for 60 s. Such copies take at most a quarter of its free storage. Not with `node-list`. |
+| Every holder and replica is lost or unreachable | Use raises an error that says so. It satisfies both `dataset-error?` and `node-down-error?`. |
+| A holder's memory is full | It evicts the least used values, and loads them from disk for their tasks. |
+| Without disks, a user's storage on a node is full | It refuses the new one. Unless a retry finds another holder, `dataset-put!` raises a limit error. |
+| A cached copy is unused for 60 s, or a node caches over 1 GiB or half of its free storage | The least recently used copy is evicted. |
+
+The first holder coordinates a put. A put commits over a tombstone only after its caller has confirmed that it still waits. A task on whose holders two nodes disagree goes back to its caller, and after three attempts fetches the dataset.

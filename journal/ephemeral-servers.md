@@ -49,3 +49,9 @@ Three machines of one thread, a pool of three more, and a job with 6,000 tasks o
 
 A client's own map of 240 tasks of 0.14 to 0.23 s got the pool after 3 s, with several clusters running at once. The pool ran 35 to 87 tasks in 13 runs, and none in one run, for a reason that was not found.
 Of a client's map of 2,400 tasks of 23 ms it ran 61, with no gain in time, because such a map is beyond half of a window and starts almost whole.
+
+## Current rules and thresholds
+
+An ephemeral executor with at most two attempts per thread asks a random executor for work, every 10 to 250 ms. That gives up as much as a quarter of the attempts of batch accounts that have
+waited 100 ms without starting, and reports `kStolen` with the requester's id. The caller starts the task's next attempt there. Attempts with a dataset go only to a node that has cached it, or
+can fetch it in the time for which they have waited. No attempt that has started moves, so no guarantee depends on this.

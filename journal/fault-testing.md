@@ -350,3 +350,9 @@ A second script listed what each exception had excused in runs 1 to 3.
 
 The slow jobs of run 4 may come from fa18d439, which holds jobs at their first server and drops hedges meanwhile. No earlier run showed them, but none
 combined 20 MB shards with a four-way split. A repeat of run 4 without that commit was invalid: the disks were too small for the shards, so the fleet load never started.
+
+## The faults of the simulator
+
+The simulator's faults are crashes of nodes and machines, restarts, joins, drains, pauses, delay, loss, duplication, reordering, clock drift, and one-way, pair and group
+partitions. It models the catalog, with outages and transactions that commit after they have timed out, and the disks: full, failing, torn by a
+power loss on one or all machines, or back with old, empty or corrupt contents. With `--services` and an odd seed, requests fail, streams are forgotten and shards move within a second.

@@ -60,3 +60,15 @@ Most simulations that add up their paths meet the target: 1.5-3.0 for a basket w
 - A loop with thousands of passes per lane (`kalman_hedge_ratio`, `curve_interpolation`) sweeps its log from main memory. It needs the same recomputation, or the inner loop should be vectorized instead.
 - No nest runs inside `gradient`, and an inner loop cannot add to an existing vector (`cva_exposure`). Scalar code records one edge per operand, where `ChainRule` could record one per leaf of a statement.
 - Profiles are recorded twice, once for each site of a loop.
+
+## The steps of a differentiated loop
+
+Inside `gradient`, a loop has a second `LoopSite`, with its own profile and variants and no nest. It is translated as if each differentiated float were its value. Then:
+
+1. `Activity` follows the loaded floats through the graph. A loop that uses one in any way that has no derivative stays scalar.
+2. `BatchPlanner` divides the active nodes into statements, and `ChainRule` adds the nodes that compute their partial derivatives. The result is a `DerivativePlan`: a linear program on rows, with one adjoint per lane.
+3. The body writes the partial derivatives of each pass of an inner loop to the thread's `PassLog`. It counts toward no memory limit, but a batch is abandoned at 256 MiB, and 32 MiB are retained.
+4. `BatchRecorder` sweeps those passes at once, while they are in the cache. If the batch has at most three results, as a sum has, it sweeps all of it and leaves only edges. Otherwise it leaves a step.
+
+A product of derivatives that is NaN counts as zero in a batch, because lanes compute the branches that they do not take. `LaneActivity` finds the results that depend on no input, which stay plain floats.
+`Heap::remove_tape` collects the nursery and replaces each surviving differentiated value. It scans the whole heap only if a collection has run since the start. An edge of the tape takes 16 bytes.

@@ -18,6 +18,8 @@ The round trip of a socket was 4.3 µs in a prototype, which is the floor withou
 | Memory | A thread reads `RssAnon` and `RssShmem` every 20 ms, and kills a helper whose growth does not fit | `RLIMIT_AS` counts reservations. Charging first would make the memory review stop a Scheme process for a library's leak. |
 | All helpers are busy | A queue, with a direct handoff by the caller that finishes | If a releasing loop may lease again, it starves the queue. |
 | A migration during a call | Kills the helper and repeats the call | Waiting lets a hung call block a drain. |
+| Two libraries, or two builds of one | Separate helpers for each content hash | One helper for all gave a rebuilt C++ library the inline variables and template statics of its first build, a silent wrong answer: g++ marks them `STB_GNU_UNIQUE`, which ignores `RTLD_LOCAL`. `dlmopen` allows 15 namespaces, each with its own glibc. Without a bound on idle helpers, 12 libraries on 32 workers took a client's share of 1,024 open files, so the oldest ends above three per worker. |
+| A library that defines `gamma`, `step` or another name of libc | Its copy marks those symbols `STV_PROTECTED`, which gives the order of a linked program | Plain `dlopen` bound its own call of `gamma` to libm's: 359.13 in place of 200, as with Python's ctypes. `RTLD_DEEPBIND` would pair glibc's `free` with the executable's `malloc`. `DF_SYMBOLIC` needs a spare dynamic entry. A dependency, or a file without section headers, is not changed. |
 | `libm.so.6` and `libc.so.6` | Loaded by name | A second copy of glibc from another machine is not safe. |
 
 On a machine at load 59, a call took 1.3 µs at the median with four workers, and 4.7 with one (best 0.9); 0.10 µs in a batch; and a map of 80 µs calls 104 µs per element against 88 in Scheme on one worker, and 36 against 24 on four.
@@ -41,7 +43,7 @@ it is false, as in the Python package. Running the query under both readings and
 | Sort | 4.04 | 1.30 |
 | Window | 3.17 | 0.41 |
 
-**The target is missed.** Checking the memory limit once per 4 MB instead of per string, and writing short strings in place, then took the group from 0.94 to 0.58 s. What stands in the way is the table itself:
+**That version missed the target**; see [table-conversion.md](table-conversion.md) for the present one. Checking the memory limit once per 4 MB instead of per string, and writing short strings in place, then took the group from 0.94 to 0.58 s. What stands in the way is the table itself:
 vectors of boxed values, with a UTF-32 string per cell. In a profile of reads and groups, the node's single thread had 43% of all samples (encoding 9%, the collector's copy of new strings 7%, allocation checks 8%, page faults 11%),
 and DuckDB 28%. Reaching Polars needs columns that stay packed, or at least sending only the columns that a query binds.
 

@@ -81,3 +81,9 @@ so tasks that waited for nested ones could lease the whole cache, and each furth
 
 The first idea was to run two tasks at a time in the test, and to list the wide form as an expected failure. A model reviewer rejected that as weaker, and it was dropped.
 Not measured: what this costs a job on the hot set beside a scan. If other windows are full, it gets one dataset at a time.
+
+## A share that rose after a refusal
+
+`test_each_watch_that_follows_a_limit_error_raises_again` failed once under ThreadSanitizer, beside a second CI run, and passed 16 repeats. Its flood was refused at 48,068 monitors, where the usual share holds about 50,800, and the later links then fit.
+A share follows the memory that others use, so accepting them was right. What had lowered the share for a moment was not found. The test now floods a second time before its single watches, and requires both floods to raise.
+A model that wrote neither change accepted it, and the limit that `heap_test.cpp` now expects under ThreadSanitizer.

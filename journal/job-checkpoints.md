@@ -40,3 +40,7 @@ Three machines of one thread on one shared machine at a load average over 100. O
 | SIGKILL of the runner's machine, 11 s into a map of 23 ms tasks | Resumed after 5.1 s. 184 of 1,652 tasks, or 1.2 s, ran again. |
 | A drain at the same point | It took 0.24 s, and no finished task ran again. |
 | Median latency of 600 jobs with a map of 100 | 10.4 ms, against 11.5 ms before checkpoints |
+
+## Current rules and thresholds
+
+The file is an archive in the wire encodings. It commits with the job's record, by compare-and-set, and that transaction removes the previous file. The next run imports the process in place of its own, with a new log port and an empty map (`%run-job-map`).

@@ -73,3 +73,9 @@ those copies have cost as much as a merge.
 
 A cell's content was kept read-only when it was sent with its cell, so that a cycle through the cell kept its shape. A node cannot see the content
 of a proxy, so the rule applied to any proxy and depended on the sender's node. A send now stops at a cell, and copies the content like any value.
+
+## Current rules and thresholds
+
+A spawned thunk shares a dataset so that a task can fan out into processes without copying it.
+
+Only later messages to the same process wait for a segment's first transfer to a node. A task's first store of a receipt in a cell copies all the receipts that it has captured. A node that gets the rest of a content or dataset while it holds a captured part of it copies that rest, and again if no process has kept the copy.

@@ -101,3 +101,7 @@ process-local value and no extension.
 
 So the loss against 0.2.0 is **not** won back, and `call` is 6% slower than in 0.3.0, in `attach_reply_reads`, `attach_views` and `accept_watch`. A node-wide flag for "no process has a view" would remove the lookup
 for the main process too. It was not built, because a view can arrive inside a migrated heap, and a missed one is a wrong answer.
+
+## Current rules and thresholds
+
+A burst of messages to one receiver collects in the worker's send buffer, which every reader of that mailbox drains first. An idle worker steals processes from a busy one, but only twice a millisecond while their activations are shorter than 2 µs.

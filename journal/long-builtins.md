@@ -84,3 +84,7 @@ built-in that builds a large result. GMP is left to finish, because its allocati
 Replacing `operator new` would bound every temporary buffer at once, but would throw inside protocol code. The buffers that can be much
 larger than their input are few, so each has a check. Reading the code showed that `equal?` on a cyclic vector deferred all of its
 slots up to 1,000 times before it looked for a cycle. Long objects now always enter the union-find table.
+
+## Current rules and thresholds
+
+The receiving process decodes a large message, background threads serve ports, large cells and mass kills, and a wide map starts and is cancelled in steps.

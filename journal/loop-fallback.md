@@ -64,3 +64,9 @@ The differential fuzzer found one wrong answer before the change landed: the pro
 - `find-root` leaves its loop vectorized, but a lane call takes longer than the native tier: 9 times the pricer's time.
 - These still make the pricer scalar: `append-map` over a list of unknown length, `linear-solve`, `least-squares`, string ports, a raise that is often caught, and a store into an existing hash table with a list as its key.
 - So did `(apply append (map ...))`, where every batch failed its setup. [translation-budget.md](translation-budget.md) has the cause and the fix.
+
+## Current rules and thresholds
+
+New objects are SSA values or lie in a lane's private memory. If translation fails, it starts again with a fallback for the site to blame (`loops/fallback`): an object is allocated in the nursery, where
+its lane stores into it at once, or a call becomes a *lane call*. That runs in an interpreter which may allocate and change its lane's own objects. It fails the lane before any other store, a read of an object whose stores the batch
+has postponed, an error, a shared cell, or a built-in procedure that `builtin_access.cpp` does not list.

@@ -65,3 +65,7 @@ Over all 62 kernels, including `bench/pricing`, the mean went from 0.79 to 1.16.
 - Loops of 4 to 8 iterations are not unrolled (4 x 4 normal equations: 0.16 of Numba), and `map` over short lists allocates (0.08).
 - A loop that updates a hash table is neither vectorized nor a nest.
 - A nest's speed is estimated, never measured against the native tier. Compiling one takes 1 to 7 ms, which a 40 ms program such as `record_fold` does not earn back.
+
+## Current rules and thresholds
+
+A nest also replaces a vectorized loop if it is estimated to be faster.

@@ -42,4 +42,4 @@ With 80 positions, the loop for the current value is sometimes demoted as "no fa
 Not built:
 
 - **Two-dimensional lanes,** such as 10 scenarios × 4 positions, with the sums added in order afterwards. This would remove both limits for options, at an estimated 10 ns, but not for mixed instruments, whose lanes would diverge.
-- **Memoizing a whole region** by its uniform key, as `kCallCached` does for one call. The snapshots' `find` searches each scenario's list for each position.
+- **Memoizing a whole region** by its uniform key, as `kCallCached` does for one call. The snapshots' `find` searches each scenario's list for each position. It was [built later](search-caching.md).

@@ -73,3 +73,8 @@ A mark that the new callee sets fails too: the second program can display `(get-
 
 What could work: load the clock only in procedures that reach `eval` or `load` by name, and ask the namespace, which a running call's process has. That is right only if the list of such procedures is complete,
 and needs the interval of each `let` behind an operand, so it was not built.
+
+## Current costs
+
+A process keeps up to 600 bytes for each shared cell that it has used and its node still has, and up to 150 for any other, until the cell's home says that it has collected the cell, or is a client that has exited.
+A server that passes on a reply which depends on many cells takes about 1 µs for each, in its first three such replies after it has used one of those cells or their reads have changed.

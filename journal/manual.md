@@ -32,3 +32,20 @@ The comments are in `.cpp` files so that the move recompiled only those files. N
 A model followed the manual to a VaR on three machines, simulated on one host. The third machine failed with "the name vm0 is already used", and the first two
 shared one failure domain, because nothing said that such a cluster needs `--name-prefix` and `--machine`. Nor did the page on several machines say where the secret
 comes from. Step 8 of the tutorial now has commands that work as typed. `--help` also gave 2000 as the default of `--batch-microseconds`, which is 4000.
+
+## The second reduction, before 0.4.0
+
+New features had raised the manual to 38,600 words. The counts are of all pages but the two generated ones, without table rules and other tokens that have no letter or digit.
+
+| Pages | Before | After | How |
+| --- | --- | --- | --- |
+| For users | 25,600 | 24,400 | Thresholds of scheduling, caching and throttling moved to the journal entry of their design. Repeated examples and promises now have one page. |
+| Internals | 11,400 | 7,400 | safeguards.md repeated `safeguards.h` and `safeguard_test.cpp`, and lacked three of their 169 rules. Other pages now name the header that describes a mechanism. |
+| performance.md | 1,600 | 1,600 | |
+| In all | 38,600 | 33,400 | 42,800 and 36,800 by `wc -w`. **The target of 25,000 is missed again.** |
+
+What remains on the pages for users is mostly promises, limits and forms, so the list above still applies.
+
+A model followed the manual again, and checked its file names, log events and metrics against the sources. The tutorial's commands gave the VaR, but it omitted the build, the
+`PATH`, the columns of the CSV files and the cleanup, and step 2 named a node that the cluster of step 8 lacks. The files to copy lacked `alate-duckdb.so`, and the command for
+an ephemeral machine failed without `--nodes`. No test runs the manual's shell commands.

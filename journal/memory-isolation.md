@@ -159,3 +159,9 @@ After that, 144 of 144 runs passed, 36 at a time; at that concurrency the first 
 Half of a machine's memory does not hold its share of the fleet's datasets, so f3930470 made the default 7/8. On a 4 GiB machine, 1, 3 and 20 runaway
 clients then took the node to 52%, 70% and 89% of the memory (one run; 3 of the 20 had not ended after 80 s). It survived, but the rest cannot hold
 an etcd with a million names, which takes 1 GB. The default is half again. A separate allowance for datasets would give both.
+
+## Current rules and thresholds
+
+A heap whose copy would not fit in the share is compacted instead, which is slower.
+
+A `reply` of over 1 KB waits for the network once the node's unacknowledged data exceeds an eighth of `--max-memory`. A sender to a mailbox of 16 MB, or 1/16 of the share, waits 20 ms after each 4 KB while the receiver is working it off. Messages from another node count with their decoded size, unless the receiver is working them off.

@@ -32,6 +32,10 @@ At a load average of about 35 on 32 cores, with `bench/python/run.py`:
 | --- | --- | --- |
 | Reuse the thunk of a call, until anything is compiled or defined. Compiling its form was 40% of the CPU time. | 75 µs | 47 µs |
 | Send equal numeric vectors as one matrix, whose rows are views: 1,000,000 x 4 back to Python | 2,700 ms | 265 ms |
+| A text column that repeats returns as a dictionary, so Python creates each distinct string once: a million rows with 500 tickers, at a load of 100 | 260-520 ms | 73-95 ms |
+| pandas 3 sends such a column as a dictionary too. Each row still gets its own string in Scheme. | 290-510 ms | 160-250 ms |
+
+A column of distinct strings takes as long as before, within the noise, and 100 rows return 0.1 ms later.
 
 Caching the procedure itself as a handle would be simpler, and wrong after a `set!`.
 

@@ -27,3 +27,7 @@ after it resumed. A gap between two of its ticks now counts as a change.
 Simulated, with 80 equal datasets and growth from each of 1 to 7 machines to 8: every machine ends within 20% of the mean for holders
 and for replicas, a task every 100 ms never fails or takes longer than that, and nothing moves afterwards. The effect on the latency of
 real requests was not measured.
+
+## Current rules and thresholds
+
+The shards of one book spread over all machines.

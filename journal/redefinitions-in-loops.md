@@ -51,3 +51,9 @@ Alternating runs of the final code at a host load of 120 to 130 gave 156 and 157
 - A formula has one or two float arguments, no loop, no check and no data structure. Any other redefinition costs each executor one compilation, if its share is over about 0.6 ms.
 - The native tier still compiles the caller's path for each definition (1-6% of the servers' time), and a nest is compiled up to 12 times before it gives up.
 - A loop that reaches a node for the first time still discovers its paths one by one. On 150 separate machines, that is most jobs of a short run.
+
+## Current rules and thresholds
+
+The variant for a redefined callee inherits the profile of
+the procedures that have not changed, and is compiled once the new definition has run for about half a millisecond. If that maps one or two floats to a float by arithmetic and branches, the
+variant calls it as a *formula* (`compiled_formula.h`), so that later definitions run vectorized without any compilation. One that runs for long is then inlined again.

@@ -110,3 +110,12 @@ The longer interval costs the echoed ticks 11.4-12.1 ms at p50 instead of 7.8-8.
 In the second, the withdrawal of every monitor was retried at once, each with a hold and a directory lookup. While the node is
 down they are now retried 1,024 at a time. The remaining 1.5 s delivers the million `down` messages. Slicing that would let a signal of
 the next epoch precede the failure of a watch, which the guarantees forbid.
+
+## Current rules and thresholds
+
+1. The sending worker encodes the value, and appends it to its **outbox** without the node's lock. An unusual signal or target takes the lock, which first drains every outbox.
+2. Every 100 µs, and before it idles, a worker drains its outbox into the channels. In a loop of `async`, the interval is 500 µs. One thread at a time encrypts and writes for all workers.
+3. The polling thread sorts plain messages into one **inbox** per worker, and copies them into mailboxes outside the lock. Any other frame waits for the messages before it.
+4. `recv` decodes straight into the receiver's heap, unless the message refers to code, segments or cells.
+
+`node/outboxes.cpp` has the conditions of each step. When a node fails, each other node reports its links and monitors in steps of a few milliseconds, at about 0.5 µs each.

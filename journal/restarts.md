@@ -143,3 +143,13 @@ Only the operator's `--join` tells the histories apart, so the manual says to ad
 - `DiskFromBeforeGrowthDoesNotServeAlone` still found `a` a learner after a settled start in 13 of 22 runs under ThreadSanitizer, so the guess that an old disk had voted there was wrong.
   A trace showed the supervisor's thread blocked for 3.3 s where it starts etcd. Its peers' statuses then looked expired, and a store without a quorum counts as settled. After a
   stall of its own, a store now gives its peers 3 s before it reports that.
+
+## Current rules and thresholds
+
+Until it has caught up, a restarted member exchanges Raft messages only with members that have that log. A damaged disk, or an empty one at the member's address, reports no log.
+`alate cluster resume` waives members, if the rest include a majority of the voters. A store learns the members from the newest
+list that it hears, and a learner is promoted only once a majority has saved a list with it. If that list names no other store, every `--join` address must answer or be waived,
+and `cluster status` lists it as a learner until then.
+
+A corrupt record is read from another voter, and its member is replaced. The leader verifies all its records before it adds or removes a member.
+After a crash, the supervisor writes etcd's log again, because Linux never retries the pages of a failed sync. It also syncs the directories that etcd omits.

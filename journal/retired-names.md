@@ -34,3 +34,7 @@ confirmed before the disk with the retirement arrived. So the record has the lat
 
 The catalog has the names that are not retired, and about 180 bytes for each retirement that no shorter one covers. A feed that retires each hour adds 1.6 MB a year, or nothing once it retires the year.
 The simulator checks that with 13,200 names in a share of 2,500. Ten million were not run.
+
+## Current rules and thresholds
+
+The names are deleted by the caller, or else by the leader of the first store. A put that has waited 3 s removes a pending record, and the caller starts again. A put that has lost a reply and then finds the prefix retired raises node-down with the outcome `unknown`.

@@ -99,3 +99,13 @@ origins hashed the high bits of the node id, which the nodes of a machine share 
 Between two nodes, a message costs about 650 ns of CPU time against a target of 410. The kernel and AES take 14% and
 the codec about a third; no other function passes 4%. A larger malloc thread cache changed nothing (1.22-1.28 against
 1.25-1.32 million messages per CPU-second). I stopped a link-time optimization build after 8 minutes of linking.
+
+## Current rules and thresholds
+
+A client connects in advance to up to 256 machines, and uses a relay for a server that it cannot dial.
+A relay that leaves a check unanswered for 0.6 s is replaced. Traffic between two servers is never relayed. A node that receives over 1,000 datagrams a second reads them every 4 ms.
+
+When a node sees that its ring is not being read, it kills the router: within 0.5 s
+if a signal stopped it, and after 1.5 s if it is blocked. A router that is only waiting for a core is left
+alone. Neither fault loses a message or fires a monitor. On an idle machine, detection starts with the next
+heartbeat or probe, up to 2 s later.

@@ -115,3 +115,13 @@ The target of 80% of capacity at three times capacity is missed. The servers sta
 of 80 clients at once, and a job waits for its slowest node. Finishing jobs in order would take admission by job, which was not built. Taking turns was a wrong guess
 about starvation on one worker, and was removed; the final build was not measured with this load. The cause of the fourth row's lower capacity (32 against 37 million per core-second) was not isolated.
 Spare threads had 2-12% of a machine's samples in earlier runs, and under 1% once protocol work woke none.
+
+## Current rules and thresholds
+
+Each client and each job has an *account*, as do the daemons of each user. Its *service* is the CPU time that it has received on the
+servers, which halves every second. **A worker runs the user with the least service, and of that user the account with the least**, and reconsiders every 100 µs.
+Brief work that starts no task, such as handling ticks, is mostly not counted. So feeds and short jobs displace batch work, and a user gains nothing by submitting more jobs.
+
+- Within an account, woken processes get half of the time, and computing processes and new tasks a quarter each.
+- An account with over 1.5 s of service, or 0.4 s on one node, is *batch work*. It leaves some workers free while other accounts send tasks.
+- Under overload, work waits at its first server. That serves users equally, and mostly the newest map first. A new map does not wait for those that have waited for a second, so latency recovers as soon as a burst ends.

@@ -47,3 +47,7 @@ Routing the child's claim through the executor would cost the same, and leave th
 ## An idempotent job that lost its worker
 
 It hung because it had the claim from its start, so the stall check could not tell whether it might be waiting for an outside process. Checkpoints made such a job report its first effect, and the same check now covers it.
+
+## Current rules and thresholds
+
+A holder kills 1,024 owners per step. Beyond 32 scopes, a new scope replaces the last one with the same home in the path, and that home cancels them together.

@@ -38,3 +38,16 @@ Rule 9 came from a review: a batch that is refused for a gap recreates a forgott
 - **"The fence's test fails without the fence."** A former owner's file had the name of its successor's, and that conflict refused it too. The test now waits for a merge to delete that file.
 - **"A process's attachment is private."** The timer of compilations cast it to a task's attempt, and wrote into a handler's memory.
 - **"A sum runs as fast as its procedure."** The loop over the keys became a nest, which took 3.5 times as long as batches of the procedure's own loop. `%pass-term` prevents the nest: 322 ms fell to 121, against 87 for `dataset-sum`.
+
+## Memory after a drop and during a sum
+
+| Problem | Options | Choice and gain |
+| --- | --- | --- |
+| A dropped service kept its memory until each shard's next verification, up to 10 s later. | The dropper tells the owners, which needs a frame and misses a dropper that fails. Verify each second, which an unused service would pay for. One watch per owner. | The watch. On two nodes of 512 MiB, a second service of 160 MB was refused right after the drop of the first, and now fills. |
+| A task of a sum copied a whole shard if that had under 32 keys. | Read the parts in turn, which a pure task may not. Report sizes in each reply. Divide on the owner. | On the owner, also from 1 MiB. With 256 MiB, 140 states of 500 KB raised a limit error in 5 of 5 sums, and now in 0 of 51. |
+
+Several tasks still hold two copies of a state each, so `service_sum_exceeds_memory_share` is an expected failure.
+
+## Current rules and thresholds
+
+The files of a shard are merged by size, beside the rounds (`shard_log.h`). A merge forgets streams that have been idle for 10 minutes, and a sender whose chunks may have been applied before that gets `unknown`. A sum sends an empty chunk to each shard, and then reads the states that the owner had between two later rounds.

@@ -61,3 +61,12 @@ report a deadlocked node as live. Instead a poll works for 0.5 ms, reads only th
 
 With 100 clients spawning in a loop on a node with one CPU, another client completed 28 tasks in 10 s before (the slowest 1.9 s) and 145
 after (0.7 s), in one run each. Neither run had a node-down. One long hold of the node's lock, such as cancelling 200,000 running tasks, still delays heartbeats.
+
+## Current rules and thresholds
+
+While computing tasks keep its workers busy, a server runs only a few tasks of each map per worker, so that they finish in order. If none ends for 3 s, or 20 s in a job, it starts all.
+Outside a job it does so too once more than 128 wait, or 64 per worker, since they would delay the client's other maps.
+
+Further tasks wait while the running ones have taken half of the share that was free, or while large results are in transit or not yet added. Large tasks that keep every worker busy
+also pause the smaller ones. A wait for memory ends once no task has finished for 10 s (for a new task, 10 minutes on a node with no idle worker), and a task that then does not fit gets a limit error, no earlier than 2 s after its arrival.
+`async` waits while 1,024 calls of its client on that node have found no server with room.

@@ -46,3 +46,14 @@ any entry. After the loss of a machine, 6 of 20 simulated datasets ended with th
 a new registrar answered before every holder had announced itself to it. Maintenance, drops and
 `dataset-nodes` now merge the answers of all registrars that reply within 200 ms. Task placement
 still takes the first, since any holder will do.
+
+## Current costs
+
+A task's first effect costs one round trip to its caller, or two if it has processes on other nodes. While its node has other tasks of its client or job to start, the request waits up to 3 ms for theirs. Its first console output costs a round trip for each level of nesting.
+
+## Current placement
+
+Tasks fill the threads of one executor before they go to another. Tasks on datasets also queue on one holder for about 2 ms, and nested ones for a round trip more, if executors have measured that their code is fast (`task_placement.h`), and move after 250 ms if it is not.
+An entry distributes three jobs per core at a time, of which one may be from a backlog (`flow_limiter.h`).
+
+Among four executors or more, one whose timers are late, or whose interactive tasks wait for workers, tells the others and its clients that it is **congested** (`congestion_monitor.h`). They then prefer other holders, relays and entries.

@@ -53,3 +53,7 @@ A nested map over local data sends no frame, but still creates a group, a flow, 
 the dispatcher only when an element is tracked, would remove that. Scaling to 16 threads was not measured, for lack of idle cores.
 
 Scopes fit in `AttemptBatch::context`, which is decoded once per frame. `RunningRange` has the arrival time, and each slot its start and run time, which is what a trace of tasks needs.
+
+## Current rules and thresholds
+
+Every frame names the attempts of a range by bitmaps. Each link carries a blob of code or data once, whichever client it is from. Blobs of up to 512 KB precede the tasks without a round trip. A result of over 1 KB goes straight to the caller of a map, so no relay copies it.

@@ -24,3 +24,7 @@ A first run showed that it separates causes: a 24 MB capture was 42.5 ms of `tra
 ## Not done
 
 The slowest task of a running map is the one that has not finished, and a trace has only those that have. An `async` is no map, and has no entry.
+
+## Current rules and thresholds
+
+Two servers keep each map of over a second in memory for an hour, up to 8,192 per server. `alate top --by map` lists them, the running ones included.

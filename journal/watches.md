@@ -96,3 +96,11 @@ A message with an atomic reason and its record take 128 bytes, less than the lin
 Links within one share are unchanged. A migration drops the records, and the destination admits the messages as part of the target.
 
 The regression test needs no race: its target does not call `recv` until 27 MB of reasons have arrived.
+
+## Current rules and thresholds
+
+Both ends of a link or monitor count toward the share of the process that made it, at 160 bytes each, and may take half of that share on the target's node.
+One that does not fit there, also after its target migrates, is removed with no `down` or `exit`, and its watcher is stopped. The limit error arrives
+after `link` or `monitor` has returned. Any link or monitor that the process made before that error may be missing; a later one that does not fit raises again.
+If the target has another payer and traps exits, the `exit` message counts in place of the link until a `recv` has examined it, or the target migrates.
+While such messages take 80% of the share, a further reason that is not a symbol or a small number arrives as `memory-limit`.

@@ -28,7 +28,7 @@ for path in ../tests/scheme/data/exports/*.csv; do
 done
 printf '@time\n2027-01-08T09:30:00.5+01:00\n1/13/2027 1:30 PM EST\n' >corpus/csv/times.csv
 printf '\1\0\0\0\0\0\0\0vl\2\0\0\0\0\0\0\0vTF' >corpus/python/list
-printf '\1\1a\5\0\1\0\1\0\0\0\0\0\0\0x\0' >corpus/table/strings
+printf '\1\1a\5\0\1\0\0\0\0\0\0\0\0\0\0\1\0\1\1\0\0\0\0\0\0\0\1\0\1x\0' >corpus/table/strings
 printf '%s\n' "${targets[@]}" | xargs -P "$job_count" -I{} \
   env tests/fuzz/{}_fuzzer -max_total_time="$seconds" -max_len=6000 -timeout=30 -verbosity=0 \
   -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix={}- corpus/{}

@@ -19,12 +19,32 @@
              stored))))))
 
 ;;; An entry is #(result arguments fingerprint). The arguments are not copied, so the fingerprint
-;;; shows whether they have been modified since the call began.
+;;; shows whether they have been modified since the call began. It counts a cell by identity, so an
+;;; entry whose arguments reach cells has a fourth element: a list of #(cells contents fingerprint).
 (define (%make-memo-entry-procedure procedure)
   (lambda arguments
     (let* ((fingerprint (%compute-fingerprint arguments))
+           (cell-states (%read-cell-states (%list-argument-cells arguments fingerprint)))
            (result (apply procedure arguments)))
-      (vector result arguments fingerprint))))
+      (if (null? cell-states)
+          (vector result arguments fingerprint)
+          (vector result arguments fingerprint cell-states)))))
+
+;;; Returns a state of `cells`, one of the further cells that their contents reach, and so on.
+(define (%read-cell-states cells)
+  (if (null? cells)
+      '()
+      (let* ((visited (make-hash-table eq?))
+             (visit! (lambda (cell)
+                       (and (not (hash-table-ref/default visited cell #f))
+                            (begin (hash-table-set! visited cell #t) #t)))))
+        (let loop ((cells (filter visit! cells)) (states '()))
+          (if (null? cells)
+              (reverse states)
+              (let* ((contents (map %variable-load cells))
+                     (fingerprint (%compute-fingerprint contents)))
+                (loop (filter visit! (%list-argument-cells contents fingerprint))
+                      (cons (vector cells contents fingerprint) states))))))))
 
 (define (%make-memoized-procedure owner ensure-entry)
   (lambda arguments
@@ -37,10 +57,17 @@
                      (loop cache))))))))
 
 (define (%memo-entry-current? entry arguments)
-  (match-let ((#(_ entry-arguments fingerprint) entry))
-    (let ((new-fingerprint (%refresh-fingerprint entry-arguments fingerprint)))
-      (when new-fingerprint (vector-set! entry 2 new-fingerprint))
-      (and new-fingerprint (equal? entry-arguments arguments)))))
+  (and (%fingerprinted-values-current? entry arguments)
+       (or (= (vector-length entry) 3)
+           (every (lambda (state)
+                    (%fingerprinted-values-current? state (map %variable-load (vector-ref state 0))))
+                  (vector-ref entry 3)))))
+
+;;; Whether the list in `state`, an entry or a state of cells, is unmodified and equals `expected`.
+(define (%fingerprinted-values-current? state expected)
+  (let ((fingerprint (%refresh-fingerprint (vector-ref state 1) (vector-ref state 2))))
+    (when fingerprint (vector-set! state 2 fingerprint))
+    (and fingerprint (equal? (vector-ref state 1) expected))))
 
 ;;; Only the first clause is taken. Stored continuations resume in the last, by instruction index.
 (define (%call-memoized owner procedure arguments)

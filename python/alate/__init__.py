@@ -9,4 +9,4 @@ from ._session import Session, connect, start
 from ._types import Error, Handle, Symbol
 
 __all__ = ["Error", "Handle", "Session", "Symbol", "connect", "start"]
-__version__ = "0.3.0"
+__version__ = "0.4.0"

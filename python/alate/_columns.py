@@ -60,6 +60,22 @@ def convert_series(series: Any) -> Column | None:
     return None
 
 
+def factorize_text(series: Any) -> tuple[Array, list[str]] | None:
+    """Returns the index of each string, or -1 for a null, and the distinct strings.
+
+    Returns None unless `series` is pandas' text in Arrow's format, is long, and repeats at first.
+    pandas' hash table for Python strings would end each at a null character.
+    """
+    if getattr(getattr(series, "dtype", None), "storage", None) != "pyarrow" or (
+            series.dtype.type is not str):
+        return None
+    sample = series.iloc[:20_000]
+    if len(sample) < 2000 or 2 * sample.nunique() > len(sample):
+        return None
+    indexes, strings = series.factorize()
+    return indexes, strings.tolist()
+
+
 def list_table_series(table: Any) -> Iterable[tuple[Any, Any]] | None:
     """Returns the name and series of each column, or None unless `table` is a table."""
     if _get_package_name(table, "itertuples") == "pandas":

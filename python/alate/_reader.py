@@ -83,9 +83,11 @@ class Reader:
             return array.tobytes() if array.ndim == 1 else list(map(bytes, array))
         return array if array.ndim == 1 else list(array)
 
-    def _read_sequence(self) -> tuple[Array | list[Any], Array | None]:
+    def _read_sequence_header(self) -> tuple[Any, ...]:
+        return wire.SEQUENCE_HEADER.unpack(self._buffer.read(wire.SEQUENCE_HEADER.size))
+
+    def _read_sequence(self, length: int, layout: int) -> tuple[Array | list[Any], Array | None]:
         """Returns the elements, and for a packed layout the indexes of the missing ones."""
-        length, layout = wire.SEQUENCE_HEADER.unpack(self._buffer.read(wire.SEQUENCE_HEADER.size))
         if layout == wire.VALUE_LAYOUT:
             return [self.read_value() for _ in range(length)], None
         elements: Array | list[Any]
@@ -98,7 +100,7 @@ class Reader:
         return elements, self._read_elements(numpy.int64, missing_count) if missing_count else None
 
     def _read_list(self) -> list[Any]:
-        elements, _ = self._read_sequence()
+        elements, _ = self._read_sequence(*self._read_sequence_header())
         return elements if isinstance(elements, list) else list(elements.tolist())
 
     def _read_dict(self) -> dict[Any, Any]:
@@ -115,8 +117,16 @@ class Reader:
         columns = {}
         for _ in range(self._read_count()):
             name = self.read_text()
-            columns[name] = _make_series(pandas, *self._read_sequence())
+            columns[name] = self._read_column(pandas)
         return pandas.DataFrame(columns, copy=False)
+
+    def _read_column(self, pandas: Any) -> Any:
+        length, layout = self._read_sequence_header()
+        if layout != wire.DICTIONARY_LAYOUT:
+            return _make_series(pandas, *self._read_sequence(length, layout))
+        entries = pandas.Series([*self._read_list(), None])  # The index -1 selects None.
+        indexes = self._read_elements(numpy.int32, length)
+        return pandas.Series(entries.array.take(indexes), dtype=entries.dtype)
 
 
 def _make_series(pandas: Any, elements: Array | list[Any], missing_indexes: Array | None) -> Any:
@@ -143,6 +153,8 @@ def _make_mixed_series(pandas: Any, values: list[Any]) -> Any:
     if bool in types:
         values = [None if value is False else value for value in values]
         types = set(map(type, values))
+    if types == {str, type(None)}:
+        return pandas.Series(values)
     # Exact 0 among floats is common, and would otherwise make a column of objects.
     if float in types and types <= {float, int, type(None)} and all(
             abs(value) <= 2**53 for value in values if isinstance(value, int)):

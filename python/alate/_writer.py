@@ -11,7 +11,7 @@ from typing import Any
 import numpy
 
 from . import _format as wire
-from ._columns import Column, convert_series, list_table_series
+from ._columns import Column, convert_series, factorize_text, list_table_series
 from ._dates import format_date, format_date_array
 from ._format import COUNT, Array
 from ._types import Handle, Symbol
@@ -166,7 +166,16 @@ class Writer:
         values[missing_indexes] = ""
         if not self._try_write_packed(values.tolist(), missing_indexes):
             values[missing_indexes] = None
+            types = set(map(type, values))
+            if type(None) in types and types & {bool, numpy.bool_}:
+                raise TypeError("a null among booleans has no form in Scheme, where it would equal "
+                                "#f; fill the nulls, or convert the column to integers")
             self.write_sequence(values.tolist())
+
+    def _write_dictionary(self, indexes: Array, strings: list[str]) -> None:
+        self._write(wire.SEQUENCE_HEADER.pack(len(indexes), wire.DICTIONARY_LAYOUT))
+        self.write_sequence(strings)
+        self._write_elements(indexes, numpy.int32)
 
     def _write_series(self, column: Column) -> None:
         if column.elements.dtype.kind in "iuf" and len(column.missing_indexes) == 0:
@@ -186,6 +195,9 @@ class Writer:
         self._write(wire.TAGGED_INTEGER.pack(wire.TABLE, len(series_by_name)))
         for name, series in series_by_name.items():
             self.write_text(name)
+            if (dictionary := factorize_text(series)) is not None:
+                self._write_dictionary(*dictionary)
+                continue
             column = convert_series(series)
             assert column is not None
             try:

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "bytecode/builtin.h"
 #include "bytecode/closure.h"
+#include "bytecode/shortcut.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -32,6 +33,7 @@ void NamedProcedure::define(const Code& code, std::span<const Value> free_variab
   const ClosureRef closure(get_closure());
   ALATE_CHECK(!code.needs_environment() && free_variables.size() == closure.get_free_count());
   code.pin();
+  bind_shortcut(name_, code);
   initialize_slot(closure, ClosureRef::kCodeSlot, code.get_value());
   initialize_slot(closure, ClosureRef::kEnvironmentSlot, kFalse);
   size_t slot = ClosureRef::kFirstFreeSlot;

@@ -5,7 +5,7 @@
 namespace alate {
 
 /// A protocol rule that a guarantee depends on. Tests disable one at a time, to show that another
-/// test then fails. docs/internals/safeguards.md lists those tests.
+/// test then fails. safeguard_test.cpp lists those tests.
 enum class Safeguard : uint8_t {
   kNone,
 

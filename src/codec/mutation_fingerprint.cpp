@@ -260,9 +260,25 @@ bool matches_part_hashes(Heap& heap, Value value, std::span<const Value> fields)
   return have_same_elements(hash_range(heap, copy, words, start, {}, offsets), fields[1]);
 }
 
+/// Returns the hash of a short list of fixnums, immediate floats and interned symbols, or else #f.
+Value hash_atom_list(Value list) {
+  constexpr int kMaxLength = 8;
+  uint64_t hash = 0;
+  for (int length = 0; length < kMaxLength && list.is_pair(); ++length, list = get_cdr(list)) {
+    const Value element = get_car(list);
+    const bool is_interned = is_symbol(element) && !Symbol::from_value(element).is_generated();
+    if (!is_interned && !element.is_fixnum() && !element.is_immediate_float()) return kFalse;
+    hash = mix_bits(hash + 1 +
+                    (is_interned ? Symbol::from_value(element).get_hash() : element.get_bits()));
+  }
+  return list.is_null() ? Value::from_fixnum(static_cast<int64_t>(hash & Value::kMaxFixnum))
+                        : kFalse;
+}
+
 /// Hashes `value`, where a large part counts by the id of its segment. Stores the roots of those in
 /// `parts` unless that is null.
 Value compute_shallow_hash(Heap& heap, Value value, std::vector<std::vector<Value>>* parts) {
+  if (const Value hash = hash_atom_list(value); !hash.is_false()) return hash;
   const Value fingerprint = hash_through_segments(heap, value, is_mutable, kMaxSmallValueSize);
   if (!fingerprint.is_false()) return fingerprint;
   GraphCopy copy(kFingerprintPolicy);
@@ -304,17 +320,22 @@ Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint) {
   return is_unmodified ? compute_mutation_fingerprint(heap, value) : kFalse;
 }
 
-std::vector<Value> list_fingerprint_environments(Value fingerprint) {
-  std::vector<Value> environments;
+std::vector<Value> list_fingerprint_objects(Value fingerprint) {
+  std::vector<Value> objects;
   for (Value rest : VectorRef::matches(fingerprint) ? VectorRef(fingerprint).get_slots()
                                                     : std::span<const Value>(&fingerprint, 1)) {
-    for (; rest.is_pair(); rest = get_cdr(rest)) {
-      const SegmentInstance* segment = SegmentInstance::find_containing(get_car(rest));
-      if (EnvironmentRef::matches(get_car(rest)) ||
-          (segment != nullptr && Code::has_had_stamped_code() && segment->get_reach().has_stub))
-        environments.push_back(get_car(rest));
-    }
+    for (; rest.is_pair(); rest = get_cdr(rest)) objects.push_back(get_car(rest));
   }
+  return objects;
+}
+
+std::vector<Value> list_fingerprint_environments(Value fingerprint) {
+  std::vector<Value> environments = list_fingerprint_objects(fingerprint);
+  std::erase_if(environments, [](Value object) {
+    const SegmentInstance* segment = SegmentInstance::find_containing(object);
+    return !EnvironmentRef::matches(object) &&
+           !(segment != nullptr && Code::has_had_stamped_code() && segment->get_reach().has_stub);
+  });
   return environments;
 }
 

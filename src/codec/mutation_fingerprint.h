@@ -15,6 +15,9 @@ Value compute_mutation_fingerprint(Heap& heap, Value value);
 /// part that has left its copy-on-write segment counts as modified if it was too costly to hash.
 Value refresh_mutation_fingerprint(Heap& heap, Value value, Value fingerprint);
 
+/// Returns the objects that `fingerprint` counts by identity. One stands for its whole segment.
+std::vector<Value> list_fingerprint_objects(Value fingerprint);
+
 /// Returns the environments that `fingerprint` counts by identity, and such objects that may
 /// reach a stub.
 std::vector<Value> list_fingerprint_environments(Value fingerprint);

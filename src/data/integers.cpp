@@ -33,6 +33,15 @@ Value combine_integers(Heap& heap, IntegerOperation operation, Value left, Value
   return is_float(left) || is_float(right) ? heap.make_float(convert_to_double(result)) : result;
 }
 
+/// The value of a fixnum or an integral float, if a double represents it and each smaller integer.
+std::optional<int64_t> read_small_integer(Value value) {
+  if (!value.is_fixnum() && !is_float(value)) return std::nullopt;
+  const double number = convert_to_double(value);
+  if (!(std::abs(number) < 0x1p53)) return std::nullopt;
+  const auto integer = static_cast<int64_t>(number);
+  return static_cast<double>(integer) == number ? std::optional(integer) : std::nullopt;
+}
+
 Value divide_integers(Heap& heap, auto divide, IntegerOperation divide_bignums, Value dividend,
                       Value divisor) {
   if (divisor == Value::from_fixnum(0)) throw_division_by_zero();
@@ -45,6 +54,9 @@ Value divide_integers(Heap& heap, auto divide, IntegerOperation divide_bignums, 
     return make_wide_integer(heap, divide(wide_dividend, wide_divisor));
   }
   if (is_zero(divisor)) throw_division_by_zero();
+  const std::optional<int64_t> left = read_small_integer(dividend);
+  const std::optional<int64_t> right = read_small_integer(divisor);
+  if (left && right) return heap.make_float(static_cast<double>(divide(*left, *right)));
   return combine_integers(heap, divide_bignums, dividend, divisor);
 }
 
@@ -84,6 +96,16 @@ void divide_to_nearest_even(mpz_ptr quotient, mpz_srcptr dividend, mpz_srcptr di
   if (order > 0 || (order == 0 && mpz_odd_p(quotient))) mpz_add_ui(quotient, quotient, 1);
 }
 
+/// For a ratio, whose `denominator` is at least 2 and does not divide `numerator`.
+int64_t round_fraction(int64_t numerator, int64_t denominator, Rounding rounding) {
+  const int64_t remainder = kComputeModulo(numerator, denominator);
+  const int64_t floor = (numerator - remainder) / denominator;
+  if (rounding == Rounding::kFloor) return floor;
+  if (rounding == Rounding::kCeiling) return floor + 1;
+  if (rounding == Rounding::kTruncate) return floor + (numerator < 0);
+  return floor + (2 * remainder + (floor & 1) > denominator);
+}
+
 Value remove_sign_bits(Heap& heap, Value integer) {
   return is_negative(integer) ? complement_bits(heap, integer) : integer;
 }
@@ -93,6 +115,10 @@ Value remove_sign_bits(Heap& heap, Value integer) {
 Value round_number(Heap& heap, Value number, Rounding rounding) {
   if (is_exact_integer(number)) return number;
   if (!is_ratio(number)) return heap.make_float(round_float(convert_to_double(number), rounding));
+  if (are_fixnums(get_numerator(number), get_denominator(number))) {
+    return Value::from_fixnum(round_fraction(get_numerator(number).get_fixnum(),
+                                             get_denominator(number).get_fixnum(), rounding));
+  }
   constexpr IntegerOperation kDivisions[] = {mpz_fdiv_q, mpz_cdiv_q, mpz_tdiv_q,
                                              divide_to_nearest_even};
   return combine_exact_integers(heap, kDivisions[static_cast<int>(rounding)], get_numerator(number),

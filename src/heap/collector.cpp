@@ -15,6 +15,29 @@ constexpr size_t kMaxChunkWords = 15 * 1024;
 /// takes several milliseconds.
 constexpr size_t kMappedChunkWords = (Chunk::kMappedSize - sizeof(Chunk)) / sizeof(Value);
 
+/// Copies the condemned pairs that follow `top[-1]`, which is the cdr of a copied pair, and returns
+/// the new `top`. Breadth-first order alone would interleave all lists, so that each `cdr` missed
+/// the cache. Each cdr keeps its old address until the scan reaches it. See
+/// journal/held-out-kernels-4.md.
+[[gnu::always_inline]] inline Value* copy_list_spine(Value* top, const Value* limit,
+                                                     uint64_t condemned_begin,
+                                                     uint64_t condemned_size) {
+  // So that the scan finds the forwarding addresses in the cache.
+  constexpr ptrdiff_t kMaxWordCount = 256;
+  const Value* const end = top + std::min(limit - top - 1, kMaxWordCount);
+  for (Value rest = top[-1];
+       rest.is_pair() && rest.get_bits() - condemned_begin < condemned_size && top < end;
+       top += 2) {
+    Value* const source = rest.get_address();
+    if (source[0] == kForwarded) break;
+    rest = source[1];
+    std::memcpy(top, source, 2 * sizeof(Value));
+    source[0] = kForwarded;
+    source[1] = Value::from_address(top, Value::kPairTag);
+  }
+  return top;
+}
+
 }  // namespace
 
 void Collector::collect(CollectionKind kind, RootScanner& roots) {
@@ -171,7 +194,10 @@ Value Collector::evacuate(Value pointer) {
     std::memcpy(destination + index, source + index, 2 * sizeof(Value));
   } while ((index += 2) < word_count);
   source[0] = kForwarded;
-  return source[1] = Value::from_address(destination, pointer.get_tag());
+  source[1] = Value::from_address(destination, pointer.get_tag());
+  if (pointer.is_pair() && relocation_copy_ == nullptr && waiting_ephemerons_.empty())
+    top_ = copy_list_spine(top_, limit_, condemned_begin_, condemned_size_);
+  return source[1];
 }
 
 Value Collector::evacuate_large_object(Value pointer, Header header) {
@@ -252,6 +278,7 @@ void Collector::scan_small_objects() {
     }
     source[0] = kForwarded;
     *scan = source[1] = copy;
+    if (word.is_pair()) top = copy_list_spine(top, limit, condemned_begin, condemned_size);
   }
   scan_ = scan;
   top_ = top;

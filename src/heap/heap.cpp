@@ -14,9 +14,9 @@
 namespace alate {
 namespace {
 
-constexpr size_t kNurseryWords = (size_t{4} << 20) / sizeof(Value);
-/// Nursery pages past this offset are returned to the OS after a collection.
-constexpr size_t kRetainedNurserySize = size_t{8} << 20;
+constexpr size_t kMaxNurseryCapacity = size_t{32} << 20;
+/// No payer is charged for a nursery, so it grows to at most this fraction of the allocation limit.
+constexpr size_t kLimitPerNursery = 256;
 /// A smaller heap is copied even on a full node.
 constexpr size_t kMinReservedCopySize = size_t{1} << 20;
 
@@ -36,7 +36,7 @@ Heap::~Heap() { munmap(registers.nursery_begin, kNurseryReservation); }
 void Heap::check_allocation_limit(size_t word_count) const {
   const size_t size = std::min(word_count, Header::kMaxLength) * sizeof(Value);
   const size_t total_size = get_nursery_size() + direct_size_ + size;
-  if (total_size <= kRetainedNurserySize || allocation_limit_ == SIZE_MAX) return;
+  if (total_size <= get_retained_nursery_size() || allocation_limit_ == SIZE_MAX) return;
   check_cancellation();
   if (!charged_counter_ && allocation_counter_ != nullptr) charged_counter_ = *allocation_counter_;
   const size_t added_size = total_size - std::min(total_size, counted_size_);
@@ -88,14 +88,18 @@ void Heap::add_live_chunk(Chunk::Pointer chunk, size_t live_size) {
 Value Heap::allocate_long_object(ObjectType type, size_t length) {
   const Header header(type, std::min(length, Header::kMaxLength));
   const size_t word_count = header.get_word_count();
-  if (word_count < kLargeObjectWords) return initialize_object(allocate_words(word_count), header);
+  // A chunk is freed only by a major collection, and most long arrays are temporary.
+  if (word_count * sizeof(Value) < nursery_capacity_ / 8)
+    return initialize_object(allocate_words(word_count), header);
 
   Chunk* chunk = old_->insert_chunk(old_->large_objects_, create_full_chunk(word_count));
   direct_size_ += chunk->get_size();
   lower_soft_limit(word_count);
   if (header.has_slots()) {
-    // The chunk is scanned even if the caller throws before it has initialized every slot.
-    std::fill_n(chunk->get_begin(), word_count, Value{});
+    // The chunk is scanned even if the caller throws before it has initialized every slot. A mapped
+    // one has zeros already.
+    if (chunk->get_size() < Chunk::kMappedSize)
+      std::fill_n(chunk->get_begin(), word_count, Value{});
     unscanned_chunks_.push_back(chunk);
   }
   return initialize_object(chunk->get_begin(), Header(header.add_flags(Header::kLargeFlag)));
@@ -217,8 +221,26 @@ void Heap::collect_generations(CollectionKind kind, RootScanner& roots) {
   if (is_nursery_full) {
     promoted_size_ = kind == CollectionKind::kMinor ? old_->size_ - initial_size
                                                     : promoted_size_ - promoted_size_ / 32;
+    adapt_nursery_capacity(kind == CollectionKind::kMinor ? promoted_size_ + direct_size_
+                                                          : old_->size_);
   }
   reset_nursery();
+}
+
+/// Doubles the capacity if much has survived two collections in a few activations, and
+/// halves it if little has survived this one.
+void Heap::adapt_nursery_capacity(size_t survivor_size) {
+  constexpr int64_t kMaxEpochDistance = 16;
+  if (survivor_size < nursery_capacity_ / 32) {
+    nursery_capacity_ /= 2;
+  } else if (survivor_size > nursery_capacity_ / 5 &&
+             young_epoch_ - std::exchange(crowded_epoch_, last_epoch_ + 1) < kMaxEpochDistance) {
+    nursery_capacity_ *= 2;
+  }
+  const size_t max_capacity = std::clamp(std::bit_floor(allocation_limit_ / kLimitPerNursery),
+                                         kMinNurseryCapacity, kMaxNurseryCapacity);
+  nursery_capacity_ = std::clamp(nursery_capacity_, kMinNurseryCapacity, max_capacity);
+  peak_nursery_capacity_ = std::max(peak_nursery_capacity_, nursery_capacity_);
 }
 
 void Heap::discard() {
@@ -230,20 +252,22 @@ void Heap::discard() {
 }
 
 void Heap::release_nursery_pages() {
-  madvise(registers.nursery_begin, kRetainedNurserySize, MADV_DONTNEED);
+  madvise(registers.nursery_begin, get_retained_nursery_size(), MADV_DONTNEED);
+  nursery_capacity_ = peak_nursery_capacity_ = kMinNurseryCapacity;
   reset_nursery();
 }
 
 void Heap::reset_nursery() {
-  if (get_nursery_size() > kRetainedNurserySize) [[unlikely]] {
-    madvise(registers.nursery_begin + kRetainedNurserySize / sizeof(Value),
-            get_nursery_size() - kRetainedNurserySize, MADV_DONTNEED);
+  if (const size_t retained_size = get_retained_nursery_size(); get_nursery_size() > retained_size)
+      [[unlikely]] {
+    madvise(registers.nursery_begin + retained_size / sizeof(Value),
+            get_nursery_size() - retained_size, MADV_DONTNEED);
   }
   if (charged_counter_) [[unlikely]] {
     std::exchange(charged_counter_, nullptr)->remove_bytes(std::exchange(counted_size_, 0));
   }
   registers.top = registers.nursery_begin;
-  registers.soft_limit = registers.nursery_begin + kNurseryWords;
+  registers.soft_limit = registers.nursery_begin + nursery_capacity_ / sizeof(Value);
   remembered_slots_.clear();
   unscanned_chunks_.clear();
   direct_size_ = 0;

@@ -58,7 +58,8 @@ class Heap {
 #else
   static constexpr size_t kNurseryReservation = size_t{64} << 30;
 #endif
-  /// An object of at least this size gets a chunk of its own and is never copied again.
+  /// An object of at least this size leaves the nursery for a chunk of its own, and is never copied
+  /// again. One that would take an eighth of the nursery starts there.
   static constexpr size_t kLargeObjectWords = 16384;
 
   Heap();
@@ -281,6 +282,8 @@ class Heap {
 
   /// Returns the pages of the nursery, which must be empty, to the OS.
   void release_nursery_pages();
+  /// Whether the nursery has grown since it was created or its pages were released.
+  bool has_grown_nursery() const { return peak_nursery_capacity_ > kMinNurseryCapacity; }
 
   bool needs_collection() const { return registers.top > registers.soft_limit; }
   /// A minor collection becomes a major one if the old generation has doubled.
@@ -304,6 +307,8 @@ class Heap {
 
  private:
   friend class Collector;
+
+  static constexpr size_t kMinNurseryCapacity = size_t{4} << 20;
 
   void store_word(Value object, Value* slot, Value content) {
     if (!is_young(object)) {
@@ -335,6 +340,9 @@ class Heap {
   Value make_boxed_float(double number);
   void collect_generations(CollectionKind kind, RootScanner& roots);
   void map_shared_pointers(RootScanner& roots);
+  void adapt_nursery_capacity(size_t survivor_size);
+  /// Nursery pages past this offset are returned to the OS after a collection.
+  size_t get_retained_nursery_size() const { return peak_nursery_capacity_ + kMinNurseryCapacity; }
   void reset_nursery();
 
   // referrer_index.cpp
@@ -362,6 +370,11 @@ class Heap {
   size_t direct_size_ = 0;
   /// The bytes that survived the last minor collection of a full nursery; decays while none runs.
   size_t promoted_size_ = 0;
+  /// The bytes that may be allocated between two collections, and its maximum so far.
+  size_t nursery_capacity_ = kMinNurseryCapacity;
+  size_t peak_nursery_capacity_ = kMinNurseryCapacity;
+  /// The young epoch after the last collection that found the nursery too small.
+  int64_t crowded_epoch_ = 0;
   size_t allocation_limit_ = kNurseryReservation / 2;
   const std::shared_ptr<AllocationCounter>* allocation_counter_ = nullptr;
   /// What this heap has added to a counter since its last collection.

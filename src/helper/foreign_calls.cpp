@@ -8,9 +8,11 @@
 #include <bit>
 #include <cfenv>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "helper/memory_file.h"
+#include "helper/symbol_binding.h"
 
 namespace alate {
 namespace {
@@ -28,7 +30,7 @@ struct Function {
 };
 
 void* open_library(const std::string& path) {
-  // A library that was built with -ffast-math would change the results of the others.
+  // A library that was built with -ffast-math would change the results of its dependencies.
   std::fenv_t environment;
   std::fegetenv(&environment);
   void* const handle = ::dlopen(path.c_str(), RTLD_NOW);
@@ -41,10 +43,9 @@ void* load_library(const ForeignSignature& signature, ByteView content) {
     if (void* handle = open_library(std::string(signature.system_library))) return handle;
     throw HelperError(::dlerror());
   }
-  static std::map<ContentHash, Library> libraries;
-  if (const auto entry = libraries.find(signature.library_hash); entry != libraries.end())
-    return entry->second.handle;
-  FileDescriptor file = create_memory_file(content);
+  static std::optional<Library> library;  // A helper serves one library.
+  if (library) return library->handle;
+  FileDescriptor file = create_memory_file(protect_conflicting_symbols(content));
   void* const handle = open_library(get_descriptor_path(file));
   if (handle == nullptr) {
     const std::string message = ::dlerror();
@@ -54,7 +55,7 @@ void* load_library(const ForeignSignature& signature, ByteView content) {
                           ? HelperStatus::kFailed
                           : HelperStatus::kLacksDependency);
   }
-  libraries.emplace(signature.library_hash, Library{std::move(file), handle});
+  library = Library{std::move(file), handle};
   return handle;
 }
 

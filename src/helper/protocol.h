@@ -29,7 +29,9 @@ enum class HelperOperation : uint8_t {
   /// A path or else an empty one and the file's content, a count of column names, and each name.
   /// The reply is a table.
   kReadParquet,
-  /// A table, and for each column an SQL type or an empty string. The reply is the file's content.
+  /// A table, for each column an SQL type or an empty string, and the free bytes of the memory
+  /// share.
+  /// The reply is the file's content.
   kEncodeParquet,
 };
 

@@ -1,6 +1,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "bytecode/shortcut.h"
 #include "jit/operations.h"
 #include "vm/machine_layout.h"
 
@@ -44,15 +45,14 @@ bool compile_intrinsic(Compiler& compiler, const Intrinsic& intrinsic, const Ope
   return true;
 }
 
-}  // namespace
-
-void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation) {
+/// Leaves the result in rax.
+void emit_function_call(Compiler& compiler, BuiltinFunction function,
+                        std::span<const int> arguments) {
   Assembler& code = compiler.code;
   FrameState& state = compiler.state;
-  if (entry.uses_context) compiler.publish_frames();
   const int first_argument = state.get_slot_count();
-  for (int index = 0; index < std::ssize(operation.arguments); ++index) {
-    state.store_tagged(address_slot(first_argument + index), operation[index]);
+  for (int index = 0; index < std::ssize(arguments); ++index) {
+    state.store_tagged(address_slot(first_argument + index), arguments[index]);
   }
   for (int index = 0; index < Compiler::kTemporaryCount; ++index) {
     state[compiler.get_temporary(index)] = {};
@@ -61,17 +61,45 @@ void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Oper
   emit_heap_store(code);
   code.mov(rdi, kMachine);
   code.lea(rsi, address_slot(first_argument));
-  code.mov(edx, operation.arguments.size());
-  code.load_address(rax, entry.function);
+  code.mov(edx, arguments.size());
+  code.load_address(rax, function);
   code.call(rax);
   emit_heap_load(code);
-  code.cmp(rax, kSignal.get_bits());
-  compiler.exit_if(Condition::kE, NativeTier::Exit::kSignal);
-  // An interrupt makes the fuel negative.
+}
+
+/// An interrupt makes the fuel negative.
+void emit_interrupt_check(Assembler& code) {
   code.movzx(ecx, x86::byte_ptr(kMachine, MachineLayout::kIsInterrupted));
   code.neg(rcx);
   code.or_(kFuel, rcx);
+}
+
+}  // namespace
+
+void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation) {
+  if (entry.uses_context) compiler.publish_frames();
+  emit_function_call(compiler, entry.function, operation.arguments);
+  compiler.code.cmp(rax, kSignal.get_bits());
+  compiler.exit_if(Condition::kE, NativeTier::Exit::kSignal);
+  emit_interrupt_check(compiler.code);
   compiler.define_gpr(operation.result, rax, Type::kUnknown);
+}
+
+bool compile_shortcut(Compiler& compiler) {
+  if (compiler.get_index() != 0 || !compiler.can_speculate()) return false;
+  const Code& source = compiler.get_scope().get_code();
+  const Shortcut* const shortcut = find_shortcut(source);
+  if (shortcut == nullptr) return false;
+  const CodeDefinition& definition = source.get_definition();
+  emit_function_call(
+      compiler, shortcut->function,
+      list_slots(compiler.get_slot(1), definition.required_count + definition.has_rest));
+  emit_interrupt_check(compiler.code);
+  compiler.code.cmp(rax, kAbsent.get_bits());
+  compiler.generalize_if(Condition::kE);
+  compiler.define_gpr(compiler.get_slot(1), rax, Type::kUnknown);
+  compile_return(compiler, compiler.get_slot(1));
+  return true;
 }
 
 void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation& operation) {

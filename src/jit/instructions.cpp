@@ -227,6 +227,7 @@ bool compile_sequential_instruction(Compiler& compiler, Instruction instruction)
 }  // namespace
 
 void compile_instruction(Compiler& compiler) {
+  if (compile_shortcut(compiler)) return;
   const Instruction instruction = compiler.get_instruction();
   const Opcode opcode = instruction.get_opcode();
   const int a = compiler.get_slot(instruction.get_a());

@@ -180,6 +180,37 @@ bool compile_shift(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+bool compile_complement(Compiler& compiler, const Operation& operation) {
+  if (!expect_arguments(compiler, operation)) return false;
+  compiler.code.mov(rax, compiler.state.load_gpr(operation[0]));
+  compiler.code.xor_(rax, -2);
+  compiler.define_gpr(
+      operation.result, rax, Type::kFixnum,
+      evaluate_samples(compiler, operation, [](int64_t bits, int64_t /*same*/) { return ~bits; }));
+  return true;
+}
+
+/// `bit-count`, or with `kIsLength`, `integer-length`. Handles a non-negative fixnum.
+template <bool kIsLength>
+bool compile_bit_count(Compiler& compiler, const Operation& operation) {
+  if (!asmjit::CpuInfo::host().features().x86().hasPOPCNT() ||
+      !expect_arguments(compiler, operation))
+    return false;
+  Assembler& code = compiler.code;
+  const x86::Gp bits = compiler.state.load_gpr(operation[0]);
+  code.test(bits, bits);
+  compiler.generalize_if(Condition::kS);
+  if (kIsLength) {
+    code.lea(rax, x86::ptr(bits, 1));
+    code.bsr(rax, rax);
+  } else {
+    code.popcnt(rax, bits);
+  }
+  code.add(eax, eax);
+  compiler.define_gpr(operation.result, rax, Type::kFixnum);
+  return true;
+}
+
 bool compile_character_to_integer(Compiler& compiler, const Operation& operation) {
   static_assert(Value::kCharacterTag < 0x80);
   if (!expect_arguments(compiler, operation, Type::kCharacter)) return false;
@@ -262,6 +293,9 @@ constexpr Intrinsic kIntrinsics[] = {
     {"bitwise-and", Intrinsic::kFolded, compile_bitwise<Inst::kIdAnd, std::bit_and<>>},
     {"bitwise-ior", Intrinsic::kFolded, compile_bitwise<Inst::kIdOr, std::bit_or<>>},
     {"bitwise-xor", Intrinsic::kFolded, compile_bitwise<Inst::kIdXor, std::bit_xor<>>},
+    {"bitwise-not", 1, compile_complement},
+    {"bit-count", 1, compile_bit_count<false>},
+    {"integer-length", 1, compile_bit_count<true>},
     {"arithmetic-shift", 2, compile_shift},
     {"char->integer", 1, compile_character_to_integer},
     {"integer->char", 1, compile_integer_to_character},

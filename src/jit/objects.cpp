@@ -1,4 +1,5 @@
 // Allocation, loads and stores.
+#include "data/numeric_vector_types.h"
 #include "jit/operations.h"
 #include "value/object.h"
 #include "value/shared_space.h"
@@ -69,10 +70,13 @@ bool compile_cons(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// `list`, or with `kHasTail`, `cons*`.
+template <bool kHasTail = false>
 bool compile_list(Compiler& compiler, const Operation& operation) {
   const int list = compiler.get_temporary();
-  compiler.define_constant(list, kNull);
-  for (size_t index = operation.arguments.size(); index-- > 0;) {
+  kHasTail ? compiler.define_copy(list, operation.arguments.back())
+           : compiler.define_constant(list, kNull);
+  for (size_t index = operation.arguments.size() - kHasTail; index-- > 0;) {
     compiler.state.unpin_registers();
     compile_cons(compiler, {{{operation[index], list}}, list});
   }
@@ -169,6 +173,7 @@ struct ArrayLayout {
   Type type;
   Type element_type;
   int element_shift;  ///< The base-2 logarithm of the element size.
+  bool is_signed = false;
 
   /// The shift that turns the header into the element count.
   constexpr int get_length_shift() const {
@@ -178,9 +183,16 @@ struct ArrayLayout {
 
 constexpr ArrayLayout kVector = {Type::kVector, Type::kUnknown, 3};
 constexpr ArrayLayout kMultipleValues = {Type::kMultipleValues, Type::kUnknown, 3};
-constexpr ArrayLayout kF64Vector = {Type::kF64Vector, Type::kFloat, 3};
 constexpr ArrayLayout kString = {Type::kString, Type::kCharacter, 2};
-constexpr ArrayLayout kBytevector = {Type::kBytevector, Type::kFixnum, 0};
+
+template <typename Array, typename Element = typename Array::Element>
+constexpr ArrayLayout kNumericLayout = {
+    static_cast<Type>(static_cast<int>(Type::kBytevector) + static_cast<int>(Array::kType) -
+                      static_cast<int>(ObjectType::kBytevector)),
+    std::floating_point<Element> ? Type::kFloat : Type::kFixnum, std::countr_zero(sizeof(Element)),
+    std::is_signed_v<Element>};
+constexpr ArrayLayout kBytevector = kNumericLayout<BytevectorRef>;
+static_assert(kNumericLayout<F64VectorRef>.type == Type::kF64Vector);
 
 void emit_length_load(Compiler& compiler, int array, ArrayLayout layout) {
   compiler.code.mov(rax, address_word(compiler.state.load_gpr(array), Value::kObjectTag, 0));
@@ -207,16 +219,19 @@ Value get_sample_element(Samples& samples, const Operation& operation, ArrayLayo
   if (!samples[operation[1]].is_fixnum() || index >= get_sample_length(array, layout)) {
     return kAbsent;
   }
-  switch (layout.element_type) {
-    case Type::kFloat:
-      return samples.make_float(F64VectorRef(array).get_elements()[index]);
-    case Type::kCharacter:
-      return Value::from_character(StringRef(array).get_elements()[index]);
-    case Type::kFixnum:
-      return Value::from_fixnum(BytevectorRef(array).get_elements()[index]);
-    default:
-      return load_slot(array, index);
-  }
+  if (layout.element_type == Type::kUnknown) return load_slot(array, index);
+  if (layout.element_type == Type::kCharacter)
+    return Value::from_character(StringRef(array).get_elements()[index]);
+  Value sample = kAbsent;
+  visit_numeric_vector(array, [&]<typename Element>(std::span<const Element> elements) {
+    if constexpr (std::floating_point<Element>) {
+      sample = samples.make_float(elements[index]);
+    } else if (std::cmp_less_equal(elements[index], Value::kMaxFixnum) &&
+               std::cmp_greater_equal(elements[index], Value::kMinFixnum)) {
+      sample = Value::from_fixnum(static_cast<int64_t>(elements[index]));
+    }
+  });
+  return sample;
 }
 
 /// Guards that the first two arguments are an array and an index into it, and returns the element's
@@ -253,6 +268,23 @@ bool compile_length(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// A 64-bit element that is no fixnum executes the general case.
+void emit_integer_load(Compiler& compiler, const x86::Gp& element, const x86::Mem& address,
+                       ArrayLayout layout) {
+  Assembler& code = compiler.code;
+  if (layout.element_shift == 3) {
+    code.mov(element, address);
+  } else if (layout.element_shift == 2) {
+    layout.is_signed ? code.movsxd(element, address) : code.mov(element.r32(), address);
+  } else {
+    layout.is_signed ? code.movsx(element, address) : code.movzx(element.r32(), address);
+  }
+  code.add(element, element);
+  if (layout.element_shift != 3) return;
+  compiler.generalize_if(Condition::kO);
+  if (!layout.is_signed) compiler.generalize_if(Condition::kS);
+}
+
 template <ArrayLayout kLayout>
 bool compile_element_load(Compiler& compiler, const Operation& operation) {
   const std::optional<x86::Mem> address = address_element(compiler, operation, kLayout, false);
@@ -261,7 +293,12 @@ bool compile_element_load(Compiler& compiler, const Operation& operation) {
   Assembler& code = compiler.code;
   if (kLayout.element_type == Type::kFloat) {
     const x86::Xmm number = compiler.state.allocate_xmm();
-    code.movsd(number, *address);
+    if (kLayout.element_shift == 3) {
+      code.movsd(number, *address);
+    } else {
+      code.movss(number, *address);
+      code.cvtss2sd(number, number);
+    }
     compiler.define_xmm(operation.result, number, std::nullopt);
     compiler.samples[operation.result] = sample;
     return true;
@@ -271,8 +308,7 @@ bool compile_element_load(Compiler& compiler, const Operation& operation) {
     code.mov(element.r32(), *address);
     emit_character_tagging(code, element);
   } else if (kLayout.element_type == Type::kFixnum) {
-    code.movzx(element.r32(), *address);
-    code.add(element, element);
+    emit_integer_load(compiler, element, *address, kLayout);
   } else {
     code.mov(element, *address);
   }
@@ -286,12 +322,17 @@ bool expect_element(Compiler& compiler, int content, ArrayLayout layout) {
   if (type == Type::kUnknown) return true;
   const Type actual_type = specialize_type(compiler, content);
   if (actual_type != type) return type == Type::kFloat && actual_type == Type::kFixnum;
-  if (type == Type::kFixnum) {
-    const Value constant = compiler.state[content].constant;
-    if (constant != kAbsent) return std::in_range<uint8_t>(constant.get_fixnum());
-    compiler.code.cmp(compiler.state.load_gpr(content), Value::from_fixnum(UINT8_MAX).get_bits());
-    compiler.generalize_if(Condition::kA);
+  if (type != Type::kFixnum || (layout.element_shift == 3 && layout.is_signed)) return true;
+  const int bit_count = std::min(8 << layout.element_shift, 62);
+  const int64_t minimum = layout.is_signed ? -(int64_t{1} << (bit_count - 1)) : 0;
+  if (const Value constant = compiler.state[content].constant; constant != kAbsent)
+    return (constant.get_fixnum() - minimum) >> bit_count == 0;
+  compiler.code.mov(rax, compiler.state.load_gpr(content));
+  if (layout.is_signed) {
+    compiler.code.sub(rax, compiler.cache.intern_constant(Value::from_fixnum(minimum).get_bits()));
   }
+  compiler.code.shr(rax, bit_count + 1);
+  compiler.generalize_if(Condition::kNZ);
   return true;
 }
 
@@ -303,15 +344,21 @@ bool compile_element_store(Compiler& compiler, const Operation& operation) {
   if (!address) return false;
   if (kLayout.element_type == Type::kUnknown) {
     emit_barrier_store(compiler, *address, content);
-  } else if (kLayout.element_type == Type::kFloat) {
+  } else if (kLayout.type == Type::kF64Vector) {
     compiler.code.movsd(*address, load_number(compiler, content));
-  } else if (compiler.state[content].constant.is_fixnum()) {
+  } else if (kLayout.type == Type::kF32Vector) {
+    compiler.code.movaps(xmm0, load_number(compiler, content));
+    compiler.code.cvtsd2ss(xmm0, xmm0);
+    compiler.code.movss(*address, xmm0);
+  } else if (compiler.state[content].constant.is_fixnum() &&
+             std::in_range<int32_t>(compiler.state[content].constant.get_fixnum())) {
     compiler.code.mov(*address, compiler.state[content].constant.get_fixnum());
   } else {
     const bool is_character = kLayout.element_type == Type::kCharacter;
     compiler.code.mov(rax, compiler.state.load_gpr(content));
-    compiler.code.shr(eax, is_character ? kCharacterShift : 1);
-    compiler.code.mov(*address, is_character ? x86::Gp(eax) : x86::Gp(al));
+    compiler.code.sar(rax, is_character ? kCharacterShift : 1);
+    const x86::Gp sized_registers[] = {al, ax, eax, rax};
+    compiler.code.mov(*address, sized_registers[kLayout.element_shift]);
   }
   compiler.define_constant(operation.result, kUnspecified);
   return true;
@@ -354,9 +401,17 @@ bool compile_values_list(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+// clang-format off
+#define ALATE_NUMERIC_VECTOR_INTRINSICS(tag, Array)                     \
+  {tag "vector-length", 1, compile_length<kNumericLayout<Array>>},      \
+  {tag "vector-ref", 2, compile_element_load<kNumericLayout<Array>>},   \
+  {tag "vector-set!", 3, compile_element_store<kNumericLayout<Array>>},
+// clang-format on
+
 constexpr Intrinsic kIntrinsics[] = {
     {"cons", 2, compile_cons},
-    {"list", Intrinsic::kAnyCount, compile_list},
+    {"list", Intrinsic::kAnyCount, compile_list<>},
+    {"cons*", Intrinsic::kAnyCount, compile_list<true>},
     {"vector", Intrinsic::kAnyCount, compile_constructor<ObjectType::kVector>},
     {"values", Intrinsic::kAnyCount, compile_values},
     {"%make-record", Intrinsic::kAnyCount, compile_record_constructor},
@@ -381,16 +436,15 @@ constexpr Intrinsic kIntrinsics[] = {
     {"vector-length", 1, compile_length<kVector>},
     {"vector-ref", 2, compile_element_load<kVector>},
     {"vector-set!", 3, compile_element_store<kVector>},
-    {"f64vector-length", 1, compile_length<kF64Vector>},
-    {"f64vector-ref", 2, compile_element_load<kF64Vector>},
-    {"f64vector-set!", 3, compile_element_store<kF64Vector>},
     {"string-length", 1, compile_length<kString>},
     {"string-ref", 2, compile_element_load<kString>},
     {"string-set!", 3, compile_element_store<kString>},
     {"bytevector-length", 1, compile_length<kBytevector>},
     {"bytevector-u8-ref", 2, compile_element_load<kBytevector>},
     {"bytevector-u8-set!", 3, compile_element_store<kBytevector>},
-};
+    ALATE_NUMERIC_VECTOR_TYPES(ALATE_NUMERIC_VECTOR_INTRINSICS)};
+
+#undef ALATE_NUMERIC_VECTOR_INTRINSICS
 
 }  // namespace
 

@@ -105,6 +105,10 @@ void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation
 /// As compile_builtin, without an intrinsic.
 void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation);
 
+/// At the first instruction of a procedure that has a Shortcut, calls that and returns its result.
+/// If it declines, the instruction executes its general case. Returns false for any other position.
+bool compile_shortcut(Compiler& compiler);
+
 /// Returns `count` consecutive slots.
 std::vector<int> list_slots(int first, size_t count);
 

@@ -19,6 +19,7 @@ class Samples {
   /// Returns a pair or an object that consists of `words`, and that lives as long as this does.
   Value make_object(uint64_t tag, std::vector<Value> words) {
     static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
+    if (words.size() < 2) words.resize(2);  // A smaller allocation may be less aligned.
     return Value::from_address(objects_.emplace_back(std::move(words)).data(), tag);
   }
 

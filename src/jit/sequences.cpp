@@ -62,12 +62,61 @@ bool compile_length(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// For a proper list. The general case handles every other value.
+bool compile_list_predicate(Compiler& compiler, const Operation& operation) {
+  if (is_long_sample(compiler.samples[operation[0]])) return false;
+  emit_list_loop(compiler, copy_gpr(compiler, operation[0]), [] {});
+  compiler.code.sub(kFuel, rdx);
+  compiler.define_constant(operation.result, kTrue);
+  return true;
+}
+
+bool compile_last_pair(Compiler& compiler, const Operation& operation) {
+  if (is_long_sample(compiler.samples[operation[0]]) ||
+      !expect_type(compiler, operation[0], Type::kPair))
+    return false;
+  const x86::Gp cursor = copy_gpr(compiler, operation[0]);
+  emit_list_loop(compiler, cursor, [&] { compiler.code.mov(rcx, cursor); });
+  compiler.code.sub(kFuel, rdx);
+  compiler.code.mov(cursor, rcx);
+  compiler.define_gpr(operation.result, cursor, Type::kPair);
+  return true;
+}
+
+bool compile_append(Compiler& compiler, const Operation& operation) {
+  if (is_long_sample(compiler.samples[operation[0]])) return false;
+  Assembler& code = compiler.code;
+  const x86::Gp cursor = copy_gpr(compiler, operation[0]);
+  const x86::Gp result = copy_gpr(compiler, operation[1]);
+  code.mov(rcx, kHeapTop);
+  emit_list_loop(compiler, cursor, [&] {
+    code.mov(rax, address_car(cursor));
+    code.mov(address_word(rcx, 0, 0), rax);
+    code.add(rcx, 2 * kWordSize);
+    code.lea(rax, x86::ptr(rcx, Value::kPairTag));
+    code.mov(x86::qword_ptr(rcx, -kWordSize), rax);
+  });
+  const asmjit::Label done = code.newLabel();
+  code.test(edx, edx);
+  code.short_().jz(done);
+  code.mov(x86::qword_ptr(rcx, -kWordSize), result);
+  code.lea(result, x86::ptr(kHeapTop, Value::kPairTag));
+  code.mov(kHeapTop, rcx);
+  code.sub(kFuel, rdx);
+  code.bind(done);
+  compiler.define_gpr(operation.result, result, Type::kUnknown);
+  return true;
+}
+
+/// `reverse` or `append-reverse`.
 bool compile_reverse(Compiler& compiler, const Operation& operation) {
   if (is_long_sample(compiler.samples[operation[0]])) return false;
   Assembler& code = compiler.code;
   const x86::Gp cursor = copy_gpr(compiler, operation[0]);
-  const x86::Gp result = compiler.state.allocate_gpr();
-  code.load_bits(result, kNull.get_bits());
+  const bool has_tail = operation.arguments.size() == 2;
+  const x86::Gp result =
+      has_tail ? copy_gpr(compiler, operation[1]) : compiler.state.allocate_gpr();
+  if (!has_tail) code.load_bits(result, kNull.get_bits());
   code.mov(rcx, kHeapTop);
   emit_list_loop(compiler, cursor, [&] {
     code.mov(rax, address_car(cursor));
@@ -123,6 +172,8 @@ bool expect_small_count(Compiler& compiler, int slot, int maximum) {
   return true;
 }
 
+/// `list-ref`, or with `kIsTail`, `list-tail`.
+template <bool kIsTail>
 bool compile_list_element(Compiler& compiler, const Operation& operation) {
   if (!expect_small_count(compiler, operation[1], kMaxListLength)) return false;
   Assembler& code = compiler.code;
@@ -136,11 +187,17 @@ bool compile_list_element(Compiler& compiler, const Operation& operation) {
   code.mov(cursor, address_word(cursor, Value::kPairTag, 1));
   code.dec(kFuel);
   code.bind(test);
+  const asmjit::Label done = code.newLabel();
+  if (kIsTail) {
+    code.test(edx, edx);
+    code.jz(done);
+  }
   emit_type_test(code, cursor, Type::kPair);
   compiler.generalize_if(Condition::kNZ);
   code.sub(edx, Value::from_fixnum(1).get_bits());
   code.jns(step);
-  code.mov(cursor, address_car(cursor));
+  code.bind(done);
+  if (!kIsTail) code.mov(cursor, address_car(cursor));
   compiler.define_gpr(operation.result, cursor, Type::kUnknown);
   return true;
 }
@@ -224,7 +281,13 @@ bool compile_float_vector(Compiler& compiler, const Operation& operation) {
 constexpr Intrinsic kIntrinsics[] = {
     {"length", 1, compile_length},
     {"reverse", 1, compile_reverse},
-    {"list-ref", 2, compile_list_element},
+    {"append-reverse", 2, compile_reverse},
+    {"append", 2, compile_append},
+    {"list?", 1, compile_list_predicate},
+    {"last-pair", 1, compile_last_pair},
+    {"list-ref", 2, compile_list_element<false>},
+    {"list-tail", 2, compile_list_element<true>},
+    {"drop", 2, compile_list_element<true>},
     {"memq", 2, compile_search<false, false>},
     {"memv", 2, compile_search<false, true>},
     {"%member", 2, compile_search<false, true>},

@@ -227,7 +227,7 @@ class FormulaTranslator {
 
 CompiledFormula::CompiledFormula(std::vector<Input> inputs, std::optional<simd::Formula> formula)
     : NodeObject(ObjectType::kHandle), inputs_(std::move(inputs)), formula_(std::move(formula)) {
-  constexpr size_t kTypicalSize = 4096;
+  constexpr size_t kTypicalSize = 8192;
   count_external_allocation(kTypicalSize);
   CompiledFormula::trace();
 }

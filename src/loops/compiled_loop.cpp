@@ -17,6 +17,9 @@ constexpr double kTargetBatchTime = 40'000;
 constexpr double kMaxLaneGroupTime = 250'000;
 constexpr double kMaxAmortizingTime = 2'500'000;
 constexpr int64_t kMaxBatchTime = 8'000'000;
+constexpr int64_t kMaxBatchTimePerUnpolledTime = 32;
+/// A batch with fewer lanes is no faster, because latency bounds it.
+constexpr int64_t kMinChargedLaneCount = 16;
 
 /// With fewer iterations, it is better to vectorize the inner loops.
 constexpr int64_t kMinOuterIterationCount = 7;
@@ -33,7 +36,10 @@ simd::Executor choose_executor(Stage stage) {
 
 const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   const Settings& settings = get_settings();
-  LoweredLoop loop = lower_loop(profile, head, simd::get_vector_width(settings.instruction_set));
+  const int vector_width = simd::get_vector_width(settings.instruction_set);
+  LoweredLoop loop = profile.assumes_boxed_floats
+                         ? lower_loop(profile.admit_boxed_floats(), head, vector_width)
+                         : lower_loop(profile, head, vector_width);
   const Costs& costs = loop.costs;
   constexpr double kMinRelativeGain = 0.15;
   if (!settings.is_eager &&
@@ -106,7 +112,7 @@ Costs CompiledLoop::measure_costs(const uint64_t* words, int64_t iteration_count
 }
 
 void CompiledLoop::adapt_batch_size(const Costs& costs) const {
-  int64_t capacity = loop_.has_columns ? workspace::kColumnCapacity : 1 << 14;
+  int64_t capacity = loop_.has_columns ? workspace::kColumnCapacity : kMaxBatchIterationCount;
   if (loop_.commit.reads_private_memory) capacity = costs.lane_count;
   const auto target_count = static_cast<int64_t>(kTargetBatchTime / (costs.lane + 1));
   int64_t count =
@@ -144,12 +150,16 @@ void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
   const simd::Kernel* body = get_kernel(Stage::kBody);
   while (body != nullptr && invocation.begin < batch.iteration_count) {
     invocation.end = batch.iteration_count;
-    invocation.fuel =
-        kMaxBatchTime * kFuelPerNanosecond >>
-        std::bit_width<uint64_t>(
-            std::clamp<int64_t>(batch.iteration_count, kMinLaneCount, loop_.costs.lane_count) - 1);
+    const int64_t lane_count =
+        std::clamp<int64_t>(batch.iteration_count, kMinChargedLaneCount, loop_.costs.lane_count);
+    const int64_t fuel =
+        kMaxBatchTime * kFuelPerNanosecond >> std::bit_width<uint64_t>(lane_count - 1);
+    invocation.fuel = fuel;
     if (loop_.derivatives && invocation.begin == 0) PassLog::get_instance().clear_records();
     simd::Outcome outcome = body->run(invocation);
+    // The pass count omits searches that are longer than in the profile.
+    if (fuel - invocation.fuel > fuel / kMaxBatchTimePerUnpolledTime)
+      static_cast<CallContext*>(invocation.context)->request_poll();
     if (loop_.derivatives && PassLog::get_instance().has_overflowed()) {
       outcome = simd::Outcome::kAbandoned;
       invocation.begin = 0;

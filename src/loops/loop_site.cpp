@@ -218,7 +218,8 @@ Progress LoopSite::run_batches(Machine& machine) {
   LoopCountdown& countdown = machine.get_loop_countdown();
   if (countdown.site == this) end_pause(countdown);
   if (countdown.site == this && !finish_trial(machine)) return progress;
-  if (std::ranges::find(unserved_sites, this) != unserved_sites.end()) {
+  if (std::ranges::find(unserved_sites, this) != unserved_sites.end() ||
+      sample_count_.load(kRelaxed) < resuming_sample_count_.load(kRelaxed)) {
     // The countdown serves one loop, and saves more in an inner one.
     if (countdown.site == nullptr) pause_batches(countdown, this);
     return progress;
@@ -250,6 +251,7 @@ Progress LoopSite::run_batches(Machine& machine) {
     if (adaptation != Adaptation::kNone && batch.gain <= 0) {
       // Until the next variant exists, more attempts would only lose time.
       pause_batches(countdown, this);
+      if (batch.outcome == Outcome::kFailed) delay_batches(-batch.gain);
       break;
     }
     if (batch.gain > 0) unsampled_saved_time += static_cast<int64_t>(batch.gain);
@@ -261,6 +263,16 @@ Progress LoopSite::run_batches(Machine& machine) {
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
   }
   return progress;
+}
+
+void LoopSite::delay_batches(double lost_time) {
+  constexpr double kScalarTimePerLostTime = 20;
+  const auto delay = static_cast<int64_t>(kScalarTimePerLostTime * lost_time /
+                                          static_cast<double>(kSampleInterval.count()));
+  // Other processes may have a variant that serves them.
+  if (delay > 0 && !is_volatile_.load(kRelaxed) && !is_profitable_.load(kRelaxed) &&
+      !get_settings().is_eager)
+    resuming_sample_count_.store(sample_count_.load(kRelaxed) + delay, kRelaxed);
 }
 
 CompiledLoop::Batch LoopSite::run_matching_variant(Machine& machine, const CompiledLoop*& variant) {
@@ -379,6 +391,9 @@ bool LoopSite::finish_trial(Machine& machine) {
   // A scalar trial omits the sweep of what it records, which takes longer than the recording.
   if (*speedup < (plain_site_ == this ? 1 : 0.4)) {
     record_slow_batch();
+  } else if (slow_count_.load(kRelaxed) > 1) {
+    // A collection or a compilation can only slow a trial, so one gain cancels only one loss.
+    add_approximately(slow_count_, -1);
   } else {
     // Trials then take under 1% of the time, up to a speedup of 10.
     constexpr double kMaxTrialDelay = 16;
@@ -514,7 +529,16 @@ LoopSite::Adaptation LoopSite::extend_profile(Machine& machine, const CompiledLo
             machine, machine.get_stack().frame, head_, limit, profile,
             {.allows_new_callees = !is_mismatch,
              .accepts_redefinitions = is_mismatch,
-             .may_abbreviate = may_abbreviate_ && limit < kMaxProfiledInstructionCount});
+             .may_abbreviate = may_abbreviate_ && limit < kMaxProfiledInstructionCount,
+             .ignores_lengths =
+                 base && !is_mismatch && !base->get_lowered_loop().private_word_count});
+        // Of what the omitted passes may have had, a boxed float needs no profile. The guess is
+        // withdrawn when another cause shows.
+        if (attempt.has_grown) {
+          profile.assumes_boxed_floats = false;
+        } else if (attempt.is_abbreviated && attempt.is_complete && !is_mismatch) {
+          attempt.has_grown = !std::exchange(profile.assumes_boxed_floats, true);
+        }
         // The omitted passes may have had the new path, or have prevented the obstacle.
         attempt.is_truncated |=
             attempt.is_abbreviated && !(attempt.is_complete && attempt.has_grown);
@@ -543,8 +567,10 @@ void LoopSite::finish_compilation(CompilationResult result, const CompiledLoop* 
     if (variant->get_profile().calls_formulas) log_decision("calls redefined formulas");
     log_decision(fmt::format("compiled in {} us", result.nanoseconds / 1000));
     obstacle_.clear();
+    resuming_sample_count_.store(0, kRelaxed);
     last_compilation_time_ = result.nanoseconds;
     if (variants_[0].load() == nullptr) nest_site_.reset_delay();
+    trial_delay_.store(0, kRelaxed);  // The last trial has timed another variant.
     if (base != nullptr && base == superseded_variant_) remove_variant(unconfirmed_variant_);
     superseded_variant_ = base;
     unconfirmed_variant_ = variant;
@@ -623,6 +649,7 @@ void LoopSite::record_gain(double gain, Outcome outcome) {
   if (credit + amount >= 0 || get_settings().is_eager) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || is_compiling_) return credit_.store(kInitialCredit, kRelaxed);
+  if (!uses_batches()) return;  // Each thread's last batch would multiply the backoff again.
   add_debt(-(credit + amount));
   const bool awaits_compilation = outcome == Outcome::kMismatch && obstacle_.empty() &&
                                   debt_.load(kRelaxed) > kMaxDebt && is_profitable_.load(kRelaxed);

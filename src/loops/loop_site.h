@@ -75,6 +75,8 @@ class LoopSite {
   /// For the node collector.
   void mark_variants() const;
 
+  /// Whether batches have been measured to be no faster than the native tier.
+  bool has_lost_trials() const { return has_lost_; }
   int get_head() const { return head_; }
   /// Completes "the loop stayed scalar because it ...". Empty unless it is hot and did.
   std::string get_obstacle() const;
@@ -94,6 +96,8 @@ class LoopSite {
   }
   bool has_active_nest() const { return plain_site_ == this && nest_site_.is_active(); }
   void notify_if_armed() const;
+  /// After a batch has failed and lost `lost_time` nanoseconds, while its successor is pending.
+  void delay_batches(double lost_time);
   /// Sets `variant` unless the result is a mismatch.
   CompiledLoop::Batch run_matching_variant(Machine& machine, const CompiledLoop*& variant);
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
@@ -134,12 +138,14 @@ class LoopSite {
   /// Keeps a nest from replacing the batches while the debt delays their next compilation.
   std::atomic<bool> is_profitable_ = false;
   std::atomic<bool> is_volatile_ = false;
+  std::atomic<bool> has_lost_ = false;
   std::atomic<bool> has_unserved_iteration_ = false;  ///< Since the previous sample.
   std::atomic<int64_t> unserved_time_ = 0;            ///< In nanoseconds, as is the next.
   std::atomic<int64_t> last_compilation_time_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_unserved_sample_time_ = {};
   std::atomic<int64_t> sample_count_ = 0;
   std::atomic<int64_t> arming_sample_count_ = 1;
+  std::atomic<int64_t> resuming_sample_count_ = 0;  ///< No batch runs before it.
   std::atomic<int64_t> backoff_sample_count_ = 0;
   std::atomic<int64_t> warm_up_count_ = 0;
   std::atomic<int64_t> warm_up_start_ = 0;  ///< See ProfileBudget::get_scalar_time.
@@ -177,7 +183,6 @@ class LoopSite {
   int64_t compilation_count_ = 0;
   bool may_abbreviate_ = true;  ///< See ProfileOptions.
   bool is_short_ = false;       ///< At the last batch that failed.
-  bool has_lost_ = false;       ///< Batches have been measured to be no faster.
   std::string obstacle_;
 };
 

@@ -13,6 +13,7 @@
 #include "loops/fallback/pure_instructions.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/intrinsics/numeric_vectors.h"
 #include "loops/redefinition.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/scratch_detector.h"
@@ -205,7 +206,37 @@ class Profiler {
     constexpr int64_t kMinLengthMargin = 16;
     constexpr int64_t kMaxLengthMargin = 64;
     site.max_length = length + length / 2 + std::min(kMinLengthMargin + length, kMaxLengthMargin);
-    result_.has_grown = true;
+    result_.has_grown |= !options_.ignores_lengths;
+  }
+
+  /// For a sequence that a built-in procedure allocates or reads.
+  void record_sequence_length(Profile::Site& site, int64_t length) {
+    if (site.max_length > 0 && length != site.last_length &&
+        !std::exchange(site.has_varying_length, true))
+      result_.has_grown |= !options_.ignores_lengths;
+    record_length(site, length);
+  }
+
+  /// For a vector or f64vector. `range` has its optional start and end.
+  void record_array(Profile::Site& site, Value array, std::span<const Value> range) {
+    const bool is_vector = VectorRef::matches(array);
+    const auto get_bound = [&](size_t index, size_t fallback, size_t limit) {
+      return index < range.size() && range[index].is_fixnum()
+                 ? std::min<size_t>(range[index].get_fixnum(), limit)
+                 : fallback;
+    };
+    const size_t length =
+        is_vector ? VectorRef(array).get_length() : F64VectorRef(array).get_length();
+    const size_t end = get_bound(1, length, length);
+    const size_t start = get_bound(0, 0, end);
+    record_sequence_length(site, static_cast<int64_t>(end - start));
+    const auto is_any_float = [](Value element) {
+      return (classify_type(element) & kFloatTypes) != 0;
+    };
+    if (is_vector && !site.reads_non_floats &&
+        !std::ranges::all_of(VectorRef(array).get_slots().subspan(start, end - start),
+                             is_any_float))
+      record_bits(site.reads_non_floats, true);
   }
 
   /// Records where the association list has `key`, if that is near its start.
@@ -239,6 +270,12 @@ class Profiler {
       if (is_existing_array(sequence)) scratch_detector_.record_load(sequence, 0);
       site.sequence_types[position] =
           sequence.is_object() ? get_header(sequence).get_type() : kPairType;
+      if (VectorRef::matches(sequence) || F64VectorRef::matches(sequence)) {
+        const bool has_range = position == 0 && arguments.size() > 1 && arguments[1].is_fixnum();
+        record_array(site, sequence, arguments.subspan(has_range ? 1 : arguments.size()));
+        if (has_range) return;
+        continue;
+      }
       int64_t length = sequence.is_object()
                            ? static_cast<int64_t>(get_header(sequence).get_word_count() - 1)
                            : 0;
@@ -247,7 +284,7 @@ class Profiler {
         record_type(site.argument_types[0], get_car(sequence));
         sequence = get_cdr(sequence);
       }
-      record_length(site, length);
+      record_sequence_length(site, length);
     }
   }
 
@@ -325,7 +362,7 @@ class Profiler {
     switch (is_opaque_store ? BuiltinEffect::kComputes : builtin.effect) {
       case BuiltinEffect::kAllocatesArray:
         require(arguments[0].is_fixnum());
-        record_length(site, arguments[0].get_fixnum());
+        record_sequence_length(site, arguments[0].get_fixnum());
         break;
       case BuiltinEffect::kReadsSequences:
         record_sequences(site, arguments);
@@ -345,7 +382,9 @@ class Profiler {
       case BuiltinEffect::kWritesElement: {
         require(arguments[0].is_object() && arguments[1].is_fixnum());
         const size_t index = arguments[1].get_fixnum();
-        save_words(arguments[0], index + 1, index + 2);
+        const size_t packed_size = get_packed_element_size(get_header(arguments[0]).get_type());
+        const size_t word_index = packed_size > 0 ? index * packed_size / sizeof(Value) : index;
+        save_words(arguments[0], word_index + 1, word_index + 2);
         if (is_existing_array(arguments[0]) && (classify_type(arguments[2]) & kFloatTypes) != 0)
           scratch_detector_.record_store(site, arguments[0], index, index + 1);
         break;
@@ -355,10 +394,13 @@ class Profiler {
     }
     const int64_t fuel = heap_.registers.fuel;
     const Value result = builtin.entry.function(call_, arguments.data(), arguments.size());
-    remaining_count_ -= fuel - heap_.registers.fuel;
+    // A request for a poll sets the fuel to -1, which may be more than it was.
+    remaining_count_ -= std::max<int64_t>(fuel - heap_.registers.fuel, 0);
     require(result != kSignal);
     site.first_argument_count += !arguments.empty() && result == arguments[0];
     site.false_count += result.is_false();
+    result_.has_grown |= builtin.effect == BuiltinEffect::kSearchesList && result.is_false() &&
+                         site.false_count == 1;
     if (&builtin == cars_builtin_) record_cars(site, result);
     const auto is_bignum = [](Value value) { return has_type(value, ObjectType::kBignum); };
     if (is_bignum(result)) {
@@ -878,6 +920,22 @@ void Profile::mark_code() const {
       }
     }
   }
+}
+
+Profile Profile::admit_boxed_floats() const {
+  const auto widen_types = [](TypeSet& types) {
+    if ((types & kImmediateFloatType) != 0) types |= kBoxedFloatType;
+  };
+  Profile copy = *this;
+  for (Scope& scope : copy.scopes) {
+    for (size_t index = 0; index < scope.sites.size(); ++index) {
+      Site& site = scope.sites[index];
+      if (scope.code->instructions[index].get_opcode() != Opcode::kVectorSet)
+        widen_types(site.types);
+      std::ranges::for_each(site.argument_types, widen_types);
+    }
+  }
+  return copy;
 }
 
 size_t Profile::get_memory_size() const {

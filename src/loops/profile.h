@@ -27,6 +27,9 @@ inline constexpr TypeSet kFloatTypes = kImmediateFloatType | kBoxedFloatType;
 
 TypeSet classify_type(Value value);
 
+/// A nest has straight-line code for some built-in procedures on vectors of up to this length.
+inline constexpr size_t kMaxUnrolledLength = 16;
+
 /// What some iterations of a loop did, separately for each chain of calls. It only guides
 /// speculation: compiled code checks everything that it takes from here.
 struct Profile {
@@ -54,8 +57,10 @@ struct Profile {
     /// It changes an object that the iteration has made before it.
     bool changes_new_objects = false;
     bool returns_new_object = false;
-    bool spreads_values = false;  ///< The first argument is a kMultipleValues object.
-    bool has_list_key = false;    ///< Of a hash table.
+    bool spreads_values = false;      ///< The first argument is a kMultipleValues object.
+    bool has_list_key = false;        ///< Of a hash table.
+    bool has_varying_length = false;  ///< Of the sequences that it allocates or reads.
+    bool reads_non_floats = false;    ///< From a vector, for kReadsSequences.
     /// A search of an association list has not always found its key at `last_length`.
     bool has_varying_position = false;
     uint64_t searched_entry_count = 0;  ///< Of all of those searches.
@@ -107,6 +112,8 @@ struct Profile {
            site.callees[0].scope_index >= 0 &&
            scopes[site.callees[0].scope_index].is_redefined_formula;
   }
+  /// A copy in which each float that is loaded may be a boxed one.
+  Profile admit_boxed_floats() const;
   /// For the node collector.
   void mark_code() const;
   size_t get_memory_size() const;
@@ -116,9 +123,10 @@ struct Profile {
   uint64_t iteration_count = 0;
   bool is_differentiated = false;  ///< Recorded inside `gradient`.
   bool reads_shared_cell = false;
-  bool has_opaque_stores = false;  ///< By a built-in procedure that has no intrinsic.
-  bool is_inherited = false;       ///< Partly recorded before a redefinition.
-  bool calls_formulas = false;     ///< It stands for every definition of its redefined formulas.
+  bool has_opaque_stores = false;     ///< By a built-in procedure that has no intrinsic.
+  bool is_inherited = false;          ///< Partly recorded before a redefinition.
+  bool assumes_boxed_floats = false;  ///< Its batches are compiled from admit_boxed_floats.
+  bool calls_formulas = false;        ///< It stands for every definition of its redefined formulas.
 };
 
 /// A call whose scope now stands for a new definition of its callee.
@@ -136,6 +144,8 @@ struct ProfileOptions {
   /// At the instruction limit, the inner loops that have a single exit take it, so that the rest
   /// of the iteration is profiled. The cost is then at most twice the limit.
   bool may_abbreviate = false;
+  /// A longer sequence or inner loop is no growth. Lengths only size private memory.
+  bool ignores_lengths = false;
 };
 
 inline constexpr int64_t kMaxProfiledInstructionCount = 4'000'000;

@@ -105,6 +105,13 @@ LoopSite* find_site(const Code& code, int head) {
   return site == sites.end() ? nullptr : &*site;
 }
 
+bool has_lost_trials(const Code& code, int head) {
+  // The compiler thread creates no sites.
+  if (code.get_attachment(Code::AttachmentKind::kLoops) == nullptr) return false;
+  const LoopSite* site = find_site(code, head);
+  return site != nullptr && site->has_lost_trials();
+}
+
 std::atomic<const CompiledFormula*>& get_formula_slot(const Code& code) {
   return LoopSites::ensure_attachment(code).formula;
 }

@@ -9,6 +9,8 @@ namespace alate::loops {
 /// Returns nullptr if instruction `head` starts no loop, or the loop compiler is off. The site
 /// lives at least as long as `code`.
 LoopSite* find_site(const Code& code, int head);
+/// See LoopSite::has_lost_trials.
+bool has_lost_trials(const Code& code, int head);
 
 class CompiledFormula;
 /// The cache of CompiledFormula::obtain.

@@ -14,7 +14,8 @@
 // decides, separately for each kind of traffic. A kind that stays above its rate is batched until
 // it slows down. These are urgent:
 // - Bulk data, and acknowledgements that open a window: Always
-// - Tasks, datasets, and transfers of code: Up to 2,000 packets/s, in bursts of 4,096
+// - Tasks, datasets, transfers of code, and confirmations of cached reads: Up to 2,000 packets/s,
+//   in bursts of 4,096
 // - Plain messages; calls, replies, spawns and other signals; cell operations; each other service:
 //   Up to 50 packets/s, in bursts of 256
 // - Heartbeats, gossip and reference counts: Never

@@ -1,6 +1,7 @@
 #include "node/joiner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/timing.h"
 #include "net/connector.h"
@@ -33,7 +34,8 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
       former_peer_addresses_(std::move(former_peer_addresses)),
       has_decommissioned_peer_(std::erase(former_peer_addresses_, "") > 0),
       retry_backoff_(endpoint.get_timing().join_retry),
-      next_seed_index_(endpoint.generate_random() >> 1) {
+      next_seed_index_(endpoint.generate_random() >> 1),
+      next_learned_index_(next_seed_index_) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
   if (membership.get_self().is_client)
     untried_addresses_.insert(addresses.begin(), addresses.end());
@@ -75,6 +77,7 @@ void Joiner::resolve_seeds() {
   }
   if (membership_.get_self().is_client) {
     needs_any_seed() ? start_client_round() : resolve_unadvertised_seed();
+    if (!is_joining && membership_.is_seeking_server()) resolve_learned_addresses();
   } else {
     for (const auto& [address, seed] : seeds_) {
       if (is_joining || membership_.find_member(seed.node) == nullptr ||
@@ -117,9 +120,22 @@ void Joiner::resolve_unadvertised_seed() {
     transport_.resolve_address(untried_addresses_.extract(untried_addresses_.begin()).value());
 }
 
+void Joiner::resolve_learned_addresses() {
+  for (size_t count = std::min(kFirstRoundSeedCount, learned_addresses_.size()); count > 0;
+       --count) {
+    const size_t index = next_learned_index_++ % learned_addresses_.size();
+    const std::string& address = std::next(learned_addresses_.begin(), index)->second;
+    if (!seeds_.contains(address)) transport_.resolve_address(address);
+  }
+}
+
 void Joiner::handle_address_resolved(const std::string& address, NodeId node) {
   const auto seed = seeds_.find(address);
-  if (seed == seeds_.end()) return;
+  if (seed == seeds_.end()) {
+    if (std::ranges::count(learned_addresses_ | std::views::values, address) > 0)
+      membership_.join_cluster(node);
+    return;
+  }
   seed->second = {node, "the node there has not admitted this one"};
   unanswered_round_count_ = 0;
   if (!needs_any_seed()) resolve_unadvertised_seed();
@@ -140,7 +156,10 @@ void Joiner::handle_address_error(const std::string& address, const std::string&
 }
 
 void Joiner::handle_member_change(const Member& member) {
-  if (member.is_live()) transport_.set_node_address(member.id, member.address);
+  if (!member.is_live()) return;
+  transport_.set_node_address(member.id, member.address);
+  if (membership_.get_self().is_client && member.is_permanent_server())
+    learned_addresses_[member.machine] = member.address;
 }
 
 bool Joiner::is_refused_by_all_seeds() const {

@@ -20,7 +20,8 @@ inline std::string describe_name_conflict(const std::string& name) {
 /// Connects membership, which knows only node ids, to the transport's addresses. It joins through
 /// the configured addresses, and keeps trying any at which no live member listens, so that a seed
 /// that restarts alone merges with the cluster again. A client tries few addresses at a time, from
-/// a random one on, so that many clients together do not flood the servers. Needs the NodeLock.
+/// a random one on, so that many clients together do not flood the servers. While it reaches no
+/// server, it also tries the machines that it has learned from gossip. Needs the NodeLock.
 class Joiner final : public Service {
  public:
   /// A node that may found the cluster first tries `former_peer_addresses`, which are those of
@@ -56,6 +57,7 @@ class Joiner final : public Service {
   void start_client_round();
   void resolve_next_seed();
   void resolve_unadvertised_seed();
+  void resolve_learned_addresses();
   bool needs_any_seed() const;
   void schedule_founding();
   /// Whether every configured seed other than this node has a permanent error, and there is one.
@@ -68,10 +70,12 @@ class Joiner final : public Service {
   std::vector<std::string> join_addresses_;  // The configured seeds.
   std::vector<std::string> former_peer_addresses_;
   std::vector<std::string> merge_addresses_;
+  std::map<std::string, std::string> learned_addresses_;  // Of a client, by machine.
   bool has_decommissioned_peer_;
   Backoff retry_backoff_;
   std::set<std::string> untried_addresses_;  // Of a client.
   size_t next_seed_index_;                   // Modulo the number of seeds.
+  size_t next_learned_index_;                // Modulo the number of learned addresses.
   size_t remaining_seed_count_ = 0;          // In a client's current round.
   size_t unanswered_round_count_ = 0;
   bool may_found_ = false;

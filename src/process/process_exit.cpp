@@ -181,7 +181,8 @@ bool try_recover_process(Worker& worker, Value reason) {
   cancel_request();
   set_critical_section(nullptr);
   OwnerId owner = process.owner->get_id();
-  if (process.owner->is_killed()) {
+  // A fence kills this node's owners in the background, so a linked process may exit first.
+  if (process.owner->is_killed() || worker.get_runtime().owners.is_fenced(owner)) {
     const std::lock_guard guard(process.lock);
     constexpr size_t kMaxKilledScopeCount = 32;
     std::vector<WatchTag>& scopes = extension->killed_scopes;

@@ -95,7 +95,7 @@ void Scheduler::signal_processes(Owner& owner, void (Scheduler::*signal)(Value p
 
 void Scheduler::kill_owner(Owner& owner) {
   owner.is_killed_ = true;
-  signal_processes(owner, &Scheduler::kill_process);
+  signal_processes(owner, &Scheduler::kill_if_owner_is_killed);
 }
 
 size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches) {
@@ -118,6 +118,11 @@ void Scheduler::kill_client(NodeId client) {
 void Scheduler::permit_effects(Owner& owner) {
   owner.may_cause_effects_ = true;
   signal_processes(owner, &Scheduler::wake_process);
+}
+
+void Scheduler::kill_if_owner_is_killed(Value pid) {
+  const LockedProcess process = runtime_->processes.find_process(pid);
+  if (process && process->owner->is_killed()) runtime_->request_kill(*process);
 }
 
 void Scheduler::kill_process(Value pid) {

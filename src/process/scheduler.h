@@ -182,6 +182,8 @@ class Scheduler {
   std::vector<AccountStats> get_account_stats() const;
 
  private:
+  /// A process may leave its owner after it was listed, as a REPL's does when it recovers.
+  void kill_if_owner_is_killed(Value pid);
   void signal_processes(Owner& owner, void (Scheduler::*signal)(Value pid));
 
   std::unique_ptr<Runtime> runtime_;

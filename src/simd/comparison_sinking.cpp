@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simd/pass_support.h"
+
 namespace alate::simd {
 namespace {
 
@@ -13,19 +15,6 @@ ValueId& get_tested_mask(Instruction& instruction) {
   const bool tests_operand = opcode == kCheck || opcode == kIf || opcode == kWhile ||
                              opcode == kEndLoop || opcode == kSelect;
   return tests_operand ? instruction.operands[0] : instruction.mask;
-}
-
-Program reorder_instructions(const Program& program, const std::vector<ValueId>& order) {
-  Program result;
-  result.instructions.reserve(order.size());
-  std::vector<ValueId> new_ids(order.size());
-  for (const ValueId id : order) new_ids[id] = result.append(program.instructions[id]);
-  const auto rename_value = [&](ValueId& id) { id = id == kNoValue ? id : new_ids[id]; };
-  for (Instruction& instruction : result.instructions) {
-    std::ranges::for_each(instruction.operands, rename_value);
-    rename_value(instruction.mask);
-  }
-  return result;
 }
 
 }  // namespace

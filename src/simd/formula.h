@@ -2,12 +2,15 @@
 
 #include <optional>
 
+#include "simd/kernel.h"
 #include "simd/plan.h"
 
 namespace alate::simd {
 
-/// A function of two words, which kCallFormula applies to a batch. Creating one takes no code
-/// generation, so a compiled loop can call a different one in each run. Thread-safe.
+inline constexpr size_t kMaxFormulaSize = 96;
+
+/// A function of two words, which kCallFormula applies to a batch, so a compiled loop can call a
+/// different one in each run. Its machine code is generated only once it is hot. Thread-safe.
 class Formula {
  public:
   /// `program` has only kArgument 0 and 1, constants and arithmetic, and its last instruction is
@@ -20,15 +23,9 @@ class Formula {
   static bool run_call(const Step& step, Frame& frame);
 
  private:
-  static bool run_steps(const Step& step, Frame& frame);
-
   Program program_;
-  using Chunk = std::array<uint64_t, kChunkLaneCount>;
-  std::vector<Chunk> constants_;   ///< Each in all lanes of a chunk.
-  Primitive run_steps_ = nullptr;  ///< For the instruction set.
-  std::vector<Step> steps_;
-  std::array<std::optional<Location>, 2> arguments_;
-  Location result_;
+  /// Its arguments are the addresses of the lanes of the two operands and of the result.
+  std::unique_ptr<Kernel> kernel_;
 };
 
 }  // namespace alate::simd

@@ -12,10 +12,6 @@ inline constexpr int kChunkLaneCount = 8;
 inline constexpr int kMaxUniformCount = 16384;
 inline constexpr int kMaxVaryingSlotCount = 512;
 inline constexpr int kPlanWordCount = kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount;
-inline constexpr size_t kMaxFormulaSize = 96;
-inline constexpr int kFormulaConstantWordCount = (kMaxFormulaSize + 2) * kChunkLaneCount;
-/// No power of two, so that the first lanes of the slots are in different cache sets.
-inline constexpr int kFormulaSlotSize = kMaxLaneCount + 2 * kChunkLaneCount;
 
 constexpr int64_t pad_lane_count(int64_t lane_count) {
   return (lane_count + kChunkLaneCount - 1) & -kChunkLaneCount;
@@ -54,6 +50,25 @@ struct CachedCall {
   uint64_t masks[kMaxLaneCount];
 };
 
+inline constexpr int kCachedSearchBitCount = 7;
+
+/// The results of a search for one key. See search_caching.h.
+struct CachedSearch {
+  static constexpr size_t kMaxResultCount = 2;
+
+  struct Key {
+    friend bool operator==(const Key&, const Key&) = default;
+
+    uint64_t run_count = 0;  ///< It identifies the batch, together with the next.
+    int64_t begin = 0;
+    uint64_t search_id = 0;
+    uint64_t word = 0;
+  };
+
+  /// No power of two, so that the first lanes of the entries are in different cache sets.
+  alignas(64) uint64_t results[kMaxResultCount][kMaxLaneCount + kChunkLaneCount];
+};
+
 /// The working memory of one thread. Only the pages that a kernel uses become resident.
 struct Frame {
   Invocation* invocation = nullptr;
@@ -61,9 +76,8 @@ struct Frame {
   /// repeat the last lane, so that only consecutive accesses and effects have to exclude them.
   int64_t lane_count = 0;
   /// One word for each uniform value, and then a slot of Plan::lane_count words for each varying
-  /// value that is live. The constants and slots of the running Formula follow.
-  alignas(64) uint64_t
-      words[kPlanWordCount + kFormulaConstantWordCount + kMaxFormulaSize * kFormulaSlotSize];
+  /// value that is live.
+  alignas(64) uint64_t words[kPlanWordCount];
   /// For each slot, a register that machine code has spilled.
   uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
   /// A register whose lanes machine code processes one at a time.
@@ -73,6 +87,11 @@ struct Frame {
   uint64_t run_count = 0;
   std::array<CachedCall::Key, 128> cached_keys;
   std::array<CachedCall, 128> cached_calls;
+  std::array<CachedSearch::Key, 1 << kCachedSearchBitCount> search_keys;
+  std::array<CachedSearch, 1 << kCachedSearchBitCount> cached_searches;
 };
+
+/// The Frame of Kernel::run on this thread.
+Frame& get_thread_frame();
 
 }  // namespace alate::simd

@@ -105,7 +105,7 @@ enum class Opcode : uint8_t {
   // These instructions and the effects apply to the lanes in which `mask` is true, or to all lanes
   // if it is kNoValue. In the other lanes they access no memory, and a varying result is 0.
   kCheck,            ///< Fails the batch unless the mask a is true
-  kLoad,             ///< The word at a + 8 * b + immediate; b may be kNoValue
+  kLoad,             ///< The word at a + 8 * b + immediate, aligned or not; b may be kNoValue
   kLoadConsecutive,  ///< The word at a + 8 * iteration + immediate, for a uniform a
   kLoadDescending,   ///< The word at a - 8 * iteration + immediate, for a uniform a
   kLoadPrivate,      ///< Word a of the lane's private memory. A uniform a must always be in range.
@@ -149,6 +149,8 @@ struct Instruction {
   ValueId mask = kNoValue;
   int64_t immediate = 0;
   Opcode reducer = Opcode::kCopy;  ///< For kReduce
+  /// Of a kStore, or of a kLoad, which zero-extends. Only nests access less than a word.
+  uint8_t byte_count = sizeof(uint64_t);
 
   /// The operands and the mask, some of which may be kNoValue.
   std::array<ValueId, 4> get_inputs() const {

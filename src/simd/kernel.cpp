@@ -10,6 +10,7 @@
 #include "simd/interpreter.h"
 #include "simd/machine_code.h"
 #include "simd/primitives.h"
+#include "simd/search_caching.h"
 #include "simd/while_loops.h"
 
 namespace alate::simd {
@@ -34,6 +35,13 @@ int choose_lane_count(const Program& program) {
 
 }  // namespace
 
+Frame& get_thread_frame() {
+  thread_local constinit Frame* frame = nullptr;
+  if (frame == nullptr) [[unlikely]]
+    frame = create_thread_frame();
+  return *frame;
+}
+
 struct Kernel::NextTier {
   Program program;
   math::InstructionSet instruction_set;
@@ -47,10 +55,10 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
   if (const std::string violation = find_violation(program); !violation.empty()) {
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
   }
-  auto plan = std::make_unique<Plan>(
-      executor != Executor::kFusedCode
-          ? lower_program(program)
-          : lower_program(sink_comparisons(form_while_loops(propagate_conditions(program)))));
+  auto plan = std::make_unique<Plan>(executor != Executor::kFusedCode
+                                         ? lower_program(program)
+                                         : lower_program(sink_comparisons(cache_searches(
+                                               form_while_loops(propagate_conditions(program))))));
   plan->lane_count =
       static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program))));
   if (!assign_locations(*plan)) return nullptr;
@@ -88,15 +96,17 @@ Kernel::Kernel(std::unique_ptr<Plan> plan, std::unique_ptr<MachineCode> code)
 Kernel::~Kernel() = default;
 
 Outcome Kernel::run(Invocation& invocation) const {
-  if (const Kernel* next = next_tier_ ? find_next_tier() : nullptr) return next->run(invocation);
-  thread_local constinit Frame* frame = nullptr;
-  if (frame == nullptr) [[unlikely]]
-    frame = create_thread_frame();
-  frame->invocation = &invocation;
-  frame->lane_count = 1;
-  ++frame->run_count;
+  return run_in_frame(invocation, get_thread_frame());
+}
+
+Outcome Kernel::run_in_frame(Invocation& invocation, Frame& frame) const {
+  if (const Kernel* next = next_tier_ ? find_next_tier() : nullptr)
+    return next->run_in_frame(invocation, frame);
+  frame.invocation = &invocation;
+  frame.lane_count = 1;
+  ++frame.run_count;
   invocation.failed_iteration = invocation.begin;
-  return code_ ? code_->run(*frame, invocation) : interpret_plan(*plan_, *frame);
+  return code_ ? code_->run(frame, invocation) : interpret_plan(*plan_, frame);
 }
 
 int Kernel::get_lane_count() const { return plan_->lane_count; }

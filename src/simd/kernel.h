@@ -20,6 +20,7 @@ constexpr int get_vector_width(math::InstructionSet instruction_set) {
   return instruction_set == math::InstructionSet::kAvx2 ? 4 : 8;
 }
 
+struct Frame;
 struct Plan;
 class MachineCode;
 
@@ -36,6 +37,8 @@ class Kernel {
 
   /// With an empty range, runs only the instructions before kBody. A Callback must not call it.
   Outcome run(Invocation& invocation) const;
+  /// For a program without inner loops. Another kernel may be running, in another Frame.
+  Outcome run_in_frame(Invocation& invocation, Frame& frame) const;
 
   /// The number of iterations in a full batch.
   int get_lane_count() const;

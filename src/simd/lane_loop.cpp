@@ -413,8 +413,15 @@ class LaneLoop {
       vectors_.select_lanes(selected, *mask, terms, selected);
       terms = selected;
     }
-    const x86::Xmm total = get_accumulator(step).xmm();
     vectors_.spill_lanes(terms);
+    if (step.reducer == kAdd) {
+      code_.mov(rax, address_frame(offsetof(Frame, lanes)));
+      for (int offset = 8; offset < vectors_.get_register_size(); offset += 8)
+        code_.add(rax, address_frame(offsetof(Frame, lanes) + offset));
+      code_.add(address_argument(step.immediate), rax);
+      return;
+    }
+    const x86::Xmm total = get_accumulator(step).xmm();
     for (int offset = 0; offset < vectors_.get_register_size(); offset += 8) {
       code_.emit(get_encoding(step.reducer).scalar, total, total,
                  address_frame(offsetof(Frame, lanes) + offset));

@@ -2,34 +2,18 @@
 #include <bit>
 
 #include "simd/math_calls.h"
+#include "simd/pass_support.h"
 
 namespace alate::simd {
 namespace {
 
 using enum Opcode;
 
-std::vector<bool> find_live_instructions(const std::vector<Instruction>& instructions) {
-  std::vector<bool> is_live(instructions.size());
-  std::vector<ValueId> pending;
-  for (ValueId id = 0; id < std::ssize(instructions); ++id) {
-    if (!has_result(instructions[id].opcode)) pending.push_back(id);
-  }
-  while (!pending.empty()) {
-    const ValueId id = pending.back();
-    pending.pop_back();
-    is_live[id] = true;
-    for (const ValueId input : instructions[id].get_inputs()) {
-      if (input != kNoValue && !is_live[input]) pending.push_back(input);
-    }
-  }
-  return is_live;
-}
-
 class Lowering {
  public:
   explicit Lowering(const Program& program)
       : instructions_(program.instructions),
-        is_live_(find_live_instructions(instructions_)),
+        is_live_(find_live_instructions(program)),
         may_be_skipped_(instructions_.size()),
         last_uses_(instructions_.size()) {
     for (const bool is_varying : find_varying_values(program)) add_value(is_varying);

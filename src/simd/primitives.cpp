@@ -1,5 +1,6 @@
 #include "simd/primitives.h"
 
+#include <cstring>
 #include <utility>
 
 #include "simd/arithmetic.h"
@@ -43,6 +44,12 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
   return *reinterpret_cast<uint64_t*>(address + 8 * index + offset);
 }
 
+uint64_t load_unaligned_word(uint64_t address) {
+  uint64_t word;
+  std::memcpy(&word, reinterpret_cast<const void*>(address), sizeof(word));
+  return word;
+}
+
 uint64_t decode_float(Value value) {
   if (value.is_immediate_float()) return std::bit_cast<uint64_t>(value.get_immediate_float());
   return has_type(value, ObjectType::kFloat) ? value.get_address()[1].get_bits() : kNoFloat;
@@ -58,7 +65,7 @@ uint64_t decode_float(Value value) {
     // clang-format off
     case kArgument: return invocation.arguments[immediate];
     case kDecodeFloat: return decode_float(Value::from_bits(a));
-    case kLoad: return get_word(a, b, immediate);
+    case kLoad: return load_unaligned_word(a + 8 * b + immediate);
     case kLoadConsecutive: return get_word(a, invocation.begin + lane, immediate);
     case kLoadDescending: return get_word(a, -invocation.begin - lane, immediate);
     case kLoadPrivate: return invocation.private_memory[a * immediate + lane];

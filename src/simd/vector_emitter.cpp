@@ -43,7 +43,7 @@ bool has_vector_instructions(const Step& step) {
              (step.instruction_set == math::InstructionSet::kAvx512 &&
               has_fast_gather_instruction());
     case kReduce:
-      return step.reducer >= kFloatAdd && step.reducer <= kFloatMultiply;
+      return step.reducer == kAdd || (step.reducer >= kFloatAdd && step.reducer <= kFloatMultiply);
     default:
       return step.opcode < kExp || step.opcode == kCheck || step.opcode == kAny ||
              step.opcode == kDecodeFloat;

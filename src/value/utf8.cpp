@@ -25,8 +25,14 @@ void append_multibyte_utf8(std::string& output, char32_t code_point) {
 }
 
 std::string encode_utf8(std::u32string_view text) {
-  std::string output;
-  output.reserve(text.size());
+  std::string output(text.size(), '\0');
+  char32_t all_bits = 0;
+  std::ranges::transform(text, output.begin(), [&](char32_t code_point) {
+    all_bits |= code_point;
+    return static_cast<char>(code_point);
+  });
+  if (all_bits < 0x80) return output;
+  output.clear();
   for (const char32_t code_point : text) append_utf8(output, code_point);
   return output;
 }

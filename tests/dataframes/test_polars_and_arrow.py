@@ -17,7 +17,7 @@ VALUES_AND_EXPECTED = {
     "integer": ([2**60 + 1, None, 3], [2**60 + 1, False, 3]),
     "float": ([math.nan, None, 0.5], [math.nan, False, 0.5]),
     "text": (["a", None, ""], ["a", False, ""]),
-    "boolean": ([True, None, False], [True, False, False]),
+    "boolean": ([True, False, False], [True, False, False]),
     "null": ([None] * 3, [False] * 3),
     "decimal": ([Decimal("1.10"), None, Decimal(2)], [Fraction(11, 10), False, 2]),
     "date": ([datetime.date(2027, 1, 8), None, None], ["2027-01-08", False, False]),
@@ -49,6 +49,12 @@ def test_categories_and_chunks(session):
     table = pyarrow.concat_tables([chunk, chunk])
     for frame in table, polars.from_arrow(table):
         assert session.call("table->rows", frame) == [["fx"], [False], ["rates"]] * 2
+
+
+def test_a_null_among_booleans_is_refused(session):
+    for make_table in polars.DataFrame, pyarrow.table:
+        with pytest.raises(TypeError, match="column 'is_open': a null among booleans"):
+            session.define("table", make_table({"is_open": [True, None, False]}))
 
 
 def test_durations_are_refused(session):

@@ -11,6 +11,7 @@ import threading
 
 PAGE_SIZE = 4096
 LIBC = ctypes.CDLL(None, use_errno=True)
+MNT_DETACH = 2
 OPERATIONS = {1: "lookup", 2: "ignore", 3: "getattr", 4: "setattr", 8: "mknod", 9: "mkdir",
               10: "remove", 11: "remove", 12: "rename", 14: "open", 15: "read", 16: "write",
               17: "statfs", 18: "close", 20: "sync", 25: "close", 26: "init", 27: "open",
@@ -71,6 +72,11 @@ class FuseDisk:
         assert LIBC.mount(b"disk", bytes(self.path), b"fuse", 0, options) == 0, ctypes.get_errno()
         threading.Thread(target=self.serve_requests, args=(device, self.inodes),
                          daemon=True).start()
+
+    def unmount_roots(self):
+        """Detaches every mount on `path`: each power loss has added one."""
+        while LIBC.umount2(bytes(self.path), MNT_DETACH) == 0:
+            pass
 
     def copy_durable_state(self, keeps_unsynced_names):
         """Returns the root that a power loss would leave, for mount_root()."""

@@ -91,3 +91,5 @@ class SimulatedCluster:
     def close(self):
         for machine in self.machines:
             machine.close()
+            if machine.disk:
+                machine.disk.unmount_roots()

@@ -13,11 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
         const ColumnType type = table.headers[index].type;
         const ColumnChunk& column = chunk.columns[index];
         for (size_t row = 0; row < chunk.row_count; ++row) {
-          if (column.is_null(row)) continue;
-          const size_t value_size = get_value_size(type);
-          value = type == ColumnType::kString
-                      ? column.get_string(row)
-                      : ByteView(column.values.data() + row * value_size, value_size);
+          value = has_dictionary(type) ? column.get_string(row)
+                                       : std::to_string(column.get_integer(row));
         }
       }
     }

@@ -57,6 +57,10 @@ PRELUDE = """
 (define flat #f)
 (define generators #f)
 (define stateful #f)
+(define octets #f)
+(define shorts #f)
+(define longs #f)
+(define singles #f)
 (define (run-case name kernel seed size)
   (do ((round 0 (+ round 1))) ((= round 8))
     (let* ((source (make-rng seed round))
@@ -84,7 +88,13 @@ PRELUDE = """
                                                                (draw-float 0))) size))
       (set! stateful (vector-tabulate (lambda (index) (make-counter)) size))
       (set! generators (vector-tabulate (lambda (index) (make-rng seed index)) size))
+      (set! octets (list->bytevector (map (lambda (n) (modulo (* n 37) 256)) (vector->list ns))))
+      (set! shorts (vector->s16vector ns))
+      (set! longs (vector->s64vector ns))
+      (set! singles (vector->f32vector vs))
       (when (>= round 4)
+        (s64vector-set! longs (draw-index) (draw-from '#(4611686018427387904 -4611686018427387904)))
+        (f32vector-set! singles (draw-index) (draw-from irregular-floats))
         (vector-set! generators (draw-index) (draw-from (vector generator
           (vector-ref generators 30) out)))
         (vector-set! rows (draw-index) (draw-from (vector xs work (vector-ref rows 30))))
@@ -105,7 +115,7 @@ PRELUDE = """
                                 generator (if (= round 6) 3 0.75) (- round 2))))))
         (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
                      (point-n state) (unbox cell) (rng-uniform! generator) work slots
-                     (hash-table->alist tally) counters rows flat
+                     (hash-table->alist tally) counters rows flat octets shorts longs singles
                      (vector-map (lambda (source) (and (rng? source)
                        (rng-uniform! source))) generators)
                      (vector-map (lambda (count) (count 0)) stateful)))
@@ -120,6 +130,7 @@ FLOAT_LEAVES = [
     "(rng-normal! generator)", "(rng-uniform! (make-rng 7 i))",
     "(cdr (assq 'strike (vector-ref terms i)))", "(cdr (assq 'put weights))",
     "(cdr (assq (vector-ref kinds i) weights))", "(hash-table-ref table (vector-ref kinds i))",
+    "(f32vector-ref singles i)",
 ]
 RARE_FLOAT_LEAVES = ["total", "(point-x state)", "(unbox cell)", "third", "0", "1e-200", "-0.0"]
 INTEGER_LEAVES = ["i", "i", "(vector-ref ns i)", "(point-n (vector-ref points i))", "k", "3", "-7"]
@@ -193,6 +204,22 @@ FLOAT_FORMS = [
     " (or (and steps (find (lambda (@) | (> @ F)) (cdr steps))) F))",
     "(do (($ 0 (+ $ 1)) (@ 0.0 | (+ @ (cdr (or (find (lambda (entry) (and (number? (cdr entry))"
     " (> (cdr entry) F))) (vector-ref terms i)) '(none . 0.5)))))) ((= $ 6) @))",
+    "(cond ((assv (modulo I 4) `((0 . ,F) (,(modulo I 3) . ,F) (2 . 0.5))) => cdr) (else F))",
+    "(let* ((a (make-point F 0)) (b (make-point F 1)) (all `((put . ,a) (call . ,b) (put . ,b)))"
+    " (p (cdr (assq (vector-ref kinds i) all)))) (set-point-x! p (+ (point-x p) F))"
+    " (- (point-x a) (if (eq? p b) (point-x b) 1.0)))",
+    "(let ((all (list (cons 0 (make-point F 0)) (cons 1 (make-point F 1))"
+    " (cons 2 (make-point u 2))))) (do (($ 0 (+ $ 1))) ((= $ 5)) |"
+    " (let ((p (cdr (assv (modulo I 3) all))))"
+    " (set-point-x! p (- F (point-x p))))) (fold - 0.0 (map point-x (map cdr all))))",
+    "(let* ((all (list (cons 0 F) (cons 1 F))) (entry (assv (modulo I 3) all)))"
+    " (when entry (set-cdr! entry F)) (- (cdar all) (cdadr all)))",
+    "(dot-product (vector F N 0.5) (f64vector F N F))", "(dot-product knots knots)",
+    "(let ((a (make-vector (+ 2 (quotient k 4)) N))) (vector-set! a (modulo I 2) F) (mean a))",
+    "(log (expt 10.0 (modulo I 5)) (if B 10 N))", "(if (infinite? N) 0.5 F)",
+    "(mean (f64vector-copy xs i (+ i 2)))", "(apply max (vector->list vs (quotient i 2) (+ i 1)))",
+    "(let ((a (vector-copy vs i (+ i 1 (modulo I 3))))) (vector-set! a 0 F) (median a))",
+    "(inexact (vector-ref (vector-copy ns i (+ i 2)) 1))",
     "(car (drop (list F F F) (modulo I 3)))", "(car (list-tail (cons F ladder) 2))",
     "(fold - 0.0 (take (list F F F) 2))", "(last (take (iota 9 F) (+ 1 (modulo I 9))))",
     "(fold - 0.0 (append (drop (list F F) 1) (make-list 3 F) (take ladder 2)))",
@@ -289,6 +316,8 @@ FALLBACK_FORMS = [
     "(let recur (($ (+ 4 (modulo i 3))) (a '(0.5 1.5))) | (if (= $ 0) (car a) (let ((b (map"
     " (lambda (x) (fold (lambda (y sum) (+ (* 0.5 sum) (* x y 0.1))) F ladder)) (cons 0.25 a))))"
     " (/ (+ (last b) (recur (- $ 1) (drop-right b 1))) 1.5))))",
+    "(let* ((a (make-s32vector 3 i)) (b (s32vector-ref a 1))) (s32vector-set! a (modulo I 3) -5)"
+    " (inexact (- b (s32vector-ref a 1))))",
     "(inexact (modulo (* (+ i 5) 6364136223846793005) 1009))",
     "(let ((local (make-rng 5 i))) (+ F (rng-integer! local (+ 1 (modulo I 9)))))",
 ]
@@ -299,13 +328,19 @@ INTEGER_FORMS = [
     "(call-with-values (lambda () (floor/ I (- k 9))) -)", "(floor-quotient I 4)",
     "(rng-integer! generator 7)", "(remainder I (- k 9))", "(remainder I I)",
     "(arithmetic-shift I -2)", "(remainder (* I 40000000000000000) 1009)", "(square I)",
+    "(bytevector-u8-ref octets (+ i 1))", "(s64vector-ref longs (modulo I size))",
+    "(- (s16vector-length shorts) (bytevector-u8-ref octets 0))",
+    "(s16vector-ref shorts i)", "(s16vector-ref shorts (+ i 1))",
+    "(s16vector-ref shorts 7)", "(arithmetic-shift I (- (modulo I 80) 63))", "(bitwise-not I)",
+    "(expt 2 (modulo I 63))", "(cond ((> F 0) 1) ((< F 0) -1) (else 0))", "(if (< F F) (+ k i) i)",
 ]
 NUMBER_FORMS = ["F", "F", "I", "(/ I 365)", "(/ I I)", "(if B 0 F)", "(* I third)", "(+ N N)",
                 "(* N N)", "(- N N)", "(/ N 4)", "(- N)", "(max N N)", "(abs N)"]
 TEST_FORMS = [
     "(< F F)", "(< F F)", "(>= F N)", "(<= N N)", "(= N N)", "(> I I)", "(< -1 F 1)", "(even? I)",
     "(zero? N)", "(positive? F)", "(negative? N)", "(nan? F)", "(exact? N)", "(integer? N)",
-    "(eqv? N N)", "(> k 0)", "(= i 77)", "(and B B)", "(or B B)", "(not B)",
+    "(number? V)", "(real? (vector-ref vs i))", "(eqv? N N)",
+    "(> k 0)", "(= i 77)", "(and B B)", "(or B B)", "(not B)",
     "(eq? (vector-ref kinds i) 'call)", "(point? (vector-ref shapes i))",
 ]
 VALUE_FORMS = ["F", "F", "N", "I", "B", "(list F N)", "(and B F)", "(vector I (cons F 'a))",
@@ -361,6 +396,11 @@ STATEMENT_FORMS = [
     " (vector-ref rows i)) (make-vector 4 (f64vector F))) 0) 0))",
     "(f64vector-set! ys i (cadadr (cholesky (list (list 9.0 0.5) (list 0.5 (+ 2.0 (sin F)))))))",
     "(s32vector-set! counters (modulo I 40) (+ (s32vector-ref counters 3) 1))",
+    "(s16vector-set! shorts (modulo I 9) I)", "(f32vector-set! singles (+ i 1) N)",
+    "(bytevector-u8-set! octets (+ i 2) (modulo I 256))", "(s64vector-set! longs i I)",
+    "(vector-set! vs (+ i 1) (- (vector-ref vs i) F))",
+    "(vector-set! out (+ i 1) (if B 0 (- (vector-ref out i) F)))",
+    "(f64vector-set! xs i (- (f64vector-ref xs (+ i 1))))",
     "(when (pair? (vector-ref out i)) (set-car! (vector-ref out i) F))",
     "(let ((row (vector-ref rows i))) (do (($ 1 (+ $ 1))) ((= $ 4)) |"
     " (f64vector-set! row $ (+ (f64vector-ref row (- $ 1)) F))))",
@@ -381,6 +421,9 @@ LOOP_FORMS = [
     "(map (lambda (i) V) (iota size))", "(for-each (lambda (i) S) (iota size))",
     "(filter-map (lambda (i) (and B V)) (iota size))",
     "(fold (lambda (i sum) (+ sum N)) 0 (iota size))",
+    "(do ((i 0 (+ i 1)) (count k (if B (+ count 1) count)) (sum 0 (+ I sum)))"
+    " ((= i size) (list count sum)))",
+    "(do ((i 0 (+ i 1)) ($ (- 4611686018427387903 (expt 999 (+ k 2))) (+ $ I))) ((= i size) $))",
     "(map (lambda (i @) | F) (iota size) (vector->list vs))",
     "(do ((i 0 (+ i 1)) (@ 0.0 (+ @ 0.125)) (sum 0.0 | (+ sum F))) ((= i size) (list @ sum)))",
     "(do ((i 0 (+ i 1)) ($ 1 (modulo (* $ 75) 65537)) (last #f | V)) ((= i size) last) S)",

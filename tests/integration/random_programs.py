@@ -59,6 +59,7 @@ NUMBER_TEMPLATES = [
     "(quotient I I)", "(remainder I I)", "(modulo I I)", "(bitwise-and I I)",
     "(bitwise-xor I I I)", "(bitwise-ior I I)", "(arithmetic-shift I (remainder I 70))",
     "(arithmetic-shift I 5)", "(arithmetic-shift I -3)",
+    "(bitwise-not I)", "(bit-count I)", "(integer-length I)",
     "(car (cons N N))", "(cadr (list N N N))", "(vector-ref (vector N N 3 4.0) (to-index N))",
     "(point-y (make-point N N))", "(begin (set-point-x! origin (limit N)) N (point-x origin))",
     "(begin (vector-set! elements (to-index N) (limit N)) (vector-ref elements (to-index N)))",
@@ -105,14 +106,16 @@ NUMBER_TEMPLATES = [
     " (local-x (if T (make-local N) A)))",
 ]
 LIST_TEMPLATES = [*["(list N 2 N 0.5 I)", "(iota (modulo I 7) 1)"] * 3, "(iota (modulo I 300))",
-                  "(cons N (if T '() A))", "(if T (list N) (circular-list 1 2))"]
+                  "(append L L)", "(append-reverse L L)", "(cons* N N L)", "(drop L (modulo I 3))",
+                  "(last-pair L)", "(cons N (if T '() A))", "(if T (list N) (circular-list 1 2))"]
 TEST_TEMPLATES = [
     "(< N N)", "(<= N N)", "(> N N)", "(>= N N)", "(= N N)", "(zero? N)", "(negative? N)",
     "(positive? N)", "(even? I)", "(odd? I)", "(not T)", "(and T T)", "(or T T)", "(exact? N)",
     "(eqv? A I)", "(equal? I A)", "(eq? A 'a)", "(car (list T))", "A",
     "(char<? (string-ref text 2) #\\b)", "(<= I I I)", "(< N N N)",
     "(>= N N N)", "(> I N I)", "(= N I N)", "(nan? N)", "(finite? N)", "(infinite? N)",
-    "(memq A '(a #f 1))",
+    "(memq A '(a #f 1))", "(list? L)", "(list? A)", "(vector? (if T (vector) (values)))",
+    "(memv N L)", "(member A (list \"text\" A))",
     "(char-alphabetic? (integer->char (modulo I 200)))",
     "(char-upper-case? (char-upcase (integer->char (modulo I 230))))",
     *[f"({name}? A)" for name in ["pair", "null", "symbol", "boolean", "char", "string", "vector",

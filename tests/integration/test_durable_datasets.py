@@ -71,7 +71,8 @@ def start_golden_store(alate, archive_name):
 
 
 @pytest.mark.parametrize("archive_name",
-                         ["stored_digests_1.tar.xz", "stored_digests_1_0.3.0.tar.xz"])
+                         ["stored_digests_1.tar.xz", "stored_digests_1_0.3.0.tar.xz",
+                          "stored_digests_1_0.4.0.tar.xz"])
 def test_stored_code_runs_and_stored_values_can_be_put_again(alate, archive_name):
     cluster = start_golden_store(alate, archive_name)
     assert cluster.evaluate("""(load "tests/golden/stored_digests.scm")

@@ -71,12 +71,18 @@ def test_a_pool_hosts_no_state(alate):
           (let ((caller (self)))
             (spawn 'e0 (lambda () (send caller (thunk))))
             (recv (result result))))
-        (define daemon (spawn-daemon 'a0 (lambda () (recv))))""")
-    for source in ("(spawn-daemon 'e0 list)", "(dataset-put! 'pinned 1 '(e0))"):
+        (define daemon (spawn-daemon 'a0 (lambda () (recv))))
+        (define group-member
+          (spawn 'a0 (lambda ()
+                       (group-join! 'readers)
+                       (recv (('call from _) (reply from #t)))
+                       (recv))))
+        (call group-member 'join)""")
+    for source in ("(spawn-daemon 'e0 list)", "(dataset-put! 'pinned 1 '(e0))",
+                   "(migrate! daemon 'e0)", "(migrate! group-member 'e0)"):
         assert "ephemeral" in repl.evaluate(f"(describe-error (lambda () {source}))"), source
     assert "ephemeral" in repl.evaluate(
         "(run-on-pool (lambda () (describe-error (lambda () (group-join! 'workers)))))")
-    assert repl.evaluate("(describe-error (lambda () (migrate! daemon 'e0)))") != "#f"
     assert repl.evaluate("""
         (run-on-pool (lambda ()
                        (dataset-put! 'prices (make-f64vector 100000 1.5))

@@ -352,6 +352,16 @@ def build_listing_before_drop(listing):
                               make_operation("stored-drop", 5, 6, True, key="k")))
 
 
+@add_cases(processes.check_unexpected_errors, ("k", 3, True),
+           ("other", 3, True), ("k", 5, True), ("k", 3, NOT_APPLIED))
+def build_read_of_dropped_dataset(drop):
+    key, start, completion = drop
+    return History(make_actor("reader", make_operation("stored-read", 2, 4, {"error": "dataset"},
+                                                       key="k"))
+                   + make_actor("writer", make_operation("stored-drop", start, 6, completion,
+                                                         key=key)))
+
+
 @add_cases(deadlines.check_catalog_delays, ("stored-put", 5.5),
            ("stored-list", 6.5), ("stored-put", 6.5), ("job-submit", 6.5))
 def build_failed_catalog_operation(arguments):

@@ -158,6 +158,34 @@ def test_each_procedure_keeps_the_version_that_it_read(alate, repl):
     assert repl.evaluate("(list (get1) (get2) (get1))") == "(1 2 1)"
 
 
+def test_libraries_do_not_share_inline_variables(alate, repl):
+    for version in (1, 2):
+        path = compile_text(alate, f"v{version}", f"""inline int version = {version};
+                                                      extern "C" int get() {{ return version; }}""")
+        repl.evaluate(f"""(define get{version} (foreign-procedure "{path}" "get" '() 'int32))""")
+    assert repl.evaluate("(list (get1) (get2) (get1))") == "(1 2 1)"
+
+
+def test_idle_helpers_of_many_libraries_are_bounded(alate, repl):
+    content = compile_text(alate, "pid", """extern "C" int getpid();
+        extern "C" int get() { return getpid(); }""").read_bytes()
+    helpers = []
+    for index in range(14):
+        path = alate.create_path(f"lib{index}.so")
+        path.write_bytes(content + bytes(index))
+        helpers.append(int(repl.evaluate(f"""((foreign-procedure "{path}" "get" '() 'int32))""")))
+    wait_until(lambda: sum(map(is_process_running, helpers)) <= 10, timeout=20)
+
+
+def test_library_uses_its_own_symbols_that_libc_also_defines(alate, repl):
+    path = compile_text(alate, "greeks", """extern "C" {
+        int timezone = 5;
+        double gamma(double spot) { return 2 * spot; }
+        double get(double spot) { return gamma(spot) + timezone; }
+        }""", "-fno-builtin")
+    assert repl.evaluate(f"""((foreign-procedure "{path}" "get" '(double) 'double) 9)""") == "23.0"
+
+
 def test_only_the_nodes_that_call_need_the_dependencies(alate):
     dependency = compile_text(alate, "base", "int get_base() { return 5; }",
                               "-Wl,-soname,libbase.so")

@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from harness import kill_processes, wait_until
+from harness import REPOSITORY_ROOT, kill_processes, wait_until
+from test_durable_datasets import start_golden_store
 from testbed import send_signal
 
 # The first half of a map's elements finish at once, and the others when the gate exists. Each
@@ -197,3 +198,14 @@ def test_jobs_resume_with_their_state_results_and_log(cluster, tmp_path, fault):
         assert repl.evaluate(f"(get-flags '{name})") == RESTARTED_FLAGS, name
         if name != "survivor":  # Its first map has no obstacle, and so may have a checkpoint.
             assert repl.evaluate(f"(get-field '{name} 'resume-count)") == "0", name
+
+
+def test_golden_checkpoint_resumes_only_under_its_wire_version(alate):
+    directory = REPOSITORY_ROOT / "tests/golden"
+    lines = (directory / "released_wire_versions.txt").read_text().splitlines()
+    wire_version = dict(line.split()[:2] for line in lines)["0.4.0"]
+    resume_count = int((directory / f"wire_{wire_version}_checkpoint.bin").exists())
+    cluster = start_golden_store(alate, "stored_checkpoint_1_0.4.0.tar.xz")
+    assert cluster.evaluate("""(load "tests/golden/stored_checkpoint.scm")
+                               (finish-checkpointed-job!)""") == (
+        f'((1.5 (0 1 4 9 16 25 36 49)) "log" {resume_count})')

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import IS_SANITIZED, REPOSITORY_ROOT, wait_until
+from random_library_calls import generate_library_program
 from random_programs import generate_program
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
@@ -32,6 +33,15 @@ def test_random_program_prints_the_same_in_every_mode(alate, seed):
     assert run_in_mode(alate, "on", path) == expected
     assert run_in_mode(alate, "eager", path) == expected
     alate.environment["ALATE_NATIVE_CACHE_KIB"] = "700"
+    assert run_in_mode(alate, "eager", path) == expected
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 6))
+def test_random_library_calls_print_the_same_in_every_mode(alate, seed):
+    path = write_program(alate, generate_library_program(seed))
+    expected = run_in_mode(alate, "off", path)
+    assert sum(not line.startswith('("') for line in expected) > len(expected) / 3
+    assert run_in_mode(alate, "on", path) == expected
     assert run_in_mode(alate, "eager", path) == expected
 
 

@@ -69,6 +69,23 @@ def test_ratio_operations_match_python(alate):
     check_cases(alate, cases, Fraction)
 
 
+def test_ratio_rounding_and_float_division_match_python(alate):
+    generator = random.Random(6)
+    cases = {}
+    for _ in range(300):
+        left, right = (generator.choice([-1, 1]) * generator.randint(1, 2**bit_count)
+                       for bit_count in generator.choices([2, 4, 31, 53], k=2))
+        ratio = Fraction(left, right)
+        for name, function in (("floor", math.floor), ("ceiling", math.ceil),
+                               ("truncate", math.trunc), ("round", round)):
+            cases[f"({name} {ratio})"] = function(ratio)
+        results = {"modulo": left % right, "floor-quotient": left // right,
+                   "quotient": int(ratio), "remainder": left - right * int(ratio)}
+        for name, result in results.items():
+            cases[f"(and (inexact? ({name} {left} {right}.0)) ({name} {left}.0 {right}))"] = result
+    check_cases(alate, cases, Fraction)
+
+
 def test_float_conversions_round_correctly(alate):
     generator = random.Random(2)
     cases = {}

@@ -112,6 +112,17 @@ def test_table_returns_with_its_types_and_nulls(session):
     pandas.testing.assert_frame_equal(mixed, pandas.DataFrame({"pnl": [0, 1.5, math.nan]}))
 
 
+@pytest.mark.parametrize("row_count", [7, 2000])
+@pytest.mark.parametrize("strings", [["fx"], ["", None], ["a\0b", "a\0c", None, "Zürich", "a"]])
+def test_repeated_text_returns_unchanged(session, strings, row_count):
+    values = random.Random(1).choices(strings, k=row_count)
+    frame = pandas.DataFrame({"desk": values})
+    session.define("frame", frame)
+    assert session.evaluate("(table-column frame 'desk)") == [
+        False if value is None else value for value in values]
+    pandas.testing.assert_frame_equal(session.evaluate("frame"), frame)
+
+
 def test_table_keeps_its_index_unless_that_numbers_the_rows(session):
     frame = pandas.DataFrame({"desk": pandas.Categorical(["a", "b"]), 5: [1, 2]})
     assert session.call("table-column-names", frame[frame[5] > 1]) == [Symbol("desk"), Symbol("5")]
@@ -165,6 +176,8 @@ def test_unsupported_values_are_named_and_the_session_goes_on(session):
     for value, message in [
             ({1}, "type set"), (numpy.array([1j]), "complex128"), (cyclic_list, "contains itself"),
             (pandas.DataFrame({"term": pandas.to_timedelta([1])}), "column 'term'"),
+            (pandas.DataFrame({"open": pandas.array([True, None])}), "null among booleans"),
+            (pandas.DataFrame({"open": [False, numpy.nan]}), "null among booleans"),
             (pandas.DataFrame([[1, 2]], columns=["a", "a"]), "two columns named 'a'"),
             ({None: 1, False: 2}, "two keys"), (numpy.broadcast_to(0.0, 1 << 32), "exceed")]:
         with pytest.raises((TypeError, ValueError, Error), match=message):

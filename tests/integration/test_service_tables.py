@@ -1,5 +1,7 @@
 """Services (docs/services.md) on real processes; tests/faults checks their histories."""
 
+import pytest
+
 from harness import wait_until
 from test_durable_datasets import start_golden_store
 
@@ -83,7 +85,9 @@ def test_a_backup_under_load_restores_the_confirmed_sends(alate):
     assert int(target.evaluate(SEND_TO_ALL_KEYS + SUM_TOTALS)) == restored_count + 5000
 
 
-def test_a_store_of_format_1_opens(alate):
-    cluster = start_golden_store(alate, "stored_services_1.tar.xz")
+@pytest.mark.parametrize("archive_name",
+                         ["stored_services_1.tar.xz", "stored_services_1_0.4.0.tar.xz"])
+def test_a_store_of_format_1_opens(alate, archive_name):
+    cluster = start_golden_store(alate, archive_name)
     assert cluster.evaluate('(load "tests/golden/stored_services.scm") (check-golden-service)') == (
         "((holdings states) #t #t #t)")

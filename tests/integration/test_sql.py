@@ -92,6 +92,26 @@ def test_large_table_keeps_its_order_on_several_threads(alate, repl):
                         `((large . ,large)))))""") == "(#t #t #t)", repl.get_errors()
 
 
+def test_four_threads_keep_rare_values_and_name_the_first_bad_one(alate):
+    repl, path = start_repl(alate, "--threads", 4), alate.create_path("large.parquet")
+    assert repl.evaluate(f"""
+        (define (make-column usual rare)
+          (let ((column (make-vector 260000 usual)))
+            (for-each (lambda (index) (vector-set! column index rare)) '(65535 65536 259999))
+            column))
+        (define large
+          (make-table `((count . ,(make-column 7 (- (expt 2 63)))) (price . ,(make-column #f 1e300))
+                        (amount . ,(make-column 1/4 #f))
+                        (text . ,(make-column "a" (make-string 40000 #\\é))))))
+        (write-parquet large "{path}")
+        (same-tables? large (read-parquet "{path}"))""") == "#t", repl.get_errors()
+    assert repl.evaluate(f"""
+        (vector-set! (table-column large 'amount) 70000 (expt 10 37))
+        (vector-set! (table-column large 'amount) 200000 (expt 10 38))
+        (guard (raised (#t (error-object-irritants raised))) (write-parquet large "{path}"))
+        """) == f"({10**37})", repl.get_errors()
+
+
 def test_bad_input_raises_an_error_that_names_it(alate, repl):
     path, other = alate.create_path("sample.parquet"), alate.create_path("other.parquet")
     repl.evaluate(f'(write-parquet sample "{path}")')

@@ -144,6 +144,8 @@ def test_outer_loop_is_vectorized(alate, body):
     ("(call/cc (lambda (return) (do ((j 0 (+ j 1))) (#f) (when (> j x) (return j)))))", False),
     ("(let sum ((j 0)) (if (= j 50) x (+ (* j x) (* rate (sum (+ j 1))))))", False),
     ("(rng-integer! generator 9)", False),
+    ("(let ((i (quotient (exact x) 2))) (variance (f64vector-copy xs i (+ i 20))))", False),
+    ("(log (+ x 1.0) 2)", False),
     ("(last (fold (lambda (y path) (cons (* y (car path)) path)) (list x) (iota 40 rate)))", False),
     ("(mean (last (map (lambda (y) (iota 9 x y)) (iota 40 rate))))", False),
     ("(apply + (append-map (lambda (y) (list x y)) (iota 20 rate)))", False),
@@ -182,6 +184,32 @@ def test_map_over_a_short_existing_list_runs_in_batches(alate, expression):
       (for-each (lambda (rates) (write (guard (error (#t 'error)) (kernel rates))))
                 '((0.5 0.25) () (0.1 0.2 0.3 0.4) (0.1 2 0.3) (0.1 rate 0.3) (0.1 0.2 0.3 . 0.4)
                   0.1 (0.4 0.5 0.6)))""")
+
+
+@pytest.mark.parametrize("change", [
+    "'none",
+    "(set-cdr! (list-ref (vector-ref curves 150) 2) 7.0)",
+    "(set-car! (list-ref (vector-ref curves 150) 2) 'tenor)",
+    "(vector-set! curves 9 (map (lambda (tenor) (cons tenor tenor)) (iota 60 0.05 0.05)))",
+    "(vector-set! expiries 190 9.0)",
+    "(set! expiries (vector-tabulate (lambda (index) (* 0.01 index)) 200))",
+])
+def test_cached_search_of_each_lanes_list_sees_changes(alate, change):
+    assert_same_as_interpreter(alate, f"""
+        (define curves
+          (vector-tabulate (lambda (day) (map (lambda (tenor) (cons tenor (sin (+ day tenor))))
+                                              '(0.5 1.0 1.5 2.0)))
+                           200))
+        (define expiries (vector-tabulate (lambda (index) (* 0.5 (+ 1 (remainder index 4)))) 200))
+        (define (sum-rates curve)
+          (do ((index 0 (+ index 1))
+               (total 0.0 (let ((expiry (vector-ref expiries index)))
+                            (+ (* 0.9 total)
+                               (cdr (find (lambda (point) (>= (car point) expiry)) curve))))))
+              ((= index 200) total)))
+        (write (vector-map sum-rates curves))
+        {change}
+        (write (guard (error (#t 'error)) (vector-map sum-rates curves)))""")
 
 
 @pytest.mark.parametrize("statement", [
@@ -270,6 +298,66 @@ def test_tail_updates_a_hash_table_and_undoes_a_failed_iteration(alate, statemen
         (guard (error (#t (write (hash-table->alist table)))) (kernel 0.5))""")
 
 
+def list_edge_elements(tag):
+    """Numbers near the limits of the element type, of which some are outside them."""
+    if tag == "f32":
+        return ["0.0", "-0.0", "1e-40", "1.1754943e-38", "1.7014118e38", "3.5e38", "+inf.0",
+                "+nan.0", "16777217", "16777219.0", "-16777215.5", "1/3", "'none"]
+    bit_count = int(tag[1:]) - (tag[0] == "s")
+    return [*(sign * limit + offset for sign in (1, -1) for limit in (0, 2**bit_count, 2**62)
+              for offset in (-1, 0)), "1.0", "1/2"]
+
+
+@pytest.mark.parametrize("tag", ["u8", "s8", "u16", "s16", "u32", "s32", "u64", "s64", "f32"])
+def test_numeric_vector_access_is_inlined(alate, tag):
+    numbers = " ".join(map(str, list_edge_elements(tag)))
+    source = """
+        (define elements (make-@vector 99 1))
+        (define (kernel count)
+          (vector-tabulate (lambda (i) (+ (@vector-ref elements i) (@vector-length elements)))
+                           count))
+        (define (store-numbers number count)
+          (do ((i 1 (+ i 1)) (sums '() (cons (kernel 20) sums))) ((= i count) sums)
+            (@vector-set! elements i
+                          (if (= (modulo i 17) 9) number (@vector-ref elements (- i 1))))))
+        (define (try thunk) (write (guard (error (#t (error-object-message error))) (thunk))))
+        (for-each (lambda (number)
+                    (try (lambda () (store-numbers number 100)))
+                    (try (lambda () (store-numbers number 101)))
+                    (try (lambda () (store-numbers number 99)))
+                    (try (lambda () (kernel 99)))
+                    (try (lambda () (kernel 100)))
+                    (write elements))""".replace("@", tag) + f" (list 5 {numbers}))"
+    assert_same_as_interpreter(alate, source)
+    decision, programs = compile_kernel(
+        alate, f"(f64vector-tabulate (lambda (i) (* rate ({tag}vector-ref elements i))) 300)",
+        DEFINITIONS + f"(define elements (vector->{tag}vector (vector-tabulate"
+        " (lambda (i) (+ 1 (modulo i 99))) 300)))")
+    assert decision.startswith("vectorized")
+    assert "call" not in list_operations(programs["body"]).split()
+
+
+@pytest.mark.parametrize("update", ["(if (< (f64vector-ref xs i) 99.0) (+ sum step) sum)",
+                                    "(+ (if (odd? i) step 1) sum)"])
+def test_sum_of_integers_needs_only_a_body_and_may_overflow(alate, update):
+    loop = f"(do ((i 0 (+ i 1)) (sum first {update})) ((= i 300) sum))"
+    _, programs = compile_kernel(alate, f"(let ((first (exact total)) (step 3)) {loop})")
+    assert list(programs) == ["setup", "body"]
+    assert_same_as_interpreter(alate, DEFINITIONS + f"""
+        (define (kernel first step) {loop})
+        (do ((bits 0 (+ bits 1))) ((= bits 64))
+          (write (list (kernel 0 (expt 2 bits)) (kernel (- 5 (expt 2 bits)) -3)
+                       (kernel (- (expt 2 62) (expt 2 bits)) 3))))""")
+
+
+def test_sum_in_an_assigned_variable_needs_only_a_body(alate):
+    _, programs = compile_kernel(alate, """
+        (let ((sum 0.0))
+          (do ((i 0 (+ i 1))) ((= i 300) (set! total sum))
+            (set! sum (+ sum (* rate (f64vector-ref xs i))))))""")
+    assert list(programs) == ["setup", "body"]
+
+
 def test_lookup_of_a_uniform_key_is_cached(alate):
     rows = " ".join(f"((2 . {row}.5) (0 . {row}.25) (1 . -{row}.0))" for row in range(200))
     _, programs = compile_kernel(alate, f"""
@@ -315,6 +403,85 @@ def compile_nest(alate, body):
     innermost = max(sections[::2], key=int)
     return decision, list_operations("".join(
         block for loop, block in zip(sections[::2], sections[1::2]) if loop == innermost))
+
+
+@pytest.mark.parametrize("expression", [
+    "(if (< x y) (- y 1.0) (+ y 0.5))", "(if (>= x y) (- y) x)", "(if (= x 1.0) 0.5 y)",
+    "(cond ((< x 0.0) (+ y x)) ((<= x 0.5) 0) (else (* 0.5 y)))",
+    "(if (< x 0.0) (+ count count) count)",
+])
+def test_nest_selects_instead_of_branching(alate, expression):
+    source = f"""
+        (define (kernel xs count)
+          (do ((pass 0 (+ pass 1))) ((= pass 3))
+            (do ((i 0 (+ i 1)) (y 0.0 (let ((x (f64vector-ref xs i))) (inexact {expression}))))
+                ((= i 99) (f64vector-set! xs pass y)))))
+        (for-each (lambda (special count)
+                    (let ((xs (f64vector-tabulate (lambda (i) (round (* 1.5 (sin i)))) 99)))
+                      (f64vector-set! xs 97 special)
+                      (kernel xs count)
+                      (write xs)))
+                  '(1.0 +nan.0 -0.0 +inf.0 -1.0)
+                  '(1 2 3 4611686018427387903 4611686018427387903))"""
+    assert_same_as_interpreter(alate, source)
+    log = run_source(alate, source, {**EAGER_NESTS, "ALATE_LOOP_LOG": "programs"}).stderr
+    assert re.search(r"= select .* \((not )?float_", log)
+
+
+def get_kernel_nest(alate, source):
+    """Returns the program of the first nest of `kernel`."""
+    assert_same_as_interpreter(alate, source)
+    log = run_source(alate, source, {**EAGER_NESTS, "ALATE_LOOP_LOG": "programs"}).stderr
+    return re.split(r"loop in kernel at line \d+: nest", log)[1].split("\nloop in ")[0]
+
+
+def test_nest_forwards_along_a_variable_stride(alate):
+    program = get_kernel_nest(alate, """
+        (define (kernel xs stride)
+          (do ((k 20 (- k 1))) ((< k 0) (write xs))
+            (let ((offset (+ 70 (* k stride))))
+              (f64vector-set! xs offset (+ 1.0 (* 0.5 (f64vector-ref xs (+ offset stride))))))))
+        (for-each (lambda (stride) (kernel (f64vector-tabulate sin 140) stride)) '(3 1 0 -3))""")
+    assert re.search(r"= select u\d+ u\d+ 1 \(equal ", program)
+
+
+@pytest.mark.parametrize("kind", ["vector", "f64vector"])
+def test_nest_forwards_a_stored_float_only_if_the_load_agrees(alate, kind):
+    program = get_kernel_nest(alate, """
+        (define (kernel xs ys)
+          (do ((i 1 (+ i 1))) ((= i 60) (write (list xs ys)))
+            (@-set! xs i (* -0.5 (@-ref xs (- i 1))))
+            (@-set! ys i (- (@-ref xs i)))))
+        (for-each (lambda (first)
+                    (kernel (make-@ 60 first) (make-@ 60 0.0))
+                    (let ((xs (make-@ 60 first))) (kernel xs xs)))
+                  '(1.5 0.0 -0.0 +nan.0 1e-30 3))""".replace("@", kind))
+    assert re.search(r"= select u\d+ u\d+ 1 \(equal ", program)
+
+
+def test_nest_has_inline_code_for_short_vectors(alate):
+    program = get_kernel_nest(alate, """
+        (define (kernel weights)
+          (do ((i 0 (+ i 1))
+               (state (make-f64vector (vector-length weights) 0.25)
+                      (make-f64vector (vector-length weights)
+                                      (+ (mean state) (dot-product weights state)))))
+              ((= i 40) state)))
+        (for-each (lambda (weights) (write (guard (error (#t 'error)) (kernel weights))))
+                  (list (vector-tabulate sin 11) (vector-tabulate cos 11) (make-vector 11 1e300)
+                        (make-vector 11 1/3) (make-vector 11 'none) (vector 0.5 0.25) (vector)))""")
+    assert "call" not in program.split()
+
+
+def test_nest_draws_integers(alate):
+    source = DEFINITIONS + """
+        (define (kernel bound)
+          (do ((i 0 (+ i 1))) ((= i 300) (write ys))
+            (f64vector-set! ys (modulo (rng-integer! generator (- bound i)) 300) (* 0.5 i))))
+        (for-each (lambda (bound) (guard (error (#t (write 'error))) (kernel bound)))
+                  '(1000 4611686018427387903 4611686018427388000 200 1000.0))"""
+    assert_same_as_interpreter(alate, source)
+    assert re.search(r"in kernel at line \d+: nest", run_source(alate, source, EAGER_NESTS).stderr)
 
 
 def test_nest_hoists_checks_and_keeps_objects_virtual(alate):

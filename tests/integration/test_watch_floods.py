@@ -101,8 +101,12 @@ def test_each_watch_that_follows_a_limit_error_raises_again(scenario, watch, nod
     assert connect("flooder").evaluate(f"""
         (define (try-watching procedure)
           (guard (raised ((limit-error? raised) 'refused)) (procedure) (sleep 10) 'accepted))
+        (define (flood-target count)
+          (try-watching (lambda () (for-each monitor (make-list count (car targets))))))
         (define (exhaust-and-retry)
-          (try-watching (lambda () (for-each monitor (make-list 60000 (car targets)))))
+          (assert (eq? (flood-target 60000) 'refused))
+          ;; The share may have been below its maximum at the moment of that refusal.
+          (assert (eq? (flood-target 20000) 'refused))
           (map (lambda (_) (try-watching (lambda () ({watch} (cadr targets))))) (iota 3)))
         (define (list-results)
           (let ((results (exhaust-and-retry)) (info (process-info (self))))

@@ -13,6 +13,10 @@
 (check-equal (multiply-repeatedly 1 0.5 1000) (expt 2.0 -1000))
 (check-equal (multiply-repeatedly 1 2.0 2000) +inf.0)
 
+;; An object without slots has its type.
+(check-equal (repeat-call (lambda () (list (vector? (vector)) (vector-length (vector))))) '(#t 0))
+(check-equal (repeat-call (lambda () (call-with-values values list))) '())
+
 ;; An inlined callee is redefined.
 (define (get-rate) 1)
 (define (sum-rates) (+ (get-rate) (get-rate)))

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -21,6 +22,15 @@ inline std::string read_golden_file(const std::string& name) {
   content << std::ifstream("tests/golden/" + name).rdbuf();
   EXPECT_FALSE(content.view().empty()) << name;
   return content.str();
+}
+
+/// Whether tests/upgrade/pin_release.py runs this test, to extend its golden file.
+inline bool is_pinning_release() { return std::getenv("ALATE_PIN_RELEASE") != nullptr; }
+
+/// Appends `line` to the golden file `name`, unless the file has it.
+inline void append_golden_line(const std::string& name, const std::string& line) {
+  if (('\n' + read_golden_file(name)).find('\n' + line + '\n') != std::string::npos) return;
+  std::ofstream("tests/golden/" + name, std::ios::app) << line << '\n';
 }
 
 /// Each line of the file has the name of a record, and its bytes in hexadecimal.

@@ -21,6 +21,8 @@ from typing import Any
 
 import numpy as np
 
+import fifth_set_twins
+import fourth_set_twins
 import option_twins
 import risk_twins
 import second_set_twins
@@ -28,12 +30,14 @@ import third_set_twins
 from support import Array, Kernel
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-KERNELS = (option_twins.KERNELS | risk_twins.KERNELS | second_set_twins.KERNELS
-           | third_set_twins.KERNELS)
+KERNEL_SETS = {1: option_twins.KERNELS | risk_twins.KERNELS, 2: second_set_twins.KERNELS,
+               3: third_set_twins.KERNELS, 4: fourth_set_twins.KERNELS,
+               5: fifth_set_twins.KERNELS}
+KERNELS = {name: kernel for kernels in KERNEL_SETS.values() for name, kernel in kernels.items()}
 CALLS_PER_RUN = 8
 RUN_COUNT = 3
 # These call least-squares, which rounds differently in 0.3.0.
-KERNELS_WITH_CHANGED_ROUNDING = {"fama_macbeth"}
+KERNELS_WITH_CHANGED_ROUNDING = {"fama_macbeth", "nelson_siegel_fit"}
 
 
 @dataclass(frozen=True)
@@ -115,11 +119,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", help="path of the measured alate")
     parser.add_argument("baseline", help="path of an earlier alate")
+    parser.add_argument("--set", type=int, choices=KERNEL_SETS, help="the only kernel set to run")
     parser.add_argument("--only", default="*", help="glob pattern that selects kernels")
     parser.add_argument("--profile", action="store_true", help="print profiles, not timings")
     options = parser.parse_args()
     ratios = defaultdict(list)
-    for name in fnmatch.filter(KERNELS, options.only):
+    for name in fnmatch.filter(KERNEL_SETS.get(options.set, KERNELS), options.only):
         print(name, flush=True)
         with tempfile.TemporaryDirectory() as directory:
             input_path = Path(directory) / "rows.scm"

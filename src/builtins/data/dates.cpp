@@ -40,16 +40,38 @@ ParsedDate convert_date(const std::string& text) {
   return *parsed;
 }
 
+/// Returns nothing unless `string` is a valid date of exactly the form YYYY-MM-DD.
+std::optional<std::chrono::year_month_day> read_plain_date(StringRef string) {
+  const std::u32string_view text = get_text(string);
+  if (text.size() != 10 || text[4] != '-' || text[7] != '-') return std::nullopt;
+  unsigned number = 0;
+  for (const size_t index : {0, 1, 2, 3, 5, 6, 8, 9}) {
+    if (text[index] < '0' || text[index] > '9') return std::nullopt;
+    number = 10 * number + (text[index] - '0');
+  }
+  const auto date = std::chrono::year(static_cast<int>(number / 10'000)) /
+                    std::chrono::month(number / 100 % 100) / std::chrono::day(number % 100);
+  return date.ok() ? std::optional(date) : std::nullopt;
+}
+
+/// Ignores any time of day.
+std::chrono::year_month_day read_date(StringRef string) {
+  const auto date = read_plain_date(string);
+  return date ? *date : convert_date(encode_utf8(string)).date;
+}
+
 int64_t count_days(std::chrono::sys_days start, std::chrono::sys_days end) {
   return (end - start).count();
 }
 
-Value count_days_between(const std::string& start, const std::string& end) {
-  return Value::from_fixnum(count_days(convert_date(start).date, convert_date(end).date));
+Value count_days_between(StringRef start, StringRef end) {
+  return Value::from_fixnum(count_days(read_date(start), read_date(end)));
 }
 
-std::string add_days(const std::string& text, int64_t day_count) {
-  const ParsedDate parsed = convert_date(text);
+std::string add_days(StringRef string, int64_t day_count) {
+  const std::string text = encode_utf8(string);
+  const auto plain_date = read_plain_date(string);
+  const ParsedDate parsed = plain_date ? ParsedDate{*plain_date} : convert_date(text);
   if (day_count < count_days(parsed.date, std::chrono::year(0) / 1 / 1) ||
       day_count > count_days(parsed.date, std::chrono::year(9999) / 12 / 31)) {
     throw_error("{} plus {} days is outside the years [0, 9999]", text, day_count);
@@ -67,10 +89,9 @@ double compute_elapsed_year_fraction(std::chrono::year_month_day date) {
          (date.year().is_leap() ? 366 : 365);
 }
 
-double compute_year_fraction(const std::string& start_text, const std::string& end_text,
-                             Symbol& convention) {
-  auto start = convert_date(start_text).date;
-  auto end = convert_date(end_text).date;
+double compute_year_fraction(StringRef start_text, StringRef end_text, Symbol& convention) {
+  auto start = read_date(start_text);
+  auto end = read_date(end_text);
   const double sign = end < start ? -1 : 1;
   if (end < start) std::swap(start, end);
   const std::string_view name = convention.get_name();

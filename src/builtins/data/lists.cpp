@@ -33,12 +33,20 @@ Value make_filled_list(Heap& heap, size_t length, std::optional<Value> fill) {
 Value make_progression(Heap& heap, size_t count, std::optional<Value> start,
                        std::optional<Value> step) {
   const Value first = start.value_or(Value::from_fixnum(0));
-  if (!step && first.is_fixnum() && std::in_range<int32_t>(first.get_fixnum())) {
-    return tabulate_list(heap, count, [&](size_t index) {
-      return Value::from_fixnum(first.get_fixnum() + static_cast<int64_t>(index));
+  const Value increment = step.value_or(Value::from_fixnum(1));
+  const auto is_small_integer = [](Value number) {
+    return number.is_fixnum() && std::in_range<int32_t>(number.get_fixnum());
+  };
+  if (is_small_integer(first) && is_small_integer(increment) && std::in_range<int32_t>(count)) {
+    return tabulate_list(heap, count, [=](size_t index) {
+      return Value::from_fixnum(first.get_fixnum() +
+                                static_cast<int64_t>(index) * increment.get_fixnum());
     });
   }
+  const bool has_floats = is_float(first) && step && is_float(*step);
   return tabulate_list(heap, count, [&](size_t index) {
+    if (has_floats && index > 0)
+      return heap.make_float(get_float(first) + static_cast<double>(index) * get_float(*step));
     Value term = Value::from_fixnum(static_cast<int64_t>(index));
     if (step) term = multiply_numbers(heap, term, *step);
     return start ? add_numbers(heap, *start, term) : term;
@@ -177,12 +185,23 @@ Value search_list(Heap& heap, Value list, auto is_match) {
   return kFalse;
 }
 
+constexpr size_t kMaxShortKeyLength = 32;
+
 enum class Equivalence : uint8_t { kEq, kEqv, kEqual };
 
 template <Equivalence kEquivalence>
 Value search_for_key(Heap& heap, Value key, Value list, auto get_key) {
   if (kEquivalence == Equivalence::kEq || !key.is_pointer() || is_node_object(key)) {
     return search_list(heap, list, [&](Value element) { return get_key(element) == key; });
+  }
+  if (kEquivalence == Equivalence::kEqual && StringRef::matches(key) &&
+      StringRef(key).get_length() <= kMaxShortKeyLength) {
+    return search_list(heap, list, [&, text = get_text(StringRef(key))](Value element) {
+      const Value other = get_key(element);
+      // Identifiers with a common prefix usually differ in their last character.
+      return StringRef::matches(other) && StringRef(other).get_length() == text.size() &&
+             std::equal(text.rbegin(), text.rend(), get_text(StringRef(other)).rbegin());
+    });
   }
   return search_list(heap, list, [&](Value element) {
     check_cancellation();

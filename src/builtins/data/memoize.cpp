@@ -2,7 +2,9 @@
 
 #include "builtins/data/memo_redefinitions.h"
 #include "codec/mutation_fingerprint.h"
+#include "codec/reached_cells.h"
 #include "data/hash_table.h"
+#include "objects/shared_cell.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
@@ -29,10 +31,22 @@ void delete_freed_caches(Heap& heap, HashTableRef directory) {
   for (const Value ref : refs) directory.delete_key(heap, ref);
 }
 
+/// Returns kAbsent for an unknown `ref`.
+Value find_ephemeron(Heap& heap, HashTableRef directory, Value ref) {
+  // The hash of a ref costs as much as this many comparisons.
+  constexpr size_t kMaxScannedCount = 8;
+  if (directory.get_entry_limit() > kMaxScannedCount) return directory.find_value(heap, ref);
+  Value result = kAbsent;
+  directory.visit_entries([&](Value key, Value ephemeron) {
+    if (key == ref) result = ephemeron;
+  });
+  return result;
+}
+
 Value get_memo_cache(CallContext& call, PairRef owner) {
   Heap& heap = call.get_heap();
   const HashTableRef directory = get_cache_directory(call);
-  const Value ephemeron = directory.find_value(heap, owner.get_car());
+  const Value ephemeron = find_ephemeron(heap, directory, owner.get_car());
   if (ephemeron != kAbsent && load_slot(ephemeron, kCacheSlot) != kAbsent) {
     return load_slot(ephemeron, kCacheSlot);
   }
@@ -54,9 +68,21 @@ Value compute_fingerprint(CallContext& call, Value arguments) {
   return add_redefinition_count(call, compute_mutation_fingerprint(call.get_heap(), arguments));
 }
 
+bool has_redefinition_count(Value fingerprint) {
+  return VectorRef::matches(fingerprint) && VectorRef(fingerprint).get_length() == 2;
+}
+
+Value list_argument_cells(Heap& heap, Value arguments, Value fingerprint) {
+  if (has_redefinition_count(fingerprint)) fingerprint = load_slot(fingerprint, 0);
+  if (std::ranges::none_of(list_fingerprint_objects(fingerprint), may_reach_cell)) return kNull;
+  std::vector<Value> cells = list_reached_cells(arguments);
+  std::erase_if(cells,
+                [](Value cell) { return is_private_cell(cell) && load_slot(cell, 0) == kUnbound; });
+  return heap.make_list(cells);
+}
+
 Value refresh_fingerprint(CallContext& call, Value arguments, Value stored_fingerprint) {
-  const bool has_count =
-      VectorRef::matches(stored_fingerprint) && VectorRef(stored_fingerprint).get_length() == 2;
+  const bool has_count = has_redefinition_count(stored_fingerprint);
   const Value fingerprint = has_count ? load_slot(stored_fingerprint, 0) : stored_fingerprint;
   const int64_t count = has_count ? load_slot(stored_fingerprint, 1).get_fixnum() : 0;
   const bool has_redefinition = has_count && count != obtain_redefinition_count(call);
@@ -81,6 +107,10 @@ constexpr Builtin kMemoizeBuiltins[] = {
     {"(%compute-fingerprint arguments)",
      "Returns a value that shows whether a part of the list `arguments` is modified later.",
      invoke_builtin<compute_fingerprint>},
+    {"(%list-argument-cells arguments fingerprint)",
+     "Returns the cells that `arguments` reaches, other than through a cell or a top-level "
+     "variable.",
+     invoke_builtin<list_argument_cells>},
     {"(%refresh-fingerprint arguments fingerprint)",
      "Returns the present fingerprint of `arguments`, or #f if it has been modified.",
      invoke_builtin<refresh_fingerprint>},

@@ -3,7 +3,7 @@
 #include <array>
 #include <cmath>
 
-#include "builtins/data/array_operations.h"
+#include "builtins/data/sequence_view.h"
 #include "data/histogram.h"
 #include "data/printer.h"
 #include "value/symbol.h"
@@ -59,8 +59,8 @@ class NumberSequence {
   NumberSequence& operator=(const NumberSequence&) = delete;
 
   std::span<const double> get_values() const { return values_; }
-  /// If so, no element needed a conversion, and none is exact.
-  bool has_only_floats() const { return storage_.empty(); }
+  /// If so, no element is exact.
+  bool has_only_floats() const { return has_only_floats_; }
 
   /// Throws if there is a NaN, or fewer than `min_size` values.
   std::span<const double> check_sample(size_t min_size) const {
@@ -82,7 +82,14 @@ class NumberSequence {
  private:
   [[gnu::noinline]] void convert_sequence(Value sequence) {
     if (VectorRef::matches(sequence)) {
-      storage_.reserve(VectorRef(sequence).get_length());
+      const SequenceView view = SequenceView::create(sequence, Header::kMaxLength);
+      storage_.resize(view.length, boost::container::default_init);
+      values_ = {storage_.data(), storage_.size()};
+      if (const std::optional<size_t> fixnum_count = view.copy_numbers(storage_.data())) {
+        has_only_floats_ = fixnum_count == 0;
+        return;
+      }
+      storage_.clear();
       convert_elements(VectorRef(sequence).get_slots());
     } else if (sequence.is_pair()) {
       convert_elements(ListElements(sequence));
@@ -93,14 +100,20 @@ class NumberSequence {
 
   void convert_elements(const auto& elements) {
     for (const Value element : elements) {
+      if (element.is_immediate_float()) [[likely]] {
+        storage_.push_back(element.get_immediate_float());
+        continue;
+      }
       if (!is_number(element)) throw_element_error(storage_.size(), element);
       storage_.push_back(convert_to_double(element));
+      has_only_floats_ = false;
     }
-    values_ = storage_;
+    values_ = {storage_.data(), storage_.size()};
   }
 
   ShortBuffer short_storage_;
-  std::vector<double> storage_;
+  boost::container::small_vector<double, 256> storage_;
+  bool has_only_floats_ = true;
   std::span<const double> values_;
 };
 

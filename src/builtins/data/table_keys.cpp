@@ -28,10 +28,11 @@ KeyColumns convert_key_columns(PairRef list) {
 
 /// Makes 7.0 the key 7, because pandas writes integers as floats if their column has a missing
 /// value.
-Value normalize_key(Value cell) {
+[[gnu::always_inline]] inline Value normalize_key(Value cell) {
   if (!is_float(cell)) return cell;
   const double number = convert_to_double(cell);
-  const bool is_integral = std::abs(number) <= 0x1p53 && number == std::trunc(number);
+  const bool is_integral =
+      std::abs(number) <= 0x1p53 && number == static_cast<double>(static_cast<int64_t>(number));
   return is_integral ? Value::from_fixnum(static_cast<int64_t>(number)) : cell;
 }
 
@@ -74,20 +75,34 @@ void check_key_types(std::span<const Value> left, std::span<const Value> right, 
       format_value(right_key, kBriefPrintOptions));
 }
 
+[[gnu::always_inline]] inline uint64_t hash_cell(Value cell) {
+  cell = normalize_key(cell);
+  return !cell.is_pointer() || is_symbol(cell) ? cell.get_bits() : compute_equal_hash(cell);
+}
+
+[[gnu::always_inline]] inline bool are_cells_equal(Value left, Value right) {
+  if (left == right) return true;
+  if (StringRef::matches(left) && StringRef::matches(right))
+    return get_raw_bytes(left) == get_raw_bytes(right);
+  return is_equal(normalize_key(left), normalize_key(right));
+}
+
 struct RowKey {
-  RowKey(const KeyColumns& key_columns, uint32_t row_index)
+  [[gnu::always_inline]] RowKey(const KeyColumns& key_columns, uint32_t row_index)
       : columns(&key_columns), row(row_index) {
     check_cancellation();
     for (const auto column : key_columns) {
-      hash = fold_multiply(hash + compute_equal_hash(normalize_key(column[row])));
+      hash = fold_multiply(hash + hash_cell(column[row]));
     }
   }
 
-  bool operator==(const RowKey& other) const {
-    return hash == other.hash &&
-           std::ranges::equal(*columns, *other.columns, [&](auto left, auto right) {
-             return is_equal(normalize_key(left[row]), normalize_key(right[other.row]));
-           });
+  [[gnu::always_inline]] bool operator==(const RowKey& other) const {
+    if (hash != other.hash || columns->size() != other.columns->size()) return false;
+    for (size_t index = 0; index < columns->size(); ++index) {
+      if (!are_cells_equal((*columns)[index][row], (*other.columns)[index][other.row]))
+        return false;
+    }
+    return true;
   }
   friend size_t hash_value(const RowKey& key) { return key.hash; }
 
@@ -103,7 +118,8 @@ struct RowKey {
 
 using RowMap = boost::unordered_flat_map<RowKey, uint32_t>;
 
-uint32_t& find_or_insert_key(RowMap& map, const RowKey& key, uint32_t initial_value) {
+[[gnu::always_inline]] inline uint32_t& find_or_insert_key(RowMap& map, const RowKey& key,
+                                                           uint32_t initial_value) {
   if (map.size() == map.max_load()) {
     // A rehash holds the old array and one of twice its size.
     check_temporary_size(3 * map.bucket_count() * sizeof(RowMap::value_type), "the index of keys");
@@ -111,18 +127,61 @@ uint32_t& find_or_insert_key(RowMap& map, const RowKey& key, uint32_t initial_va
   return map.try_emplace(key, initial_value).first->second;
 }
 
-Value assign_group_indexes(Heap& heap, PairRef column_list) {
-  const KeyColumns columns = convert_key_columns(column_list);
+/// If the keys are integers with few possible combinations, stores the number of each row's
+/// combination in `codes`, and returns their count. Otherwise returns zero.
+size_t encode_dense_keys(const KeyColumns& columns, std::span<uint32_t> codes) {
+  const size_t max_count = std::min(2 * codes.size() + 64, kMinTemporaryLimit / sizeof(uint32_t));
+  size_t code_count = 1;
+  std::ranges::fill(codes, 0);
+  for (const std::span<const Value> column : columns) {
+    int64_t low = Value::kMaxFixnum, high = Value::kMinFixnum;
+    for (const Value cell : column) {
+      const Value key = normalize_key(cell);
+      if (!key.is_fixnum()) return 0;
+      low = std::min(low, key.get_fixnum());
+      high = std::max(high, key.get_fixnum());
+    }
+    if (high < low || static_cast<size_t>(high - low) >= max_count / code_count) return 0;
+    for (size_t row = 0; row < codes.size(); ++row)
+      codes[row] += code_count * (normalize_key(column[row]).get_fixnum() - low);
+    code_count *= high - low + 1;
+  }
+  return code_count;
+}
+
+/// Replaces each of `codes` with its group's index, and returns the first row of each group.
+IndexesRef number_dense_groups(Heap& heap, std::span<uint32_t> codes, size_t code_count) {
+  std::vector<uint32_t> group_indexes(code_count, kNoRow), first_rows;
+  for (uint32_t row = 0; row < codes.size(); ++row) {
+    uint32_t& group_index = group_indexes[codes[row]];
+    if (group_index == kNoRow) {
+      group_index = first_rows.size();
+      first_rows.push_back(row);
+    }
+    codes[row] = group_index;
+  }
+  return build_array<IndexesRef>(heap, first_rows.size(),
+                                 [&](uint32_t* output) { std::ranges::copy(first_rows, output); });
+}
+
+/// As number_dense_groups, for any keys.
+[[gnu::flatten]] IndexesRef number_hashed_groups(Heap& heap, const KeyColumns& columns,
+                                                 std::span<uint32_t> group_indexes) {
   RowMap groups;
-  const auto group_indexes =
-      build_array<IndexesRef>(heap, columns[0].size(), [&](uint32_t* output) {
-        for (uint32_t row = 0; row < columns[0].size(); ++row) {
-          output[row] = find_or_insert_key(groups, {columns, row}, groups.size());
-        }
-      });
-  const auto first_rows = build_array<IndexesRef>(heap, groups.size(), [&](uint32_t* output) {
+  for (uint32_t row = 0; row < group_indexes.size(); ++row)
+    group_indexes[row] = find_or_insert_key(groups, {columns, row}, groups.size());
+  return build_array<IndexesRef>(heap, groups.size(), [&](uint32_t* output) {
     for (const auto& [key, group_index] : groups) output[group_index] = key.row;
   });
+}
+
+Value assign_group_indexes(Heap& heap, PairRef column_list) {
+  const KeyColumns columns = convert_key_columns(column_list);
+  const auto group_indexes = heap.allocate_array<IndexesRef>(columns[0].size());
+  const std::span<uint32_t> codes = Heap::get_writable_elements(group_indexes);
+  const size_t code_count = encode_dense_keys(columns, codes);
+  const IndexesRef first_rows = code_count > 0 ? number_dense_groups(heap, codes, code_count)
+                                               : number_hashed_groups(heap, columns, codes);
   heap.charge_fuel(8 * columns.size() * columns[0].size());
   return heap.make_pair(group_indexes, first_rows);
 }
@@ -181,23 +240,53 @@ VectorRef gather_cells(Heap& heap, VectorRef column, IndexesRef rows) {
   });
 }
 
+/// Calls `visit(start, array)` on copies of consecutive parts of `indexes`. A load may wait for the
+/// address of each earlier store, so a scatter is faster if it loads several indexes at once.
+void visit_batches(std::span<const uint32_t> indexes, auto visit) {
+  std::array<uint32_t, 8> batch;
+  size_t start = 0;
+  for (; start + batch.size() <= indexes.size(); start += batch.size()) {
+    std::copy_n(&indexes[start], batch.size(), batch.begin());
+    visit(start, batch);
+  }
+  for (; start < indexes.size(); ++start) visit(start, std::array{indexes[start]});
+}
+
 VectorRef split_column(Heap& heap, VectorRef column, IndexesRef group_indexes, size_t group_count) {
   const std::span<const Value> cells = select_range(column, 0, group_indexes.get_length());
   const std::span<const uint32_t> indexes = group_indexes.get_elements();
   const auto sizes = Heap::get_writable_elements(heap.allocate_array<IndexesRef>(group_count));
   std::ranges::fill(sizes, 0);
-  for (const uint32_t index : indexes) {
-    if (index >= group_count) throw_index_error(index, group_count);
-    ++sizes[index];
+  visit_batches(indexes, [&](size_t /*start*/, const auto& batch) {
+#pragma GCC unroll 8
+    for (const uint32_t index : batch) {
+      if (index >= group_count) throw_index_error(index, group_count);
+      ++sizes[index];
+    }
+  });
+  check_temporary_size(group_count * sizeof(Value*), "the list of groups");
+  std::vector<Value*> cursors(group_count);
+  // Filling the groups loads their cache lines in order, which the scatter would not.
+  for (size_t index = 0; index < group_count; ++index) {
+    build_array<VectorRef>(heap, sizes[index], [&](Value* slots) {
+      fill_elements(cursors[index] = slots, sizes[index], kFalse);
+    });
   }
+  visit_batches(indexes, [&]<size_t kSize>(size_t start, const std::array<uint32_t, kSize>& batch) {
+    std::array<Value*, kSize> targets;
+    std::array<Value, kSize> contents;
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kSize; ++offset) {
+      targets[offset] = cursors[batch[offset]]++;
+      contents[offset] = cells[start + offset];
+    }
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kSize; ++offset) *targets[offset] = contents[offset];
+  });
+  heap.charge_fuel(cells.size());
   return build_array<VectorRef>(heap, group_count, [&](Value* groups) {
-    for (size_t index = 0; index < group_count; ++index) {
-      groups[index] = heap.make_vector(sizes[index], kFalse);
-    }
-    for (size_t row = cells.size(); row-- > 0;) {
-      initialize_slot(groups[indexes[row]], --sizes[indexes[row]], cells[row]);
-    }
-    heap.charge_fuel(cells.size());
+    for (size_t index = 0; index < group_count; ++index)
+      groups[index] = Value::from_address(cursors[index] - sizes[index] - 1, Value::kObjectTag);
   });
 }
 

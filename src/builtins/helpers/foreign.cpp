@@ -205,10 +205,11 @@ Value run_calls(CallContext& call, StringRef label, BytevectorRef encoded_signat
                 format_count(signature.argument_types.size(), "argument"), arity);
   }
   const CallBatch batch(signature, call_count, std::move(arguments));
-  HelperCall helper(HelperOperation::kCallForeign, [label] { return encode_utf8(label); });
+  HelperCall helper(
+      HelperOperation::kCallForeign, [label] { return encode_utf8(label); },
+      signature.library_hash);
   const bool has_reply = helper.await_reply([&](HelperChannel& channel) {
-    const bool needs_content = BytevectorRef::matches(content) &&
-                               !helper.get_loaded_libraries().contains(signature.library_hash);
+    const bool needs_content = BytevectorRef::matches(content) && !helper.has_library();
     channel.write_bytes(get_bytes(encoded_signature));
     channel.write_bytes(needs_content ? get_raw_bytes(content) : "");
     batch.write_arguments(channel);
@@ -217,7 +218,7 @@ Value run_calls(CallContext& call, StringRef label, BytevectorRef encoded_signat
   // Only the nodes that call the function need the libraries that it depends on.
   if (call_count == 0 && helper.get_status() == HelperStatus::kLacksDependency) return kNull;
   const ByteReader strings(helper.get_reply());
-  helper.get_loaded_libraries().insert(signature.library_hash);
+  helper.mark_library_loaded();
   call.get_heap().charge_fuel(1000 + helper.get_request().size() / 8);
   return helper.decode_reply([&] {
     ByteReader request(helper.get_request());

@@ -10,8 +10,16 @@ namespace {
 
 constexpr RequestOptions kRequestOptions{.is_restartable = true, .is_allowed_in_update = true};
 constexpr Duration kMaxWorkerWait = Watchdog::kStallTimeout / 2;
-/// A helper is not reused after a larger message, which returns the memory to the OS.
-constexpr size_t kMaxRetainedMessageSize = size_t{32} << 20;
+
+/// Otherwise the helper ends after its call, which returns the memory to the OS.
+bool is_memory_retainable(HelperProcess& process) {
+  constexpr size_t kMaxUnmeasuredMessageSize = size_t{32} << 20;
+  constexpr size_t kShareDivisor = 16;
+  const size_t message_size = process.get_channel().get_size();
+  return message_size <= kMaxUnmeasuredMessageSize ||
+         std::max(message_size, process.measure_memory_bytes()) <=
+             get_current_owner().get_account().get_memory_limit() / kShareDivisor;
+}
 
 /// With ALATE_HELPERS=fresh, tests find calls that depend on the state of a library.
 bool should_reuse_helpers() {
@@ -37,10 +45,8 @@ HelperCall::~HelperCall() {
 bool HelperCall::await_lease() {
   if (has_started_request()) return (lease_ = get_lease(take_answer())) != nullptr;
   Account& account = get_current_owner().get_account();
-  const HelperKind kind =
-      operation_ <= HelperOperation::kCallForeign ? HelperKind::kForeign : HelperKind::kSql;
-  if ((lease_ = try_lease_helper(account, kind))) return true;
-  const auto enqueue = [&](RequestToken token) { enqueue_helper_waiter(account, kind, token); };
+  if ((lease_ = try_lease_helper(account, kind_))) return true;
+  const auto enqueue = [&](RequestToken token) { enqueue_helper_waiter(account, kind_, token); };
   return (lease_ = get_lease(await_request(enqueue, kRequestOptions))) != nullptr;
 }
 
@@ -91,7 +97,7 @@ bool HelperCall::await_reply(const std::function<void(HelperChannel&)>& write_re
     if (!await_channel()) return false;
   }
   if (channel.get_size() < get_request_size()) throw_damage_error("the request is truncated");
-  lease_->is_reusable = should_reuse && channel.get_size() <= kMaxRetainedMessageSize;
+  lease_->is_reusable = should_reuse && is_memory_retainable(lease_->obtain_process());
   return true;
 }
 

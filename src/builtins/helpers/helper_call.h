@@ -16,9 +16,12 @@ namespace alate {
 /// then kills the helper, so a request must have no effect.
 class HelperCall {
  public:
-  /// `get_label` returns the text that begins an error message.
-  HelperCall(HelperOperation operation, std::function<std::string()> get_label)
-      : operation_(operation), get_label_(std::move(get_label)) {}
+  /// `get_label` returns the text that begins an error message. kCallForeign needs `library_hash`.
+  HelperCall(HelperOperation operation, std::function<std::string()> get_label,
+             const ContentHash& library_hash = {})
+      : operation_(operation),
+        kind_{.is_sql = operation > HelperOperation::kCallForeign, .library_hash = library_hash},
+        get_label_(std::move(get_label)) {}
   HelperCall(const HelperCall&) = delete;
   HelperCall& operator=(const HelperCall&) = delete;
   ~HelperCall();
@@ -28,7 +31,8 @@ class HelperCall {
   bool await_reply(const std::function<void(HelperChannel&)>& write_request);
 
   /// For `write_request`, and once await_reply has returned true, as are the rest.
-  std::set<ContentHash>& get_loaded_libraries() { return lease_->get_loaded_libraries(); }
+  bool has_library() const { return lease_->has_library(); }
+  void mark_library_loaded() { lease_->mark_library_loaded(); }
   HelperStatus get_status() const { return get_channel().get_status(); }
   /// As the helper has left it.
   ByteView get_request() const { return get_channel().get_content().substr(0, get_request_size()); }
@@ -54,6 +58,7 @@ class HelperCall {
   [[noreturn]] void throw_damage_error(std::string_view reason);
 
   HelperOperation operation_;
+  HelperKind kind_;
   std::function<std::string()> get_label_;
   HelperLeasePtr lease_;
 };

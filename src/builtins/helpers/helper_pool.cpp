@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "process/accounting/file_quota.h"
@@ -28,14 +29,14 @@ struct Helper {
   State state = State::kIdle;
   std::unique_ptr<HelperProcess> process;
   std::vector<std::shared_ptr<void>> descriptor_reservations;
-  std::set<ContentHash> loaded_libraries;
+  bool has_library = false;
   std::thread::id last_thread;
   std::atomic<bool> has_exceeded_share = false;
   std::atomic<bool> is_cpu_metered = false;
   bool was_used = false;  ///< Since the last supervision.
+  Instant last_use_time = Clock::now();
 
   // Only for the supervisor.
-  Instant last_use_time = Clock::now();
   int64_t charged_bytes = 0;
   Duration cpu_time{};
 };
@@ -76,7 +77,7 @@ class HelperSupervisor {
   }
 
   /// Needs `mutex`.
-  HelperPool& obtain_pool(Account& account, HelperKind kind) {
+  HelperPool& obtain_pool(Account& account, const HelperKind& kind) {
     if (!is_running_) {
       std::thread thread([this] { run_thread(); });
       undo_inherited_idle_class(thread.native_handle());
@@ -90,6 +91,26 @@ class HelperSupervisor {
 
   void serve_waiters() {
     while (const auto grant = take_grant()) grant->first.complete({.data = grant->second});
+  }
+
+  /// Ends an idle helper if `account` has more than three for each worker, and a few. Otherwise
+  /// those of many libraries would take all of its open files. Needs `mutex`.
+  void end_surplus_helper(const Account& account) {
+    size_t live_count = 0;
+    Helper* oldest = nullptr;
+    for (auto& [key, pool] : pools_) {
+      if (key.first != &account) continue;
+      for (Helper& helper : pool.helpers) {
+        live_count += helper.state != Helper::State::kEnded;
+        if (helper.state == Helper::State::kIdle && helper.process &&
+            (oldest == nullptr || helper.last_use_time < oldest->last_use_time))
+          oldest = &helper;
+      }
+    }
+    if (oldest == nullptr || live_count <= 3 * get_runtime().pool.get_slots().size() + 4) return;
+    oldest->state = Helper::State::kEnded;
+    oldest->process->kill();
+    oldest->descriptor_reservations.clear();
   }
 
   /// Guards the pools, and each Helper but for what only its lease or the supervisor uses.
@@ -191,6 +212,10 @@ std::mutex& get_mutex() { return HelperSupervisor::get_instance().mutex; }
 
 HelperProcess& HelperLease::obtain_process() {
   if (!helper_->process) {
+    {
+      const std::lock_guard guard(get_mutex());
+      HelperSupervisor::get_instance().end_surplus_helper(*helper_->pool.account);
+    }
     while (helper_->descriptor_reservations.size() < HelperProcess::kDescriptorCount) {
       helper_->descriptor_reservations.push_back(
           reserve_file_descriptor(helper_->pool.account->get_share()));
@@ -202,7 +227,8 @@ HelperProcess& HelperLease::obtain_process() {
   return *helper_->process;
 }
 
-std::set<ContentHash>& HelperLease::get_loaded_libraries() { return helper_->loaded_libraries; }
+bool HelperLease::has_library() const { return helper_->has_library; }
+void HelperLease::mark_library_loaded() { helper_->has_library = true; }
 bool HelperLease::has_exceeded_share() const { return helper_->has_exceeded_share; }
 void HelperLease::start_cpu_metering() { helper_->is_cpu_metered = true; }
 
@@ -222,13 +248,13 @@ void HelperLease::finish() {
   if (release_helper()) HelperSupervisor::get_instance().serve_waiters();
 }
 
-HelperLeasePtr try_lease_helper(Account& account, HelperKind kind) {
+HelperLeasePtr try_lease_helper(Account& account, const HelperKind& kind) {
   const std::lock_guard guard(get_mutex());
   HelperPool& pool = HelperSupervisor::get_instance().obtain_pool(account, kind);
   return pool.waiters.empty() ? pool.try_lease() : nullptr;
 }
 
-void enqueue_helper_waiter(Account& account, HelperKind kind, RequestToken token) {
+void enqueue_helper_waiter(Account& account, const HelperKind& kind, RequestToken token) {
   HelperSupervisor& supervisor = HelperSupervisor::get_instance();
   {
     const std::lock_guard guard(supervisor.mutex);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "base/content_hash.h"
 #include "helper/helper_process.h"
 #include "process/accounting/account.h"
@@ -12,8 +10,14 @@
 
 namespace alate {
 
-/// A native library never shares a process with DuckDB, whose state it could damage.
-enum class HelperKind : uint8_t { kForeign, kSql };
+/// A native library never shares a process with DuckDB, whose state it could damage, nor with
+/// another library: the loader merges their C++ inline variables and template statics by name.
+struct HelperKind {
+  bool is_sql = false;
+  ContentHash library_hash{};  ///< Zero for the helpers that call no library.
+
+  auto operator<=>(const HelperKind&) const = default;
+};
 
 struct Helper;
 
@@ -27,8 +31,9 @@ class HelperLease {
 
   /// Starts the process if this is its first use. Throws a SchemeError or std::system_error.
   HelperProcess& obtain_process();
-  /// The hashes of the libraries that the process has.
-  std::set<ContentHash>& get_loaded_libraries();
+  /// Whether the process has loaded the library of its HelperKind.
+  bool has_library() const;
+  void mark_library_loaded();
   bool has_exceeded_share() const;
   /// Call when the worker stops waiting, so that its time no longer stands for the helper's.
   void start_cpu_metering();
@@ -50,8 +55,8 @@ class HelperLease {
 using HelperLeasePtr = std::shared_ptr<HelperLease>;
 
 /// Returns null if the caller must wait.
-HelperLeasePtr try_lease_helper(Account& account, HelperKind kind);
+HelperLeasePtr try_lease_helper(Account& account, const HelperKind& kind);
 /// Completes `token` with a HelperLeasePtr, in the order of the calls.
-void enqueue_helper_waiter(Account& account, HelperKind kind, RequestToken token);
+void enqueue_helper_waiter(Account& account, const HelperKind& kind, RequestToken token);
 
 }  // namespace alate

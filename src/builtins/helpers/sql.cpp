@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/parallel_steps.h"
 #include "builtins/helpers/helper_call.h"
 #include "builtins/helpers/table_conversion.h"
 #include "builtins/ports/client_files.h"
@@ -17,13 +18,26 @@
 namespace alate {
 namespace {
 
+size_t get_free_share_bytes() {
+  const Account& account = get_current_owner().get_account();
+  const size_t limit = account.get_memory_limit();
+  return limit - std::min<size_t>(limit, account.get_share().get_used_bytes());
+}
+
+/// Each of DuckDB's threads buffers tens of MB, so a nearly full share gets fewer.
+size_t get_thread_count() {
+  constexpr size_t kFreeBytesPerThread = size_t{256} << 20;
+  if (get_current_owner().get_id().task_depth > 0) return 1;
+  return std::min(get_runtime().pool.get_slots().size(),
+                  1 + get_free_share_bytes() / kFreeBytesPerThread);
+}
+
 /// Returns `read_reply(reply)`, or kSignal.
 Value call_sql_helper(CallContext& call, HelperOperation operation, const std::string& label,
                       auto&& write_request, auto&& read_reply) {
   HelperCall helper(operation, [&] { return label; });
   const bool has_reply = helper.await_reply([&](HelperChannel& channel) {
-    const bool is_task = get_current_owner().get_id().task_depth > 0;
-    channel.write_varint(is_task ? 1 : get_runtime().pool.get_slots().size());
+    channel.write_varint(get_thread_count());
     prefix_errors(label, [&] { write_request(channel); });
   });
   if (!has_reply) return call.suspend();
@@ -36,7 +50,7 @@ Value call_for_table(CallContext& call, HelperOperation operation, const std::st
                      auto&& write_request) {
   return call_sql_helper(call, operation, label, write_request, [&](ByteView reply) {
     ByteReader reader(reply);
-    return decode_table(call.get_heap(), read_table(reader));
+    return decode_table(call.get_heap(), read_table(reader), get_thread_count());
   });
 }
 
@@ -48,12 +62,14 @@ void write_strings(HelperChannel& channel, Value strings) {
 Value run_query(CallContext& call, const std::string& query, Value tables, Value parameters) {
   return call_for_table(call, HelperOperation::kRunQuery, "sql", [&](HelperChannel& channel) {
     channel.write_bytes(query);
-    encode_table(call.get_heap(), parameters, channel);
+    encode_table(call.get_heap(), parameters, channel, 1);
     channel.write_varint(get_list_length(tables));
     for (const Value entry : ListElements(tables)) {
       const auto name = convert_argument<std::string>(convert_argument<PairRef>(entry).get_car());
       channel.write_bytes(name);
-      prefix_errors(name, [&] { encode_table(call.get_heap(), get_cdr(entry), channel); });
+      prefix_errors(name, [&] {
+        encode_table(call.get_heap(), get_cdr(entry), channel, get_thread_count());
+      });
     }
   });
 }
@@ -72,14 +88,26 @@ Value read_parquet(CallContext& call, const std::string& label, Value source, Va
   });
 }
 
+/// Most of the time goes to the first write of each page, which threads share.
+Value copy_file_content(Heap& heap, ByteView content) {
+  constexpr size_t kBlockSize = size_t{4} << 20;
+  const auto bytevector = heap.allocate_array<BytevectorRef>(content.size());
+  char* const output = reinterpret_cast<char*>(Heap::get_writable_elements(bytevector).data());
+  run_parallel_steps(get_thread_count(), content.size() / kBlockSize + 1, [&](size_t index) {
+    copy_bytes(content.substr(index * kBlockSize, kBlockSize), output + index * kBlockSize);
+  });
+  return bytevector;
+}
+
 Value encode_parquet(CallContext& call, Value columns, Value type_names) {
   return call_sql_helper(
       call, HelperOperation::kEncodeParquet, "write-parquet",
       [&](HelperChannel& channel) {
-        encode_table(call.get_heap(), columns, channel);
+        encode_table(call.get_heap(), columns, channel, get_thread_count());
         write_strings(channel, type_names);
+        channel.write_varint(get_free_share_bytes());
       },
-      [&](ByteView reply) -> Value { return call.get_heap().make_bytevector(reply); });
+      [&](ByteView reply) { return copy_file_content(call.get_heap(), reply); });
 }
 
 Value expand_glob(CallContext& call, const std::string& pattern) {

@@ -1,3 +1,6 @@
+#include <bit>
+
+#include "base/parallel_steps.h"
 #include "builtins/helpers/table_conversion.h"
 #include "data/bignum.h"
 #include "data/dates.h"
@@ -56,79 +59,176 @@ class TimeFormatter {
   std::string text_;
 };
 
-/// `convert(chunk, row)` returns a value that is not null.
-VectorRef build_column(Heap& heap, const TableView& table, size_t index, auto&& convert) {
-  const VectorRef vector = heap.make_vector(table.row_count, kFalse);
-  const ColumnHeader& header = table.headers[index];
-  size_t start = 0;
-  for (const TableChunk& chunk : table.chunks) {
-    check_cancellation();
-    const ColumnChunk& column = chunk.columns[index];
-    for (size_t row = 0; row < chunk.row_count; ++row) {
-      if (!column.is_null(row)) {
-        // The first collection scans all of a new vector.
-        initialize_slot(vector, start + row, convert(column, row));
-      } else if (header.type == ColumnType::kBoolean) {
-        throw_error(
-            "the boolean column {0} has nulls, which #f cannot tell from false; cast it, as in "
-            "CAST({0} AS INTEGER), or omit it",
-            header.name);
-      }
-    }
-    start += chunk.row_count;
-  }
-  return vector;
+size_t count_string_words(size_t length) {
+  return Header(ObjectType::kString, length * sizeof(char32_t)).get_word_count();
 }
 
-VectorRef decode_column(Heap& heap, const TableView& table, size_t index) {
-  const ColumnHeader& header = table.headers[index];
-  const auto convert_values = [&]<typename T>(auto convert) {
-    return build_column(heap, table, index, [&](const ColumnChunk& column, size_t row) -> Value {
-      return convert(column.get_value<T>(row));
-    });
-  };
-  switch (header.type) {
-    case ColumnType::kNull:
-    case ColumnType::kBoolean:
-      return convert_values.operator()<uint8_t>(
-          [](uint8_t byte) { return Value::from_boolean(byte != 0); });
-    case ColumnType::kInteger:
-      return convert_values.operator()<int64_t>(
-          [&](int64_t number) { return make_integer(heap, number); });
-    case ColumnType::kFloat:
-      return convert_values.operator()<double>(
-          [&](double number) { return heap.make_float(number); });
-    case ColumnType::kDecimal:
-      return convert_values.operator()<Decimal>([&, divisor = make_wide_integer(
-                                                        heap, compute_power_of_ten(header.scale))](
-                                                    Decimal units) {
-        const auto magnitude = static_cast<WideMagnitude>(units);
-        return divide_numbers(
-            heap, make_wide_integer(heap, units < 0 ? -magnitude : magnitude, units < 0), divisor);
-      });
-    case ColumnType::kString:
-      return build_column(heap, table, index, [&](const ColumnChunk& column, size_t row) -> Value {
-        return heap.make_string(column.get_string(row));
-      });
-    default:
-      TimeFormatter formatter(header);
-      return convert_values.operator()<int64_t>([&](int64_t time) {
-        return heap.make_string(header.type == ColumnType::kDate
-                                    ? formatter.format_day(time)
-                                    : formatter.format_timestamp(time));
-      });
+/// Fills the part of a column's vector that one ColumnChunk has. `fill_slots` does not use the
+/// heap, so it can run on any thread.
+class ChunkDecoder {
+ public:
+  ChunkDecoder(const ColumnHeader& header, const ColumnChunk& column, std::span<Value> slots)
+      : header_(header), column_(column), slots_(slots) {}
+
+  /// Reserves an upper bound for the strings of the dictionary.
+  void allocate_strings(Heap& heap) {
+    if (header_.type == ColumnType::kString) {
+      for (size_t index = 0; index < column_.entry_count; ++index)
+        free_word_count_ += count_string_words(column_.get_entry(index).size());
+    } else if (header_.type > ColumnType::kString) {
+      free_word_count_ = column_.entry_count * count_string_words(get_max_time_length());
+    }
+    free_words_ = heap.allocate_words(free_word_count_);
   }
-}
+
+  /// Leaves the work that needs further allocation to `finish`.
+  void fill_slots() {
+    switch (header_.type) {
+      case ColumnType::kNull:
+      case ColumnType::kBoolean:
+        return fill_booleans();
+      case ColumnType::kInteger:
+        return fill_immediates([](uint64_t word) {
+          const auto number = static_cast<int64_t>(word);
+          return std::pair(Value::from_fixnum(number), Value::fits_fixnum(number));
+        });
+      case ColumnType::kFloat:
+        return fill_immediates([](uint64_t word) {
+          const Value value = Value::encode_float(std::bit_cast<double>(word));
+          return std::pair(value, value.is_immediate_float());
+        });
+      case ColumnType::kDecimal:
+        needs_heap_ = true;
+        return;
+      case ColumnType::kString:
+        return fill_from_dictionary(
+            [&](size_t index) { return create_string(column_.get_entry(index)); });
+      default:
+        TimeFormatter formatter(header_);
+        return fill_from_dictionary([&](size_t index) {
+          const auto time = column_.get_number_entry<int64_t>(index);
+          return create_string(header_.type == ColumnType::kDate
+                                   ? formatter.format_day(time)
+                                   : formatter.format_timestamp(time));
+        });
+    }
+  }
+
+  void finish(Heap& heap) {
+    if (!needs_heap_) return;
+    if (header_.type == ColumnType::kInteger)
+      return fill_rows(
+          [&](uint64_t word) { return make_integer(heap, static_cast<int64_t>(word)); });
+    if (header_.type == ColumnType::kFloat)
+      return fill_rows([&](uint64_t word) { return heap.make_float(std::bit_cast<double>(word)); });
+    const Value divisor = make_wide_integer(heap, compute_power_of_ten(header_.scale));
+    fill_from_dictionary([&](size_t index) {
+      const auto units = column_.get_number_entry<Decimal>(index);
+      const auto magnitude = static_cast<WideMagnitude>(units);
+      return divide_numbers(
+          heap, make_wide_integer(heap, units < 0 ? -magnitude : magnitude, units < 0), divisor);
+    });
+  }
+
+ private:
+  size_t get_max_time_length() const {
+    using namespace std::string_view_literals;
+    if (header_.type == ColumnType::kDate) return "2027-01-08"sv.size();
+    return "2027-01-08 09:30:00."sv.size() + header_.scale +
+           (header_.type == ColumnType::kUtcTimestamp ? "+00:00"sv.size() : 0);
+  }
+
+  Value create_string(ByteView utf8) {
+    const auto copy_characters = [&](auto characters) {
+      const Header header(ObjectType::kString, characters.size() * sizeof(char32_t));
+      if (header.get_word_count() > free_word_count_) throw_decode_error("a string has grown");
+      const StringRef string(Heap::initialize_object(free_words_, header));
+      free_words_ += header.get_word_count();
+      free_word_count_ -= header.get_word_count();
+      std::ranges::copy(characters, Heap::get_writable_elements(string).begin());
+      return string;
+    };
+    return is_ascii(utf8) ? copy_characters(utf8) : copy_characters(decode_utf8(utf8));
+  }
+
+  /// Stores without a write barrier, because the first collection scans all of a new vector.
+  void fill_rows(auto convert) {
+    Value* const slots = slots_.data();
+    column_.words.visit_words(0, slots_.size(),
+                              [&](size_t row, uint64_t word) { slots[row] = convert(word); });
+    if (column_.validity.empty()) return;
+    for (size_t row = 0; row < slots_.size(); ++row)
+      slots[row] = column_.is_null(row) ? kFalse : slots[row];
+  }
+
+  /// `convert` returns a Value and whether it is valid.
+  void fill_immediates(auto convert) {
+    bool is_complete = true;
+    fill_rows([&](uint64_t word) {
+      const auto [value, is_valid] = convert(word);
+      if (is_valid) [[likely]]
+        return value;
+      is_complete = false;
+      return kFalse;
+    });
+    needs_heap_ = !is_complete;
+  }
+
+  void fill_from_dictionary(auto convert_entry) {
+    std::vector<Value> entries(std::max<size_t>(column_.entry_count, 1), kFalse);  // For nulls.
+    for (size_t index = 0; index < column_.entry_count; ++index)
+      entries[index] = convert_entry(index);
+    fill_rows([values = std::span(entries)](uint64_t index) {
+      if (index >= values.size()) throw_decode_error("an index is outside its dictionary");
+      return values[index];
+    });
+  }
+
+  void fill_booleans() {
+    fill_rows([](uint64_t word) { return Value::from_boolean(word != 0); });
+    if (header_.type == ColumnType::kBoolean && !column_.validity.empty()) {
+      throw_error(
+          "the boolean column {0} has nulls, which #f cannot tell from false; cast it, as in "
+          "CAST({0} AS INTEGER), or omit it",
+          header_.name);
+    }
+  }
+
+  const ColumnHeader& header_;
+  const ColumnChunk& column_;
+  std::span<Value> slots_;
+  Value* free_words_ = nullptr;
+  size_t free_word_count_ = 0;
+  bool needs_heap_ = false;
+};
 
 }  // namespace
 
-Value decode_table(Heap& heap, const TableView& table) {
+Value decode_table(Heap& heap, const TableView& table, size_t thread_count) {
   ListBuilder columns(heap);
+  std::vector<ChunkDecoder> decoders;
   for (size_t index = 0; index < table.headers.size(); ++index) {
-    const Value name = intern_symbol(encode_utf8(decode_utf8(table.headers[index].name)));
-    columns.append_element(heap.make_pair(name, decode_column(heap, table, index)));
+    const ColumnHeader& header = table.headers[index];
+    const Value vector = heap.allocate_object(ObjectType::kVector, table.row_count);
+    columns.append_element(
+        heap.make_pair(intern_symbol(encode_utf8(decode_utf8(header.name))), vector));
+    for (const TableChunk& chunk : table.chunks) {
+      decoders.emplace_back(header, chunk.columns[index],
+                            std::span(vector.get_address() + 1 + chunk.first_row, chunk.row_count));
+    }
   }
-  heap.charge_fuel(table.row_count * table.headers.size());
+  const size_t value_count = table.row_count * table.headers.size();
+  const auto visit_decoders = [&](size_t max_thread_count, auto visit) {
+    run_parallel_steps(limit_thread_count(max_thread_count, value_count), decoders.size(),
+                       [&](size_t index) {
+                         check_cancellation();
+                         visit(decoders[index]);
+                       });
+  };
+  visit_decoders(1, [&](ChunkDecoder& decoder) { decoder.allocate_strings(heap); });
+  visit_decoders(thread_count, [](ChunkDecoder& decoder) { decoder.fill_slots(); });
+  visit_decoders(1, [&](ChunkDecoder& decoder) { decoder.finish(heap); });
+  heap.charge_fuel(value_count);
   return columns.finish_list();
 }
 

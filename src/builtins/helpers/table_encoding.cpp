@@ -1,10 +1,13 @@
-#include <array>
+#include <bit>
 
+#include "base/parallel_steps.h"
 #include "builtins/helpers/table_conversion.h"
 #include "data/bignum.h"
 #include "data/errors.h"
 #include "data/lists.h"
+#include "helper/sql/table_writer.h"
 #include "value/call_limits.h"
+#include "value/utf8.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -17,18 +20,45 @@ using Column = std::span<const Value>;
   throw SchemeError(fmt::format("the column {} {}:", header.name, problem), {value});
 }
 
-ColumnType get_value_type(const ColumnHeader& header, Value value) {
-  if (is_float(value)) return ColumnType::kFloat;
-  if (value.is_fixnum()) return ColumnType::kInteger;
-  if (StringRef::matches(value) || is_symbol(value)) return ColumnType::kString;
-  if (convert_to_int64(value)) return ColumnType::kInteger;
-  if (value == kTrue) return ColumnType::kBoolean;
-  if (is_exact_number(value)) return ColumnType::kDecimal;
-  throw_value_error(header, "has a value that is no number, string, symbol or boolean", value);
+/// A bit for each ColumnType, and one for any other value.
+using TypeSet = uint32_t;
+
+constexpr TypeSet get_type_bit(ColumnType type) { return 1U << static_cast<int>(type); }
+
+constexpr TypeSet kUnsupportedType = 1U << 31;
+constexpr TypeSet kExactTypes =
+    get_type_bit(ColumnType::kInteger) | get_type_bit(ColumnType::kDecimal);
+constexpr TypeSet kNumericTypes = kExactTypes | get_type_bit(ColumnType::kFloat);
+
+TypeSet collect_types(Column values) {
+  const auto classify_value = [](Value value) -> TypeSet {
+    if (value.is_fixnum()) return get_type_bit(ColumnType::kInteger);
+    if (is_float(value)) return get_type_bit(ColumnType::kFloat);
+    if (value.is_false()) return 0;
+    if (StringRef::matches(value) || is_symbol(value)) return get_type_bit(ColumnType::kString);
+    if (value == kTrue) return get_type_bit(ColumnType::kBoolean);
+    if (convert_to_int64(value)) return get_type_bit(ColumnType::kInteger);
+    return is_exact_number(value) ? get_type_bit(ColumnType::kDecimal) : kUnsupportedType;
+  };
+  TypeSet types = 0;
+  for (const Value value : values) types |= classify_value(value);
+  return types;
 }
 
-bool is_numeric(ColumnType type) {
-  return type >= ColumnType::kInteger && type <= ColumnType::kDecimal;
+bool fits_one_column(TypeSet types) {
+  return (types & ~kNumericTypes) == 0 || (std::has_single_bit(types) && types != kUnsupportedType);
+}
+
+/// Throws for the first value of `column` that does not fit those before it.
+void check_types(const ColumnHeader& header, Column column) {
+  TypeSet types = 0;
+  for (const Value& value : column) {
+    types |= collect_types({&value, 1});
+    if ((types & kUnsupportedType) != 0)
+      throw_value_error(header, "has a value that is no number, string, symbol or boolean", value);
+    if (!fits_one_column(types))
+      throw_value_error(header, "has values of several types; the first of another is", value);
+  }
 }
 
 /// Returns nothing unless the exact `number` has at most `scale` digits after the point, and fits.
@@ -49,80 +79,89 @@ std::optional<Decimal> convert_to_decimal(Value number, uint8_t scale) {
   throw_value_error(header, "needs a decimal of over 38 digits; convert it with `inexact`", value);
 }
 
-ColumnHeader infer_header(std::string name, Column column) {
-  ColumnHeader header{std::move(name)};
+void check_float_equals_integers(Heap& heap, const ColumnHeader& header, Column column) {
   for (const Value value : column) {
-    if (value.is_false()) continue;
-    const ColumnType type = get_value_type(header, value);
-    if (type == header.type) continue;
-    if (header.type != ColumnType::kNull && !(is_numeric(type) && is_numeric(header.type)))
-      throw_value_error(header, "has values of several types; the first of another is", value);
-    if (header.type != ColumnType::kFloat)
-      header.type = type == ColumnType::kFloat ? type : std::max(type, header.type);
+    if (is_exact_integer(value) &&
+        !std::is_eq(compare_numbers(value, heap.make_float(convert_to_double(value)))))
+      throw_value_error(header, "has floats, and an integer that no float equals", value);
   }
-  if (header.type == ColumnType::kNull && !column.empty()) header.type = ColumnType::kBoolean;
-  if (header.type != ColumnType::kDecimal) return header;
+}
+
+/// Sets the type and scale of `header`. `types` are those of `column`.
+void resolve_header(Heap& heap, ColumnHeader& header, Column column, TypeSet types) {
+  if (!fits_one_column(types)) check_types(header, column);
+  if (types == 0) {
+    header.type = column.empty() ? ColumnType::kNull : ColumnType::kBoolean;
+  } else if ((types & get_type_bit(ColumnType::kFloat)) != 0) {
+    header.type = ColumnType::kFloat;
+    if ((types & kExactTypes) != 0) check_float_equals_integers(heap, header, column);
+  } else {
+    header.type = static_cast<ColumnType>(std::bit_width(types) - 1);
+  }
+  if (header.type != ColumnType::kDecimal) return;
   for (const Value value : column) {
     while (is_ratio(value) && !convert_to_decimal(value, header.scale)) {
       if (++header.scale > kMaxDecimalDigitCount) throw_decimal_error(header, value);
     }
   }
-  return header;
 }
 
-double convert_to_float(const ColumnHeader& header, Heap& heap, Value value) {
-  const double number = convert_to_double(value);
-  if (is_exact_integer(value) && !std::is_eq(compare_numbers(value, heap.make_float(number))))
-    throw_value_error(header, "has floats, and an integer that no float equals", value);
-  return number;
+void check_size(size_t size, size_t max_size) {
+  if (size <= max_size) return;
+  throw SchemeError(
+      ErrorKind::kLimit,
+      fmt::format("the tables of the query exceed the available memory of {} bytes", max_size));
 }
 
-void write_chunk(Heap& heap, HelperChannel& channel, const ColumnHeader& header, Column values) {
-  const size_t row_count = values.size();
-  std::array<char, get_validity_size(kMaxChunkRowCount)> bits{};
-  ByteView validity;
-  if (header.type != ColumnType::kBoolean && std::ranges::count(values, kFalse) > 0) {
-    for (size_t row = 0; row < row_count; ++row)
-      bits[row / 8] = static_cast<char>(bits[row / 8] | !values[row].is_false() << (row % 8));
-    validity = {bits.data(), get_validity_size(row_count)};
-  }
-  const auto write_values = [&]<typename T>(auto convert) {
-    write_column_chunk<T>(channel, row_count, validity,
-                          [&](size_t row) { return convert(values[row]); });
+void encode_column(ChunkEncoder& encoder, const ColumnHeader& header, Column values,
+                   size_t max_size) {
+  const auto append_words = [&](auto convert) {
+    encoder.append_rows(
+        values.size(), [=](size_t row) { return values[row].is_false(); },
+        [=](size_t row) { return convert(values[row]); });
   };
-  std::string text;
-  size_t checked_size = channel.get_size();
+  const auto append_entries = [&](auto append_entry) {
+    ChunkEncoder::EntryIndexes<Value> indexes;
+    append_words([&](Value value) {
+      return encoder.obtain_entry(indexes, value,
+                                  [&](Bytes& bytes) { append_entry(bytes, value); });
+    });
+  };
   switch (header.type) {
     case ColumnType::kInteger:
-      return write_values.operator()<int64_t>([](Value value) {
+      return append_words([](Value value) {
         return value.is_fixnum() ? value.get_fixnum() : convert_to_int64(value).value();
       });
     case ColumnType::kFloat:
-      return write_values.operator()<double>([&](Value value) {
-        return is_float(value) ? get_float(value) : convert_to_float(header, heap, value);
+      return append_words([](Value value) {
+        return std::bit_cast<uint64_t>(is_float(value) ? get_float(value)
+                                                       : convert_to_double(value));
       });
     case ColumnType::kDecimal:
-      return write_values.operator()<Decimal>([&](Value value) {
-        if (const auto decimal = convert_to_decimal(value, header.scale)) return *decimal;
-        throw_decimal_error(header, value);
+      return append_entries([&](Bytes& bytes, Value value) {
+        const std::optional<Decimal> decimal = convert_to_decimal(value, header.scale);
+        if (!decimal) throw_decimal_error(header, value);
+        bytes += view_as_bytes(&*decimal);
       });
     case ColumnType::kString:
-      return write_values.operator()<ByteView>([&](Value value) -> ByteView {
-        if (channel.get_size() - checked_size > kMinTemporaryLimit)
-          check_temporary_size(checked_size = channel.get_size(), "the tables of the query");
-        if (is_symbol(value)) return get_symbol_name(value);
-        text.clear();
-        for (const char32_t character : get_text(StringRef(value))) append_utf8(text, character);
-        return text;
+      return append_entries([&](Bytes& bytes, Value value) {
+        const size_t start = bytes.size();
+        bytes +=
+            is_symbol(value) ? get_symbol_name(value) : ByteView(encode_utf8(StringRef(value)));
+        check_size(bytes.size(), max_size);
+        if (bytes.size() - start > UINT32_MAX)
+          throw_error("the column {} has a string of 4 GiB or more", header.name);
       });
     default:
-      return write_values.operator()<bool>([](Value value) { return value == kTrue; });
+      return encoder.append_rows(
+          values.size(), [](size_t) { return false; },
+          [=](size_t row) { return values[row] == kTrue; });
   }
 }
 
 }  // namespace
 
-void encode_table(Heap& heap, Value columns, HelperChannel& channel) {
+void encode_table(Heap& heap, Value columns, HelperChannel& channel, size_t thread_count) {
   std::vector<ColumnHeader> headers;
   std::vector<Column> values;
   for (const Value entry : ListElements(columns)) {
@@ -130,19 +169,39 @@ void encode_table(Heap& heap, Value columns, HelperChannel& channel) {
     const Value name = convert_argument<Symbol&>(pair.get_car()).get_value();
     values.push_back(convert_argument<VectorRef>(pair.get_cdr()).get_slots());
     if (values.back().size() != values.front().size()) throw_error("the columns differ in length");
-    headers.push_back(infer_header(std::string(get_symbol_name(name)), values.back()));
+    headers.push_back({std::string(get_symbol_name(name))});
   }
-  write_column_headers(channel, headers);
   const size_t row_count = values.empty() ? 0 : values.front().size();
-  for (size_t start = 0; start < row_count; start += kMaxChunkRowCount) {
-    const size_t count = std::min(kMaxChunkRowCount, row_count - start);
-    channel.write_varint(count);
+  // `visit(first_row, count)` runs on several threads, so it must not allocate in the heap.
+  const auto visit_chunks = [&, max_count = compute_chunk_row_count(headers.size())](auto visit) {
+    run_parallel_steps(limit_thread_count(thread_count, row_count * headers.size()),
+                       (row_count + max_count - 1) / max_count, [&](size_t index) {
+                         check_cancellation();
+                         visit(index * max_count,
+                               std::min(max_count, row_count - index * max_count));
+                       });
+  };
+
+  std::vector<std::atomic<TypeSet>> types(headers.size());
+  visit_chunks([&](size_t first_row, size_t count) {
     for (size_t index = 0; index < headers.size(); ++index)
-      write_chunk(heap, channel, headers[index], values[index].subspan(start, count));
-    check_cancellation();
-    check_temporary_size(channel.get_size(), "the tables of the query");
-  }
-  channel.write_varint(0);
+      types[index] |= collect_types(values[index].subspan(first_row, count));
+  });
+  for (size_t index = 0; index < headers.size(); ++index)
+    resolve_header(heap, headers[index], values[index], types[index]);
+
+  TableWriter writer(channel, headers);
+  const size_t max_size = get_temporary_limit();
+  visit_chunks([&](size_t first_row, size_t count) {
+    ChunkEncoder encoder(count, first_row);
+    for (size_t index = 0; index < headers.size(); ++index) {
+      encode_column(encoder, headers[index], values[index].subspan(first_row, count), max_size);
+      encoder.finish_column(headers[index].type);
+      check_size(encoder.get_content().size(), max_size);
+    }
+    check_size(writer.append_chunk(encoder), max_size);
+  });
+  writer.finish_table();
   heap.charge_fuel(row_count * headers.size());
 }
 

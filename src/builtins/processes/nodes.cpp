@@ -92,19 +92,26 @@ Value find_node_of(CallContext& call, Value value) {
   return get_local_node_name();
 }
 
-bool is_node_draining(NodeId node) {
+/// Why `node` may refuse a migration although it is up, or null.
+const char* find_refusal_reason(NodeId node) {
   const NodeLock lock;
-  const Member* member = get_node().get_membership().find_member(node);
-  return member != nullptr && member->is_draining;
+  const Membership& membership = get_node().get_membership();
+  const Member* member = membership.find_member(node);
+  if (member == nullptr) return nullptr;
+  if (member->is_draining) return "is draining, and accepts no process";
+  if (member->is_ephemeral && !membership.is_down(node))
+    return "is ephemeral, and hosts no daemon or member of a group";
+  return nullptr;
 }
 
 Value request_migration(CallContext& call, Value pid, Value name, NodeId destination) {
   try {
     return request_location(call, SignalKind::kMigrate, pid, encode_fields(destination));
   } catch (SchemeError& error) {
-    if (error.kind == ErrorKind::kNodeDown && error.node_name == get_symbol_name(name) &&
-        is_node_draining(destination))
-      error.message = "node " + error.node_name + " is draining, and accepts no process";
+    if (error.kind == ErrorKind::kNodeDown && error.node_name == get_symbol_name(name)) {
+      if (const char* reason = find_refusal_reason(destination))
+        error.message = "node " + error.node_name + " " + reason;
+    }
     throw;
   }
 }

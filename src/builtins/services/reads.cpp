@@ -13,15 +13,17 @@ namespace {
 
 using LocationList = std::variant<std::vector<ShardLocation>, Failure>;
 
-/// A shard with fewer keys is read as one part.
+constexpr uint8_t kPartCount = std::tuple_size_v<StateSnapshot>;
+/// A shard with fewer keys and fewer bytes is read as one part. A task holds a copy of its part.
 constexpr size_t kMinDividedKeyCount = 32;
+constexpr size_t kMinDividedSize = 1 << 20;
 
 /// What one task reads: some parts of a StateSnapshot.
 struct ShardPart {
   ShardAddress shard;
   uint64_t min_commit_number = 0;
   uint8_t first_index = 0;
-  uint8_t count = 0;
+  uint8_t count = kPartCount;
 };
 
 /// An empty chunk makes each shard commit, after which its owner has every confirmed update.
@@ -37,15 +39,6 @@ void locate_shards(const std::string& name,
             locations->push_back(outcome.location);
           arrive();
         });
-  }
-}
-
-void add_parts(Heap& heap, const ShardLocation& location, std::vector<Value>& parts) {
-  constexpr uint8_t kPartCount = std::tuple_size_v<StateSnapshot>;
-  const uint8_t count = location.key_count < kMinDividedKeyCount ? kPartCount : 1;
-  for (uint8_t index = 0; index < kPartCount; index += count) {
-    parts.push_back(heap.make_bytevector(
-        encode_frame(ShardPart{location.shard, location.commit_number, index, count})));
   }
 }
 
@@ -65,13 +58,30 @@ Value list_shard_parts(CallContext& call, ServiceNameRef name) {
   for (const ShardLocation& location : locations) {
     if (location.shard.service_id != locations.front().shard.service_id)
       throw SchemeError("the service was dropped during the call:", {name});
-    if (location.key_count > 0) add_parts(heap, location, parts_by_owner[location.owner]);
+    if (location.key_count == 0) continue;
+    parts_by_owner[location.owner].push_back(
+        heap.make_bytevector(encode_frame(ShardPart{location.shard, location.commit_number})));
   }
   ListBuilder list(heap);
   for (const auto& [owner, parts] : parts_by_owner) {
     list.append_element(
         heap.make_pair(intern_symbol(get_node().get_node_name(owner)), heap.make_list(parts)));
   }
+  return list.finish_list();
+}
+
+bool is_large_shard(const ShardAddress& address) {
+  const NodeLock lock;
+  const ShardSize size = get_service_component().get_protocol().get_owner().get_shard_size(address);
+  return size.key_count >= kMinDividedKeyCount || size.byte_count >= kMinDividedSize;
+}
+
+Value divide_shard_part(CallContext& call, BytevectorRef encoded_part) {
+  auto part = decode_frame<ShardPart>(get_bytes(encoded_part));
+  if (is_large_shard(part.shard)) part.count = 1;
+  ListBuilder list(call.get_heap());
+  for (; part.first_index < kPartCount; part.first_index += part.count)
+    list.append_element(call.get_heap().make_bytevector(encode_frame(part)));
   return list.finish_list();
 }
 
@@ -148,8 +158,11 @@ constexpr Builtin kReadBuiltins[] = {
      "Returns `term`. A loop that calls it is not vectorized, so its inner loops run as batches.",
      invoke_builtin<pass_term>, BuiltinEffect::kComputes},
     {"(%list-shard-parts name)",
-     "Waits for a commit of each shard. Returns a list of (owner part ...).",
+     "Waits for a commit of each shard. Returns a list of (owner part ...), with one part per "
+     "shard.",
      invoke_builtin<list_shard_parts>},
+    {"(%divide-shard-part part)", "On its owner, returns the parts in which a shard is read.",
+     invoke_builtin<divide_shard_part>},
     {"(%read-shard-part part)", "Returns its blocks, or raises node-down if the shard has moved.",
      invoke_builtin<read_shard_part>},
     {"(%decode-state-block blocks offset read-only?)",

@@ -27,6 +27,7 @@
 #include "process/file_flush.h"
 #include "process/migration.h"
 #include "process/symbols.h"
+#include "process/workers/task_batching.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -134,8 +135,10 @@ class TaskHandle final : public BoundObject {
 };
 
 Value wait_for_task_room(CallContext& call) {
-  const TaskLevel level = get_task_level(get_current_owner().get_id());
   TaskPacer& pacer = get_task_component().get_pacer();
+  // A loop of `async` would otherwise wait at each call for the thread that receives its results.
+  if (!has_started_request() && !pacer.may_be_congested()) return kUnspecified;
+  const TaskLevel level = get_task_level(get_current_owner().get_id());
   if (const NodeLock lock;
       !has_started_request() && (is_in_critical_section() || !pacer.is_congested(level))) {
     return kUnspecified;
@@ -240,6 +243,7 @@ Value start_group(CallContext& call, TaskHandle& handle) {
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
   handle.is_async = true;
   call.get_heap().charge_fuel(kFuelPerTask);
+  TaskBatching::get_current().record_task();
   submit_group(handle);
   return kUnspecified;
 }

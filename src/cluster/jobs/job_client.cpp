@@ -85,6 +85,10 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
       return submission->finish_submission(failure);
     submission->may_be_applied |= failure->kind == FailureKind::kNodeDownUnknown;
     submission->last_failure = *failure;
+    // No other server could commit without the second of two machines.
+    if (const auto disk_failure = services_.files.check_second_disk();
+        disk_failure && failure->kind != FailureKind::kMemoryLimit)
+      return submission->finish_submission(disk_failure);
     // Without a quorum, another attempt would only make the outcome unknown.
     reply&& quorum_monitor_.is_quorum_overdue(submission->start_time)
         ? submission->finish_submission(failure)

@@ -70,6 +70,9 @@ class ProxyService final : public Service {
   void send_reply(const ProxyRequest& request, const Payload& payload);
   /// Reports that the request was not applied.
   void refuse_request(const ProxyRequest& request);
+  /// Gives the frame just sent to `peer` the urgency of a task's frames, whatever the rate of other
+  /// cell operations.
+  void request_urgency(NodeId peer) { endpoint_.request_urgency(peer, urgency_limiter_); }
   /// Passes a request that has arrived or waited to the handler, unless its object is not here.
   void dispatch_request(ProxyRequest&& request);
 
@@ -122,6 +125,7 @@ class ProxyService final : public Service {
   std::vector<std::pair<NodeId, uint64_t>> queued_confirmations_;
   std::map<NodeId, Instant> next_probe_times_;
   const std::shared_ptr<void> drain_guard_ = std::make_shared<char>();
+  UrgencyLimiter urgency_limiter_ = make_urgency_limiter(ServiceId::kTaskRelay);
   uint64_t last_serial_ = 0;
   uint64_t served_request_count_ = 0;
 };

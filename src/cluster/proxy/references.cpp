@@ -207,7 +207,8 @@ void ReferenceService::reconcile(NodeId peer) {
   if (!is_enabled(Safeguard::kReconciliation)) return;
   if (const auto holder = holders_.find(peer); holder != holders_.end()) {
     holder->second.expiry.reset();
-    for (const auto& [id, grant] : holder->second.grants) {
+    for (auto& [id, grant] : holder->second.grants) {
+      grant.number = ++last_grant_number_;
       queue_record(peer, RecordKind::kGrant, id, grant.number);
     }
   }

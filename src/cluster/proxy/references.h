@@ -18,8 +18,8 @@ namespace alate {
 /// object or proxy. The destination releases the home's grant when its proxy is collected, and a
 /// forwarder's grant once it has one from the home. Grants are numbered and a release names the
 /// latest one received, so it never cancels a grant in transit, and repeating either is harmless.
-/// After the end of an epoch every grant is repeated, which makes up for lost grants and lost
-/// releases.
+/// After the end of an epoch every grant is repeated under a new number, which makes up for lost
+/// grants and lost releases.
 ///
 /// Invariants:
 /// 1. A chain of grants leads from the home to each proxy, and to each reference in transit.

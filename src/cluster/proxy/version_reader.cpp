@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kMinRequestSpacing = std::chrono::microseconds(200);
 /// The spacing adds at most the inverse of this to the duration of a map.
 constexpr int kDemandTimePerSpacing = 8;
+/// A longer demand is that of batch work or of a stream of messages, which routers may batch.
+constexpr Duration kMaxUrgentDemandDuration = std::chrono::milliseconds(100);
 
 std::optional<int64_t> decode_reply(const ProxyReply& reply) {
   if (reply.status != ProxyReply::Status::kApplied || reply.payload.bytes.size() != sizeof(int64_t))
@@ -15,10 +17,12 @@ std::optional<int64_t> decode_reply(const ProxyReply& reply) {
 
 }  // namespace
 
-Payload VersionReader::encode_reply(int64_t version) {
+void VersionReader::send_reply(ProxyService& service, const ProxyRequest& request,
+                               int64_t version) {
   Payload payload;
   ByteWriter(payload.bytes).write_fixed(version);
-  return payload;
+  service.send_reply(request, payload);
+  service.request_urgency(request.source);
 }
 
 void VersionReader::read_version(const BoundReference& cell, Callback callback) {
@@ -44,10 +48,13 @@ void VersionReader::send_request(GlobalId id) {
   demand.last_send_time = endpoint.get_now();
   ++demand.request_count;
   const BoundReference successor = get_handle(demand.cell).get_successor();
+  const GlobalId target = successor ? get_handle(successor).get_id() : id;
+  const bool is_urgent = endpoint.get_now() - demand.start_time < kMaxUrgentDemandDuration;
   service_.send_request(
-      successor ? get_handle(successor).get_id() : id, request_details_, {},
+      target, request_details_, {},
       [this, id, callbacks = std::exchange(demand.queued_callbacks, {})](
           const ProxyReply& reply) mutable { handle_reply(id, std::move(callbacks), reply); });
+  if (is_urgent) service_.request_urgency(target.node);
 }
 
 void VersionReader::handle_reply(GlobalId id, std::vector<Callback> callbacks,

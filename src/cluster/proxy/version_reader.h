@@ -15,13 +15,14 @@ namespace alate {
 /// The callers of one cell share requests. The first request leaves at once. While others are in
 /// flight, the next leaves after a delay in proportion to how long the cell has been in continuous
 /// demand. So the last task of a short map waits for about one round trip, not two, and a long map
-/// has one request in flight.
+/// has one request in flight. The requests of a short map and their replies are urgent, like its
+/// tasks.
 class VersionReader {
  public:
   /// Gets no version if the home is unreachable.
   using Callback = std::function<void(std::optional<int64_t> version)>;
 
-  /// A home answers a request that has `request_details` with encode_reply. `service` must outlive
+  /// A home answers a request that has `request_details` with send_reply. `service` must outlive
   /// this object.
   VersionReader(ProxyService& service, Bytes request_details)
       : service_(service), request_details_(std::move(request_details)) {}
@@ -29,7 +30,7 @@ class VersionReader {
   /// Calls `callback` exactly once, possibly before returning, and holds `cell` until then.
   void read_version(const BoundReference& cell, Callback callback);
 
-  static Payload encode_reply(int64_t version);
+  static void send_reply(ProxyService& service, const ProxyRequest& request, int64_t version);
 
  private:
   /// Exists while a request for `cell` is in flight.

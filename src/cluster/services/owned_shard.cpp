@@ -87,7 +87,12 @@ void OwnedShard::read_snapshot(uint64_t min_commit_number, SnapshotCallback on_d
 void OwnedShard::handle_tick() {
   const Instant now = context_.endpoint.get_now();
   if (now - snapshot_use_time_ > kSnapshotLifetime) snapshot_.reset();
-  needs_verification_ = now - round_start_time_ > kVerificationInterval;
+  needs_verification_ |= now - round_start_time_ > kVerificationInterval;
+  continue_work();
+}
+
+void OwnedShard::request_verification() {
+  needs_verification_ = true;
   continue_work();
 }
 
@@ -267,8 +272,8 @@ void OwnedShard::take_snapshot() {
 }
 
 void OwnedShard::update_charge() {
-  charge_ =
-      context_.quota.charge_value(shard_->entries.service.user, shard_->table->get_memory_size());
+  size_ = {shard_->table->get_key_count(), shard_->table->get_memory_size()};
+  charge_ = context_.quota.charge_value(shard_->entries.service.user, size_.byte_count);
 }
 
 }  // namespace alate

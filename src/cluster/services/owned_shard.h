@@ -7,6 +7,11 @@
 
 namespace alate {
 
+struct ShardSize {
+  size_t key_count = 0;
+  size_t byte_count = 0;
+};
+
 /// A shard that this node owns, or is taking over. It works in *rounds*, one at a time: it applies
 /// the batches that have arrived, writes what they changed as one file, commits that, and replies.
 ///
@@ -28,6 +33,8 @@ class OwnedShard : public std::enable_shared_from_this<OwnedShard> {
   void load_shard(ShardLoader& loader, NodeId consenting_owner,
                   std::function<void(bool)> on_loaded);
   bool is_loaded() const { return shard_ != nullptr; }
+  /// As of the last commit.
+  ShardSize get_size() const { return size_; }
   /// Replies to every batch. `status` applies to those that cannot have been committed.
   void close_shard(ApplyStatus status, const std::string& reason);
 
@@ -37,6 +44,10 @@ class OwnedShard : public std::enable_shared_from_this<OwnedShard> {
   void read_snapshot(uint64_t min_commit_number, SnapshotCallback on_done);
   /// Call it about once a second.
   void handle_tick();
+  /// Makes the shard check its records in the catalog, and close if one has changed.
+  void request_verification();
+  /// Of the last commit of this loaded shard, which required an unchanged service record.
+  Revision get_shard_revision() const { return shard_->entries.shard_revision; }
 
  private:
   struct Batch {
@@ -70,6 +81,7 @@ class OwnedShard : public std::enable_shared_from_this<OwnedShard> {
   std::shared_ptr<LoadedShard> shard_;
   std::optional<ServiceFileWriter> writer_;
   StorageQuota::Charge charge_;
+  ShardSize size_;
 
   std::deque<Batch> queued_batches_;
   size_t awaited_batch_count_ = 0;  // Of those.

@@ -93,9 +93,11 @@ Failure make_unknown_service_failure(const std::string& name) {
 }
 
 void commit_with_retries(const ServiceContext& context, const CatalogTransaction& transaction,
-                         const std::function<void(const CommitResult&)>& on_done) {
+                         const std::function<void(const CommitResult&)>& on_done,
+                         Duration extra_duration) {
   attempt_commit(context, std::make_shared<CatalogTransaction>(transaction),
-                 context.endpoint.get_now() + context.endpoint.get_timing().service_retry_duration,
+                 context.endpoint.get_now() + context.endpoint.get_timing().service_retry_duration +
+                     extra_duration,
                  /*is_uncertain=*/false, on_done);
 }
 

@@ -35,7 +35,8 @@ struct CommitResult {
 /// Commits `transaction`, and repeats it for a few seconds while the catalog fails. If it writes,
 /// its first write must give the key of its first condition a value that no other transaction does.
 void commit_with_retries(const ServiceContext& context, const CatalogTransaction& transaction,
-                         const std::function<void(const CommitResult&)>& on_done);
+                         const std::function<void(const CommitResult&)>& on_done,
+                         Duration extra_duration = {});
 
 /// Writes the files of one shard or service. A store that has silently failed would delay a write
 /// until its failure timeout, so a slow write is hedged, and later ones prefer the stores that won.

@@ -75,8 +75,10 @@ class ServiceRegistry::Change : public std::enable_shared_from_this<Change> {
     } else {
       add_file_removal(transaction, get_handler_key(former));
     }
+    // No caller repeats a change, so it must outlast an attempt whose catalog host has failed.
     commit_with_retries(context_, transaction,
-                        std::bind_front(&Change::finish_change, shared_from_this()));
+                        std::bind_front(&Change::finish_change, shared_from_this()),
+                        kCatalogTimeout);
   }
 
   void finish_change(const CommitResult& result) {

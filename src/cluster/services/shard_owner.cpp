@@ -63,10 +63,32 @@ OwnedShard& ShardOwner::open_shard(const ShardAddress& address, NodeId consentin
                                    std::function<void(bool)> on_loaded) {
   const auto shard = shards_[address] =
       std::make_shared<OwnedShard>(context_, address, [this, address] { shards_.erase(address); });
-  shard->load_shard(loader_, consenting_owner, std::move(on_loaded));
+  shard->load_shard(loader_, consenting_owner,
+                    [this, address, on_loaded = std::move(on_loaded)](bool is_loaded) {
+                      watch_services(address);
+                      on_loaded(is_loaded);
+                    });
   if (!std::exchange(is_ticking_, true))
     context_.endpoint.start_timer(kTickInterval, [this] { handle_tick(); });
   return *shard;
+}
+
+// A change that the watch misses is found by the periodic verification of each shard.
+void ShardOwner::watch_services(const ShardAddress& address) {
+  const auto entry = shards_.find(address);
+  if (watch_ || entry == shards_.end() || !entry->second->is_loaded()) return;
+  watch_ = context_.catalog.start_watch(kServiceKeyPrefix, entry->second->get_shard_revision(),
+                                        std::bind_front(&ShardOwner::handle_service_changes, this));
+}
+
+void ShardOwner::handle_service_changes(const WatchUpdate& update) {
+  if (update.is_compacted) watch_.reset();
+  for (const CatalogChange& change : update.changes) {
+    const std::string name = change.key.substr(std::strlen(kServiceKeyPrefix));
+    for (auto entry = shards_.lower_bound({name});
+         entry != shards_.end() && entry->first.name == name;)
+      (entry++)->second->request_verification();
+  }
 }
 
 void ShardOwner::close_shard(const ShardAddress& address) {
@@ -81,6 +103,11 @@ void ShardOwner::read_snapshot(const ShardAddress& address, uint64_t min_commit_
   entry->second->read_snapshot(min_commit_number, std::move(on_done));
 }
 
+ShardSize ShardOwner::get_shard_size(const ShardAddress& address) const {
+  const auto entry = shards_.find(address);
+  return entry == shards_.end() ? ShardSize() : entry->second->get_size();
+}
+
 // Every state is in the files, so a drain need only close the shards.
 void ShardOwner::handle_member_change() {
   member_change_time_ = context_.endpoint.get_now();
@@ -90,7 +117,10 @@ void ShardOwner::handle_member_change() {
 
 void ShardOwner::handle_tick() {
   is_ticking_ = !shards_.empty();
-  if (!is_ticking_) return;
+  if (!is_ticking_) {
+    if (watch_) context_.catalog.cancel_watch(*std::exchange(watch_, std::nullopt));
+    return;
+  }
   context_.endpoint.start_timer(kTickInterval, [this] { handle_tick(); });
   for (const auto& [address, shard] : std::map(shards_)) shard->handle_tick();
   move_next_shard();

@@ -14,6 +14,8 @@ constexpr Duration kProbeTimeout = 10ms;  // Plus two round trips.
 constexpr Duration kMaxJitter = 40ms;
 /// The jitter is a maximum that decays over about this many answers.
 constexpr int kJitterSampleCount = 32;
+/// The mean round trip follows about this many answers.
+constexpr int kMeanSampleCount = 16;
 constexpr Duration kInitialClientRoundTripTime = 25ms;
 constexpr Duration kRoundTripSampleLifetime = 1s;
 // A probe waits for the frames before it: at 80 Mbit/s from a client, and 1 Gbit/s from a server.
@@ -100,6 +102,9 @@ bool PeerMonitor::probe_busy_peers() {
 
 void PeerMonitor::record_round_trip(NodeId node, Duration sample) {
   const Instant now = endpoint_.get_now();
+  // The answer of a peer that was paused says nothing about the others.
+  const Duration bounded_sample = std::min(sample, round_trip_time_ + kMaxJitter);
+  mean_round_trip_time_ += (bounded_sample - mean_round_trip_time_) / kMeanSampleCount;
   if (sample > round_trip_time_ && node != fastest_peer_ &&
       now - round_trip_sample_time_ < kRoundTripSampleLifetime)
     return;

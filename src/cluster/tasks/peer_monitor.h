@@ -29,6 +29,8 @@ class PeerMonitor {
   bool is_client_link_busy() const { return endpoint_.get_now() < busy_link_end_time_; }
   /// How long a probe may take.
   Duration get_probe_timeout() const;
+  /// Of the recent probes, so it includes the time that a busy peer takes to read a frame.
+  Duration get_mean_round_trip_time() const { return mean_round_trip_time_; }
   /// By how much the slowest recent answers have exceeded their expected round trip.
   Duration get_jitter() const { return jitter_; }
   /// How long a probe of `node` has been overdue, or zero.
@@ -67,6 +69,7 @@ class PeerMonitor {
   uint64_t received_byte_count_ = 0;  // At the last probe_busy_peers or add_attempt.
   Instant busy_link_end_time_;
   Duration jitter_{};
+  Duration mean_round_trip_time_{};
   // The latest round trip to the fastest peer.
   Duration round_trip_time_;
   NodeId fastest_peer_ = kNoNode;

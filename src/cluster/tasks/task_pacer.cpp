@@ -101,6 +101,7 @@ void TaskPacer::defer_flow(const TaskFlowPtr& flow) {
   if (Backlog& backlog = backlogs_[flow->level]; backlog.flows.emplace(flow->serial, flow).second) {
     flow->deferred_call_count = flow->is_coalesced ? std::max<size_t>(flow->route_count, 1) : 1;
     backlog.call_count += flow->deferred_call_count;
+    total_call_count_ += flow->deferred_call_count;
     report_backlog(flow->level);
   }
   if (is_step_full()) schedule_resumption(flow->level);
@@ -112,6 +113,7 @@ void TaskPacer::remove_flow(const TaskFlow& flow) {
   Backlog& backlog = entry->second;
   if (backlog.flows.erase(flow.serial) == 0) return;
   report_backlog(flow.level);
+  total_call_count_ -= flow.deferred_call_count;
   if ((backlog.call_count -= flow.deferred_call_count) > kMaxWaitingCallCount / 2) return;
   const auto callers = std::exchange(backlog.blocked_callers, {});
   if (backlog.flows.empty()) {
@@ -143,6 +145,8 @@ bool TaskPacer::is_congested(const TaskLevel& level) const {
   const auto entry = backlogs_.find(level);
   return entry != backlogs_.end() && entry->second.call_count >= kMaxWaitingCallCount;
 }
+
+bool TaskPacer::may_be_congested() const { return total_call_count_ >= kMaxWaitingCallCount; }
 
 void TaskPacer::call_when_uncongested(const TaskLevel& level, std::function<void()> callback) {
   if (!is_congested(level)) return callback();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
@@ -81,6 +82,8 @@ class TaskPacer {
 
   /// Whether so many calls of `level` wait that a caller should not submit another.
   bool is_congested(const TaskLevel& level) const;
+  /// False only if no level is congested. Unlike the other methods, it is thread-safe.
+  bool may_be_congested() const;
   /// Calls `callback` once, at the latest when `level` is no longer congested.
   void call_when_uncongested(const TaskLevel& level, std::function<void()> callback);
 
@@ -124,6 +127,7 @@ class TaskPacer {
   std::map<TaskLevel, Backlog> backlogs_;  // Each has a flow.
   std::deque<TaskLevel> levels_to_resume_;
   Instant next_retry_time_;
+  std::atomic<size_t> total_call_count_ = 0;  // Of all backlogs.
   size_t step_cost_ = 0;
   bool is_step_scheduled_ = false;
 };

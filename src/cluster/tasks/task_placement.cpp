@@ -77,7 +77,7 @@ class TaskPlacement::Plan {
         fills_threads_(is_holder_ ||
                        services_.servers.list_executors().size() > kFullComparisonLimit),
         opening_cost_(is_holder_ && range.number == 1
-                          ? placement.estimate_opening_cost(range.batch->code_key)
+                          ? placement.estimate_opening_cost(range.batch->code_key, flow.level)
                           : kMinOpeningCost),
         placed_count_(placement.get_attempt_count(kNoNode, flow.level.account)),
         element_count_(range.elements.size()) {
@@ -454,10 +454,12 @@ Duration TaskPlacement::estimate_task_time(uint64_t code_key) const {
   return entry != task_times_.end() ? std::chrono::ceil<Duration>(entry->second) : Duration();
 }
 
-double TaskPlacement::estimate_opening_cost(uint64_t code_key) const {
+double TaskPlacement::estimate_opening_cost(uint64_t code_key, const TaskLevel& level) const {
   const Duration time = estimate_task_time(code_key);
   if (time == Duration()) return kMinOpeningCost;
-  return std::clamp(kOpeningTime / time, kMinOpeningCost, kMaxOpeningCost);
+  // A parent on a holder waits for no frame unless one of its tasks leaves.
+  const Duration round_trip_time = level.depth > 0 ? peers_.get_mean_round_trip_time() : Duration();
+  return std::clamp((kOpeningTime + round_trip_time) / time, kMinOpeningCost, kMaxOpeningCost);
 }
 
 // The random factor divides the maps among holders with similar delays, which all nodes would

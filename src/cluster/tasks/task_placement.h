@@ -17,7 +17,8 @@ namespace alate {
 ///
 /// Each executor that a map reaches must receive and compile its code, and may be the slowest. So
 /// tasks fill the threads of one executor before they go to another. Tasks on datasets also queue
-/// there, for about as long as that costs, if their code has been measured as fast.
+/// there, for about as long as that costs, if their code has been measured as fast. For the nested
+/// tasks of a parent on a holder, that cost includes a round trip.
 class TaskPlacement {
  public:
   enum class Outcome : uint8_t {
@@ -88,7 +89,7 @@ class TaskPlacement {
   NodeId select_entry(NodeId avoided_node);
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
   /// The time that using another executor costs, in the times of one task.
-  double estimate_opening_cost(uint64_t code_key) const;
+  double estimate_opening_cost(uint64_t code_key, const TaskLevel& level) const;
   /// What the congestion of `node` costs a map that uses it, in the times of one task.
   double estimate_congestion_cost(NodeId node, uint64_t code_key, uint64_t random_seed) const;
   double estimate_nested_transfer_cost(const TaskLevel& level) const;

@@ -139,6 +139,8 @@ class alignas(16) SegmentInstance final : public Segment {
     // A cache of codec/mutation_fingerprint.cpp, which has its lock.
     std::map<uint64_t, std::vector<Value>> part_hashes;
     size_t hashed_size = 0;
+    // A cache of codec/reached_cells.cpp, which has its lock.
+    std::map<uint64_t, std::vector<Value>> reached_cells;
     // A process that receives a graph while it holds the previous receipt alternates between two
     // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
     std::atomic<const SegmentInstance*> spare = nullptr;  // Dangles after the deadline.

@@ -288,14 +288,19 @@ std::vector<const SpecialForm*> list_special_forms() {
   return forms;
 }
 
-std::vector<std::string_view> list_public_builtin_names() {
+std::vector<std::string_view> list_builtin_names() {
   std::vector<std::string_view> names = BuiltinLibrary::acquire().list_library_names();
   for (const SpecialForm* form : list_special_forms()) names.push_back(form->get_name());
   for (const BuiltinTopic* topic : get_builtin_topics()) {
     for (const Builtin& builtin : topic->builtins) names.push_back(builtin.get_name());
   }
-  std::erase_if(names, is_private_name);
   std::ranges::sort(names);
+  return names;
+}
+
+std::vector<std::string_view> list_public_builtin_names() {
+  std::vector<std::string_view> names = list_builtin_names();
+  std::erase_if(names, is_private_name);
   return names;
 }
 

@@ -61,7 +61,9 @@ BuiltinDefinition& get_builtin_definition(std::string_view name);
 /// Returns an identifier that means the built-in `name` in every scope, even if it is private.
 const Syntax* make_builtin_identifier(Arena& arena, std::string_view name);
 
-/// Returns every built-in name that is not private, sorted.
+/// Returns every built-in name, sorted.
+std::vector<std::string_view> list_builtin_names();
+/// Returns those that are not private.
 std::vector<std::string_view> list_public_builtin_names();
 std::vector<const SpecialForm*> list_special_forms();
 

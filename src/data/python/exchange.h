@@ -29,13 +29,15 @@ enum class PythonTag : uint8_t {
   kHandle = 'h',  ///< Its number. To Python, then the written value as a text.
 };
 
-/// A sequence is a count of elements, one of these, and what that describes. All but kValues end
-/// with a count of missing elements and their indexes.
+/// A sequence is a count of elements, one of these, and what that describes. kIntegers, kFloats and
+/// kStrings end with a count of missing elements and their indexes.
 enum class SequenceLayout : uint8_t {
   kValues = 'v',
   kIntegers = 'i',
   kFloats = 'f',
   kStrings = 's',  ///< One text, with a null byte between the elements.
+  /// Only for a column: a sequence of strings, and for each element its 4-byte index there, or -1.
+  kDictionary = 'd',
 };
 
 inline constexpr size_t kMaxPythonDepth = 200;

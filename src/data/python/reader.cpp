@@ -88,9 +88,11 @@ class PythonReader {
     const size_t length = read_count();
     if (length > input_.get_remaining().size()) throw_decode_error("input is truncated");
     const auto layout = input_.read_fixed<SequenceLayout>();
-    if (layout == SequenceLayout::kValues) {
+    if (layout == SequenceLayout::kValues || layout == SequenceLayout::kDictionary) {
       if (++depth_ > kMaxPythonDepth + 1) throw_decode_error("the nesting is too deep");
-      const VectorRef elements = tabulate_elements(length, [this] { return read_value(); });
+      const VectorRef elements = layout == SequenceLayout::kDictionary
+                                     ? read_dictionary_elements(length)
+                                     : tabulate_elements(length, [this] { return read_value(); });
       --depth_;
       return elements;
     }
@@ -101,6 +103,17 @@ class PythonReader {
       heap_.store_immediate(elements, index, kFalse);
     }
     return elements;
+  }
+
+  VectorRef read_dictionary_elements(size_t length) {
+    const VectorRef entries = read_sequence();
+    return tabulate_elements(length, [&]() -> Value {
+      const auto index = input_.read_fixed<uint32_t>();
+      if (index == UINT32_MAX) return kFalse;
+      if (index >= entries.get_length() || !StringRef::matches(entries.load_slot(index)))
+        throw_decode_error("an index selects no string of its dictionary");
+      return heap_.make_string(get_text(StringRef(entries.load_slot(index))));
+    });
   }
 
   VectorRef read_packed_elements(SequenceLayout layout, size_t length) {

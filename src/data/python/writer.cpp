@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "data/lists.h"
 #include "data/number_text.h"
 #include "data/numeric_vector_types.h"
@@ -170,8 +172,37 @@ class PythonWriter {
           !VectorRef::matches(columns[index]))
         throw SchemeError("the table is malformed");
       write_text(get_symbol_name(names[index]));
-      write_sequence(VectorRef(columns[index]).get_slots(), /*is_column=*/true);
+      const std::span<const Value> cells = VectorRef(columns[index]).get_slots();
+      if (!try_write_dictionary(cells)) write_sequence(cells, /*is_column=*/true);
     }
+  }
+
+  /// Fails unless `cells` are strings or missing, and repeat enough. Python then creates an object
+  /// for each distinct string only.
+  bool try_write_dictionary(std::span<const Value> cells) {
+    constexpr size_t kMinCellsPerEntry = 16;
+    boost::unordered_flat_map<std::u32string_view, uint32_t, std::hash<std::u32string_view>>
+        indexes;
+    std::vector<Value> entries;
+    std::vector<uint32_t> cell_indexes;
+    for (const Value cell : cells) {
+      check_cancellation();
+      if (cell.is_false()) {
+        cell_indexes.push_back(UINT32_MAX);
+        continue;
+      }
+      if (!StringRef::matches(cell)) return false;
+      const auto [entry, is_new] = indexes.try_emplace(get_text(StringRef(cell)), entries.size());
+      if (is_new) entries.push_back(cell);
+      if (entries.size() * kMinCellsPerEntry > cells.size()) return false;
+      cell_indexes.push_back(entry->second);
+    }
+    if (entries.empty()) return false;
+    write_count(cells.size());
+    write_fixed(SequenceLayout::kDictionary);
+    write_sequence(entries);
+    write_raw(view_as_bytes(cell_indexes.data(), cell_indexes.size()));
+    return true;
   }
 
   void write_sequence(std::span<const Value> elements, bool is_column = false) {

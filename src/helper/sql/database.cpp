@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/check.h"
 #include "helper/protocol.h"
 
@@ -43,24 +45,25 @@ State bind_parameter(Handle statement, const TableView& parameters, size_t index
   const size_t number = index + 1;
   switch (header.type) {
     case ColumnType::kInteger:
-      return api.bind_int64(statement, number, column.get_value<int64_t>(0));
+      return api.bind_int64(statement, number, column.get_integer(0));
     case ColumnType::kFloat:
-      return api.bind_double(statement, number, column.get_value<double>(0));
+      return api.bind_double(statement, number, std::bit_cast<double>(column.get_integer(0)));
     case ColumnType::kDecimal:
       return api.bind_decimal(statement, number,
-                              {kMaxDecimalDigitCount,
-                               header.scale,
-                               {column.get_value<uint64_t>(0), column.get_value<uint64_t>(1)}});
+                              {kMaxDecimalDigitCount, header.scale,
+                               column.get_number_entry<std::array<uint64_t, 2>>(0)});
     case ColumnType::kString:
-      return api.bind_varchar_length(statement, number, column.text.data(), column.text.size());
+      return api.bind_varchar_length(statement, number, column.entry_bytes.data(),
+                                     column.entry_bytes.size());
     default:
-      return api.bind_boolean(statement, number, column.get_value<bool>(0));
+      return api.bind_boolean(statement, number, column.get_integer(0) != 0);
   }
 }
 
-QueryResult execute_statement(const duckdb::Statement& statement) {
+/// `execute` fills the duckdb::Result, and returns its State.
+QueryResult collect_result(auto&& execute) {
   QueryResult result(new duckdb::Result{});
-  if (get_api().execute_prepared(statement.get(), result.get()) != State::kSuccess)
+  if (execute(result.get()) != State::kSuccess)
     throw HelperError(get_api().result_error(result.get()));
   return result;
 }
@@ -78,18 +81,22 @@ Database::Database(Trust trust) : trust_(trust) {
   ALATE_CHECK(state == State::kSuccess);
   register_table_scan(database, connection_, tables);
   // Otherwise a result would depend on the machine that computes it.
-  execute_statement(prepare_statement("SET TimeZone = 'UTC'"));
-  execute_statement(prepare_statement("SET Calendar = 'gregorian'"));
+  execute_text("SET TimeZone = 'UTC'");
+  execute_text("SET Calendar = 'gregorian'");
 }
 
 void Database::set_thread_count(size_t thread_count) {
   if (thread_count == thread_count_) return;
-  execute_statement(prepare_statement(fmt::format("SET threads = {}", thread_count)));
+  execute_text(fmt::format("SET threads = {}", thread_count));
   thread_count_ = thread_count;
 }
 
+QueryResult Database::execute_text(const std::string& query) {
+  return collect_result(
+      [&](duckdb::Result* result) { return get_api().query(connection_, query.c_str(), result); });
+}
+
 duckdb::Statement Database::prepare_statement(const std::string& query) {
-  if (query.find('\0') != std::string::npos) throw HelperError("the query has a null character");
   Handle handle = nullptr;
   const State state = get_api().prepare(connection_, query.c_str(), &handle);
   duckdb::Statement statement(handle);
@@ -98,20 +105,28 @@ duckdb::Statement Database::prepare_statement(const std::string& query) {
 }
 
 QueryResult Database::run_query(const std::string& query, const TableView& parameters) {
+  if (query.find('\0') != std::string::npos) throw HelperError("the query has a null character");
+  if (trust_ == Trust::kOwnQueries) return execute_text(query);
   const duckdb::Statement statement = prepare_statement(query);
-  if (trust_ == Trust::kUserQueries &&
-      get_api().prepared_statement_type(statement.get()) != duckdb::StatementType::kSelect)
+  if (get_api().prepared_statement_type(statement.get()) != duckdb::StatementType::kSelect)
     throw HelperError("the query must be one SELECT");
   const size_t parameter_count = get_api().nparams(statement.get());
   if (parameter_count != parameters.headers.size()) {
     throw HelperError(fmt::format("the query takes {} parameters, but got {}", parameter_count,
                                   parameters.headers.size()));
   }
+  // A prepared statement computes its last pipeline, such as a window, on one thread. For a large
+  // table, that costs more than planning the query again.
+  const auto is_large = [](const NamedTable& table) {
+    return table.view.row_count > kRowsPerThread;
+  };
+  if (parameter_count == 0 && std::ranges::any_of(tables, is_large)) return execute_text(query);
   for (size_t index = 0; index < parameter_count; ++index) {
     if (bind_parameter(statement.get(), parameters, index) != State::kSuccess)
       throw HelperError(fmt::format("the query has no parameter {}", index + 1));
   }
-  return execute_statement(statement);
+  return collect_result(
+      [&](duckdb::Result* result) { return get_api().execute_prepared(statement.get(), result); });
 }
 
 }  // namespace alate

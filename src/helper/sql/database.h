@@ -15,13 +15,14 @@ class Database {
  public:
   enum class Trust : uint8_t {
     kUserQueries,  ///< Only a SELECT runs, and it reaches nothing but `tables`.
-    kOwnQueries,   ///< They may use files.
+    kOwnQueries,   ///< They may use files, and take no parameters.
   };
 
   explicit Database(Trust trust);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
 
+  size_t get_thread_count() const { return thread_count_; }
   void set_thread_count(size_t thread_count);
   /// `parameters` has one row, or no column. The result does not refer to `tables`.
   QueryResult run_query(const std::string& query, const TableView& parameters = {});
@@ -29,6 +30,7 @@ class Database {
   std::vector<NamedTable> tables;
 
  private:
+  QueryResult execute_text(const std::string& query);
   duckdb::Statement prepare_statement(const std::string& query);
 
   const Trust trust_;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
+
+#include "base/bytes.h"
 
 // The part of DuckDB's stable C interface that Alate uses. The library is optional, so each
 // function is looked up at run time.
@@ -45,11 +48,26 @@ struct Result {
 struct DecimalValue {
   uint8_t width;
   uint8_t scale;
-  uint64_t words[2];
+  std::array<uint64_t, 2> words;
 };
-/// A string of at most kMaxInlineSize bytes begins at `prefix`.
+/// A string of at most kMaxInlineSize bytes begins at `prefix`, and is padded with zeros.
 struct String {
   static constexpr uint32_t kMaxInlineSize = 12;
+
+  /// `text` must be shorter than 4 GiB. It is not copied unless it fits inline.
+  static String create(std::string_view text) {
+    String string{static_cast<uint32_t>(text.size())};
+    char* const inline_text = reinterpret_cast<char*>(&string) + offsetof(String, prefix);
+    copy_bytes(text.size() <= kMaxInlineSize ? text : text.substr(0, sizeof(prefix)), inline_text);
+    if (!string.is_inline()) string.pointer = text.data();
+    return string;
+  }
+  bool is_inline() const { return size <= kMaxInlineSize; }
+  std::string_view get_text() const {
+    const char* const inline_text = reinterpret_cast<const char*>(this) + offsetof(String, prefix);
+    return {is_inline() ? inline_text : pointer, size};
+  }
+
   uint32_t size;
   char prefix[4];
   const char* pointer;
@@ -62,6 +80,7 @@ struct String {
   X(destroy_config, void(Handle*)) \
   X(open_ext, State(const char*, Handle*, Handle, char**)) \
   X(connect, State(Handle, Handle*)) \
+  X(query, State(Handle, const char*, Result*)) \
   X(prepare, State(Handle, const char*, Handle*)) \
   X(prepare_error, const char*(Handle)) \
   X(prepared_statement_type, StatementType(Handle)) \
@@ -92,7 +111,6 @@ struct String {
   X(vector_get_data, void*(Handle)) \
   X(vector_get_validity, void*(Handle)) \
   X(vector_ensure_validity_writable, void(Handle)) \
-  X(vector_assign_string_element_len, void(Handle, Index, const char*, Index)) \
   X(create_int64, Handle(int64_t)) \
   X(get_int64, int64_t(Handle)) \
   X(destroy_value, void(Handle*)) \
@@ -102,6 +120,7 @@ struct String {
   X(table_function_set_extra_info, void(Handle, void*, Deleter)) \
   X(table_function_set_bind, void(Handle, void (*)(Handle))) \
   X(table_function_set_init, void(Handle, void (*)(Handle))) \
+  X(table_function_set_local_init, void(Handle, void (*)(Handle))) \
   X(table_function_set_function, void(Handle, void (*)(Handle, Handle))) \
   X(table_function_supports_projection_pushdown, void(Handle, bool)) \
   X(register_table_function, State(Handle, Handle)) \
@@ -118,6 +137,7 @@ struct String {
   X(init_set_init_data, void(Handle, void*, Deleter)) \
   X(init_set_max_threads, void(Handle, Index)) \
   X(function_get_init_data, void*(Handle)) \
+  X(function_get_local_init_data, void*(Handle)) \
   X(add_replacement_scan, void(Handle, void (*)(Handle, const char*, void*), void*, Deleter)) \
   X(replacement_scan_set_function_name, void(Handle, const char*)) \
   X(replacement_scan_add_parameter, void(Handle, Handle))

@@ -1,5 +1,7 @@
 #include "helper/sql/table_format.h"
 
+#include <bit>
+
 namespace alate {
 namespace {
 
@@ -13,12 +15,22 @@ ColumnHeader read_column_header(ByteReader& reader) {
   return header;
 }
 
+PackedWords read_packed_words(ByteReader& reader, size_t count) {
+  PackedWords words{reader.read_fixed<uint64_t>(), reader.read_byte()};
+  if (!std::has_single_bit(words.offset_size) || words.offset_size > sizeof(uint64_t))
+    throw_decode_error("invalid size of packed words");
+  words.offsets = reader.read_raw(count * words.offset_size).data();
+  return words;
+}
+
 ColumnChunk read_column_chunk(ByteReader& reader, ColumnType type, size_t row_count) {
-  ColumnChunk chunk{reader.read_bytes(), reader.read_raw(row_count * get_value_size(type))};
+  ColumnChunk chunk{reader.read_bytes(), read_packed_words(reader, row_count)};
   if (!chunk.validity.empty() && chunk.validity.size() != get_validity_size(row_count))
     throw_decode_error("the validity bits do not match the count of rows");
-  if (type == ColumnType::kString)
-    chunk.text = reader.read_raw(chunk.get_value<uint64_t>(row_count - 1));
+  if (!has_dictionary(type)) return chunk;
+  chunk.entry_count = reader.read_count();
+  chunk.entry_ends = read_packed_words(reader, chunk.entry_count);
+  chunk.entry_bytes = reader.read_bytes();
   return chunk;
 }
 
@@ -30,21 +42,16 @@ TableView read_table(ByteReader& reader) {
     table.headers.push_back(read_column_header(reader));
   while (const size_t row_count = reader.read_varint()) {
     if (row_count > kMaxChunkRowCount) throw_decode_error("a chunk has too many rows");
-    table.row_count += row_count;
-    TableChunk& chunk = table.chunks.emplace_back(TableChunk{row_count});
+    TableChunk& chunk = table.chunks.emplace_back(TableChunk{row_count, reader.read_varint()});
     for (const ColumnHeader& header : table.headers)
       chunk.columns.push_back(read_column_chunk(reader, header.type, row_count));
   }
-  return table;
-}
-
-void write_column_headers(HelperChannel& channel, std::span<const ColumnHeader> headers) {
-  channel.write_varint(headers.size());
-  for (const ColumnHeader& header : headers) {
-    channel.write_bytes(header.name);
-    channel.write_fixed(header.type);
-    channel.write_fixed(header.scale);
+  std::ranges::sort(table.chunks, {}, &TableChunk::first_row);
+  for (const TableChunk& chunk : table.chunks) {
+    if (chunk.first_row != table.row_count) throw_decode_error("the chunks are not consecutive");
+    table.row_count += chunk.row_count;
   }
+  return table;
 }
 
 }  // namespace alate

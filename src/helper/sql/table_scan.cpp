@@ -1,6 +1,7 @@
 #include "helper/sql/table_scan.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/ascii.h"
 #include "base/check.h"
@@ -13,12 +14,21 @@ using duckdb::Handle;
 using duckdb::TypeId;
 
 constexpr const char* kFunctionName = "alate_table";
-constexpr size_t kChunksPerThread = 60;
 
 struct Scan {
   const TableView& table;
   std::vector<size_t> column_indexes;
   std::atomic<size_t> next_chunk_index = 0;
+};
+
+/// A duckdb::String or a Decimal.
+using Entry = std::array<char, 16>;
+
+/// The position of one thread of a Scan.
+struct ScanCursor {
+  const TableChunk* chunk = nullptr;
+  size_t next_row = 0;
+  std::vector<std::vector<Entry>> dictionaries;  ///< Those of `chunk`, for each scanned column.
 };
 
 duckdb::LogicalType create_type(const ColumnHeader& header) {
@@ -59,46 +69,69 @@ void start_scan(Handle info) {
   auto* const scan = new Scan{*static_cast<TableView*>(api.init_get_bind_data(info))};
   for (size_t index = 0; index < api.init_get_column_count(info); ++index)
     scan->column_indexes.push_back(api.init_get_column_index(info, index));
-  api.init_set_max_threads(info, 1 + scan->table.chunks.size() / kChunksPerThread);
+  api.init_set_max_threads(info, 1 + scan->table.row_count / kRowsPerThread);
   api.init_set_init_data(info, scan, [](void* data) { delete static_cast<Scan*>(data); });
 }
 
-void fill_vector(Handle vector, ColumnType type, const ColumnChunk& column, size_t row_count) {
+void start_cursor(Handle info) {
+  get_api().init_set_init_data(info, new ScanCursor,
+                               [](void* data) { delete static_cast<ScanCursor*>(data); });
+}
+
+std::vector<Entry> load_dictionary(ColumnType type, const ColumnChunk& column) {
+  if (!has_dictionary(type)) return {};
+  std::vector<Entry> entries(std::max<size_t>(column.entry_count, 1));  // A null has index 0.
+  for (size_t index = 0; index < column.entry_count; ++index) {
+    entries[index] = type == ColumnType::kString
+                         ? std::bit_cast<Entry>(duckdb::String::create(column.get_entry(index)))
+                         : column.get_number_entry<Entry>(index);
+  }
+  return entries;
+}
+
+void fill_vector(Handle vector, ColumnType type, const ColumnChunk& column, const Entry* dictionary,
+                 size_t start, size_t row_count) {
   const duckdb::Api& api = get_api();
   if (!column.validity.empty()) {
     api.vector_ensure_validity_writable(vector);
-    copy_bytes(column.validity, static_cast<char*>(api.vector_get_validity(vector)));
+    copy_bytes(column.validity.substr(start / 8, get_validity_size(row_count)),
+               static_cast<char*>(api.vector_get_validity(vector)));
   }
-  if (type != ColumnType::kString) {
-    copy_bytes(column.values, static_cast<char*>(api.vector_get_data(vector)));
-    return;
-  }
-  auto* const strings = static_cast<duckdb::String*>(api.vector_get_data(vector));
-  for (size_t row = 0; row < row_count; ++row) {
-    const ByteView text = column.get_string(row);
-    if (text.size() <= duckdb::String::kMaxInlineSize) {
-      strings[row] = {static_cast<uint32_t>(text.size())};
-      copy_bytes(text, reinterpret_cast<char*>(strings + row) + offsetof(duckdb::String, prefix));
-    } else {
-      api.vector_assign_string_element_len(vector, row, text.data(), text.size());
-    }
-  }
+  const auto fill_elements = [&]<typename Convert>(Convert convert) {
+    auto* const elements =
+        static_cast<std::invoke_result_t<Convert, uint64_t>*>(api.vector_get_data(vector));
+    column.words.visit_words(start, row_count,
+                             [=](size_t index, uint64_t word) { elements[index] = convert(word); });
+  };
+  if (has_dictionary(type)) return fill_elements([=](uint64_t word) { return dictionary[word]; });
+  if (type == ColumnType::kBoolean) return fill_elements([](uint64_t word) { return word != 0; });
+  fill_elements([](uint64_t word) { return word; });
 }
 
-void scan_chunk(Handle info, Handle output) {
+void scan_vectors(Handle info, Handle output) {
   const duckdb::Api& api = get_api();
   Scan& scan = *static_cast<Scan*>(api.function_get_init_data(info));
-  const size_t chunk_index = scan.next_chunk_index++;
-  if (chunk_index >= scan.table.chunks.size()) return api.data_chunk_set_size(output, 0);
-  const TableChunk& chunk = scan.table.chunks[chunk_index];
-  for (size_t index = 0; index < scan.column_indexes.size(); ++index) {
-    // A query that reads no column, such as count(*), may ask for a virtual one.
-    if (const size_t column = scan.column_indexes[index]; column < chunk.columns.size()) {
-      fill_vector(api.data_chunk_get_vector(output, index), scan.table.headers[column].type,
-                  chunk.columns[column], chunk.row_count);
-    }
+  ScanCursor& cursor = *static_cast<ScanCursor*>(api.function_get_local_init_data(info));
+  if (cursor.chunk == nullptr || cursor.next_row == cursor.chunk->row_count) {
+    const size_t chunk_index = scan.next_chunk_index++;
+    if (chunk_index >= scan.table.chunks.size()) return api.data_chunk_set_size(output, 0);
+    cursor.chunk = &scan.table.chunks[chunk_index];
+    cursor.next_row = 0;
+    cursor.dictionaries.resize(scan.column_indexes.size());
   }
-  api.data_chunk_set_size(output, chunk.row_count);
+  const size_t row_count = std::min(kVectorRowCount, cursor.chunk->row_count - cursor.next_row);
+  for (size_t index = 0; index < scan.column_indexes.size(); ++index) {
+    const size_t column_index = scan.column_indexes[index];
+    // A query that reads no column, such as count(*), may ask for a virtual one.
+    if (column_index >= scan.table.headers.size()) continue;
+    const ColumnType type = scan.table.headers[column_index].type;
+    const ColumnChunk& column = cursor.chunk->columns[column_index];
+    if (cursor.next_row == 0) cursor.dictionaries[index] = load_dictionary(type, column);
+    fill_vector(api.data_chunk_get_vector(output, index), type, column,
+                cursor.dictionaries[index].data(), cursor.next_row, row_count);
+  }
+  cursor.next_row += row_count;
+  api.data_chunk_set_size(output, row_count);
 }
 
 }  // namespace
@@ -113,7 +146,8 @@ void register_table_scan(Handle database, Handle connection, std::vector<NamedTa
   api.table_function_set_extra_info(function.get(), &tables, nullptr);
   api.table_function_set_bind(function.get(), bind_table);
   api.table_function_set_init(function.get(), start_scan);
-  api.table_function_set_function(function.get(), scan_chunk);
+  api.table_function_set_local_init(function.get(), start_cursor);
+  api.table_function_set_function(function.get(), scan_vectors);
   api.table_function_supports_projection_pushdown(function.get(), true);
   const duckdb::State state = api.register_table_function(connection, function.get());
   ALATE_CHECK(state == duckdb::State::kSuccess);

@@ -5,6 +5,9 @@
 
 namespace alate {
 
+/// A scan has a further thread for each multiple of this, which is the size of a row group.
+inline constexpr size_t kRowsPerThread = 60 * kVectorRowCount;
+
 struct NamedTable {
   std::string name;
   TableView view;

@@ -222,6 +222,10 @@ NodeId LaneHeap::copy_numbers(State& state, const Term& sequence) {
   }
   const bool is_list = model_.has_layout(sequence, Layout::kPrivateList);
   if (!is_list && !model_.has_layout(sequence, Layout::kPrivateArray)) return make_value(sequence);
+  // A lane call then makes the only copy.
+  if (model_.objects[sequence.index].is_slice)
+    throw_for_objects("passes a part of a vector to a procedure that needs it in memory",
+                      {sequence});
   constexpr uint32_t kDefaultLength = 16;
   const uint32_t expected_length = std::max(model_.current_site->last_length, kDefaultLength);
   const NodeId length = state.get_fields(sequence)[1].get_node();

@@ -2,6 +2,7 @@
 #include "loops/intrinsics/intrinsics.h"
 
 #include "loops/intrinsics/callbacks.h"
+#include "loops/intrinsics/numeric_vectors.h"
 #include "value/symbol.h"
 
 namespace alate::loops {
@@ -247,7 +248,7 @@ const Intrinsic* find_intrinsic(const Builtin& builtin) {
     auto* result = new Table;
     for (const auto intrinsics :
          {get_number_intrinsics(), get_sequence_intrinsics(), get_type_intrinsics(),
-          std::span<const Intrinsic>(kObjectIntrinsics)}) {
+          get_numeric_vector_intrinsics(), std::span<const Intrinsic>(kObjectIntrinsics)}) {
       for (const Intrinsic& intrinsic : intrinsics)
         result->emplace(find_builtin(intrinsic.name), &intrinsic);
     }

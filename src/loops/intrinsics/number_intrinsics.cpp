@@ -66,11 +66,28 @@ Term compare_with_zero(IntrinsicCall& call) {
       compare_numbers(call.graph, kOperation, operands[kIsReversed], operands[!kIsReversed]));
 }
 
+/// As compute_logarithm_in_base, which returns an integer whose power is exactly the number.
+Term compute_logarithm_in_base(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  if (graph.tape_nodes) throw Unsupported{"calls log with a base inside gradient"};
+  const NodeId number = convert_to_float_node(graph, call.arguments[0]);
+  const NodeId base = convert_to_float_node(graph, call.arguments[1]);
+  const NodeId quotient =
+      graph.add_node(kFloatDivide, graph.add_node(kLog, number), graph.add_node(kLog, base));
+  const NodeId exponent = graph.add_node(kRound, quotient);
+  const NodeId power = graph.add_node(kPow, base, exponent);
+  const NodeId is_normal = graph.add_and(
+      test_magnitude(graph, power, std::numeric_limits<double>::infinity()),
+      graph.add_not(test_magnitude(graph, power, std::numeric_limits<double>::min())));
+  return Term::make_float(graph.add_select(
+      graph.add_and(is_normal, graph.add_node(kFloatEqual, power, number)), exponent, quotient));
+}
+
 template <Operation kOperation>
 Term apply_float_function(IntrinsicCall& call) {
   Graph& graph = call.graph;
   if (call.arguments.size() == 2) {
-    if (kOperation != kAtan) throw Unsupported{"calls log with a base"};
+    if (kOperation != kAtan) return compute_logarithm_in_base(call);
     return Term::make_float(combine_as_floats(graph, kAtan2, call.arguments[0], call.arguments[1]));
   }
   const NodeId operand = convert_to_float_node(graph, call.arguments[0]);
@@ -109,6 +126,14 @@ Term compute_square_root(IntrinsicCall& call) {
   return exact.make_result(product_root, number.get_denominator(), root);
 }
 
+/// Checks that `exponent` is in [0, 61].
+NodeId compute_power_of_two(Graph& graph, NodeId exponent) {
+  graph.add_check(graph.add_with_constant(kLessUnsigned, exponent, 62));
+  const NodeId bits = graph.add_with_constant(
+      kAdd, graph.add_with_constant(kShiftLeft, exponent, 52), std::bit_cast<int64_t>(1.0));
+  return graph.add_node(kFloatToInteger, bits);
+}
+
 /// For a site that has seen only exact results.
 Term compute_exact_power(IntrinsicCall& call) {
   Graph& graph = call.graph;
@@ -121,6 +146,10 @@ Term compute_exact_power(IntrinsicCall& call) {
   }
   if (call.arguments[1] == make_constant_term(graph, Value::from_fixnum(2)))
     return combine_numbers(graph, kFloatMultiply, base, base);
+  if (base == make_constant_term(graph, Value::from_fixnum(2)) && call.site.types == kFixnumType) {
+    return Term::make_fixnum(
+        compute_power_of_two(graph, convert_to_fixnum_node(graph, call.arguments[1])));
+  }
   return call.model.call_builtin(call);
 }
 
@@ -200,11 +229,32 @@ Term combine_bits(IntrinsicCall& call) {
   return Term::make_fixnum(result);
 }
 
+Term complement_bits(IntrinsicCall& call) {
+  return Term::make_fixnum(call.graph.add_with_constant(
+      kXor, convert_to_fixnum_node(call.graph, call.arguments[0]), -1));
+}
+
+/// The IR shifts only by constants, so this multiplies or divides by a power of two.
+Term shift_by_variable(Graph& graph, NodeId integer, NodeId count) {
+  const NodeId is_right = graph.add_with_constant(kLess, count, 0);
+  const NodeId factor = compute_power_of_two(
+      graph,
+      graph.add_select(is_right, graph.add_node(kSubtract, Graph::kFalseNode, count), count));
+  // The floor of n / d is the complement of that of ~n / d.
+  const NodeId sign = graph.add_with_constant(kShiftRightArithmetic, integer, 63);
+  const NodeId quotient = graph.add_node(
+      kXor, graph.add_node(kQuotient, graph.add_node(kXor, integer, sign), factor), sign);
+  return check_fixnum(
+      graph, graph.add_select(is_right, quotient, graph.add_node(kMultiply, integer, factor)));
+}
+
 Term shift_integer(IntrinsicCall& call) {
   Graph& graph = call.graph;
   const NodeId integer = convert_to_fixnum_node(graph, call.arguments[0]);
-  const auto count = graph.get_constant(convert_to_fixnum_node(graph, call.arguments[1]));
-  if (!count || std::abs(*count) > 61) throw Unsupported{"shifts by a variable or large count"};
+  const NodeId count_node = convert_to_fixnum_node(graph, call.arguments[1]);
+  const std::optional<int64_t> count = graph.get_constant(count_node);
+  if (!count) return shift_by_variable(graph, integer, count_node);
+  if (std::abs(*count) > 61) throw Unsupported{"shifts by a large count"};
   if (*count < 0)
     return Term::make_fixnum(graph.add_with_constant(kShiftRightArithmetic, integer, -*count));
   return check_fixnum(graph, graph.add_with_constant(kMultiply, integer, int64_t{1} << *count));
@@ -233,6 +283,13 @@ Term test_finite(IntrinsicCall& call) {
                                            std::numeric_limits<double>::infinity()));
 }
 
+Term test_infinite(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  return Term::make_boolean(graph.add_node(
+      kFloatEqual, compute_magnitude(graph, convert_to_float_node(graph, call.arguments[0])),
+      graph.add_float(std::numeric_limits<double>::infinity())));
+}
+
 /// The result of a predicate that holds only for numbers, unless its argument is known to be one.
 std::optional<Term> test_possible_non_number(IntrinsicCall& call) {
   const Term& term = call.arguments[0];
@@ -248,6 +305,18 @@ Term test_plain_float(IntrinsicCall& call) {
 }
 
 Term test_number(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  if (const Term& term = call.arguments[0];
+      term.is_tagged() && (term.types & kOtherType) != 0 && !graph.tape_nodes) {
+    const NodeId value = term.get_node();
+    graph.add_check(
+        graph.add_not(test_object_type(graph, value, ObjectType::kDifferentiatedFloat)));
+    NodeId result =
+        graph.add_or(test_tag(graph, value, 0, 1), test_tag(graph, value, kFloatTag, kFloatTag));
+    for (const ObjectType type : {ObjectType::kFloat, ObjectType::kBignum, ObjectType::kRatio})
+      result = graph.add_or(result, test_object_type(graph, value, type));
+    return Term::make_boolean(result);
+  }
   if (const std::optional<Term> result = test_possible_non_number(call)) return *result;
   untag_number(call.graph, call.arguments[0]);
   return make_constant_term(call.graph, kTrue);
@@ -363,6 +432,7 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"bitwise-and", combine_bits<kAnd>},
     {"bitwise-ior", combine_bits<kOr>},
     {"bitwise-xor", combine_bits<kXor>},
+    {"bitwise-not", complement_bits},
     {"arithmetic-shift", shift_integer},
     {"even?", test_parity<0>},
     {"odd?", test_parity<1>},
@@ -371,6 +441,7 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"%plain-float?", test_plain_float},
     {"nan?", test_nan},
     {"finite?", test_finite},
+    {"infinite?", test_infinite},
     {"number?", test_number},
     {"complex?", test_number},
     {"real?", test_number},

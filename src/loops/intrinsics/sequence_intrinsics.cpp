@@ -5,6 +5,7 @@
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/generic_arithmetic.h"
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/translation/linear_sum.h"
 #include "loops/translation/private_lists.h"
 #include "value/symbol.h"
 
@@ -296,6 +297,33 @@ std::optional<Term> load_known_association(IntrinsicCall& call, const Term& key,
   }
 }
 
+/// Selects among the entries of a `list` of virtual pairs, whose position depends on `key`.
+Term select_association(IntrinsicCall& call, const Term& key, const Term& list) {
+  constexpr size_t kMaxEntryCount = 12;
+  Graph& graph = call.graph;
+  const auto is_virtual_pair = [&](const Term& term) { return call.model.is_virtual_pair(term); };
+  const std::vector<Term> entries = call.model.get_elements(call.state, list);
+  if (!call.model.supports_choices() || entries.size() > kMaxEntryCount ||
+      !std::ranges::all_of(entries, is_virtual_pair))
+    throw_for_objects("searches a new list for varying keys", {list});
+  std::optional<Term> result;
+  if (call.site.false_count > 0) result = make_constant_term(graph, kFalse);
+  NodeId is_found = result ? Graph::kTrueNode : Graph::kFalseNode;
+  for (const Term& entry : boost::adaptors::reverse(entries)) {
+    const NodeId is_match =
+        call.model.test_identity(call.state, key, call.state.get_fields(entry)[0]);
+    is_found = graph.add_or(is_found, is_match);
+    if (is_match == Graph::kFalseNode) continue;
+    result = !result || is_match == Graph::kTrueNode
+                 ? entry
+                 : call.model.make_object(call.state, {.layout = VirtualObject::Layout::kChoice},
+                                          {Term::make_boolean(is_match), entry, *result});
+  }
+  if (!result) return make_constant_term(graph, kFalse);
+  graph.add_check(is_found);
+  return *result;
+}
+
 template <const simd::Callback& kCallback>
 Term find_association(IntrinsicCall& call) {
   Graph& graph = call.graph;
@@ -312,6 +340,9 @@ Term find_association(IntrinsicCall& call) {
                                               test_tag(graph, bits, Value::kObjectTag))),
                    test_object_type(graph, bits, kSymbol)));
   if (graph.tape_nodes) graph.add_check(graph.add_not(test_tag(graph, bits, kFloatTag, kFloatTag)));
+  if (call.site.has_varying_position && call.model.is_virtual_pair(list) &&
+      is_virtual_list(call, list) && !graph.get_constant(bits))
+    return select_association(call, key, list);
   if (const auto entry = call.model.find_association(call.state, list, key, call.site.last_length))
     return *entry;
   if (!is_private_list(call, list)) {
@@ -468,6 +499,10 @@ class Sequence {
       throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
                         " on a short or existing list"};
     }
+    if (type == kVector && term_.is_tagged() && call.site.reads_non_floats) {
+      throw Unsupported{"calls " + std::string(call.builtin.get_name()) +
+                        " on a vector with other elements than floats"};
+    }
     length = call.model.get_length(call.state, term_, type_);
   }
   /// Argument `position`, with the type that the profile saw.
@@ -491,8 +526,12 @@ class Sequence {
 template <ObjectType kSource, ObjectType kDestination>
 Term convert_sequence(IntrinsicCall& call) {
   Graph& graph = call.graph;
-  // A lane call copies a part of an existing vector faster.
-  if (kSource == kPairType || !call.arguments[0].is_virtual()) require_whole_array(call);
+  // A lane call copies a long part of an existing vector faster.
+  constexpr uint32_t kMaxSliceLength = 300;
+  const bool is_slice = !call.arguments[0].is_virtual() && call.arguments.size() > 1;
+  if (kSource == kPairType ||
+      (is_slice && (call.site.last_length > kMaxSliceLength || graph.tape_nodes)))
+    require_whole_array(call);
   const Sequence source(call, 0, kSource);
   const auto get_bound = [&](size_t position, NodeId fallback, NodeId limit) {
     if (position >= call.arguments.size()) return fallback;
@@ -502,13 +541,15 @@ Term convert_sequence(IntrinsicCall& call) {
   };
   const NodeId end = get_bound(2, source.length, source.length);
   const NodeId start = get_bound(1, Graph::kFalseNode, end);
-  const NodeId length = graph.add_node(kSubtract, end, start);
+  // A sliding window then has the same length in all lanes.
+  const NodeId length = LinearSum(graph, end, start).build_node(graph);
   const auto get_element = [&](NodeId index) {
     return source.load_element(graph.add_node(kAdd, index, start));
   };
   if (kDestination == kPairType)
     return get_lists(call).tabulate_list(call.state, length, call.site, get_element);
   const Term array = make_float_array(call, kDestination, length);
+  call.model.objects[array.index].is_slice = is_slice;
   store_elements(call, array, kDestination, length, get_element);
   return array;
 }

@@ -34,6 +34,7 @@ struct CommitPlan {
   struct Object {
     VirtualObject::Layout layout;
     ObjectType type;
+    uint32_t expected_length;  ///< See VirtualObject.
     std::vector<Recipe> fields;
   };
   struct Destination {

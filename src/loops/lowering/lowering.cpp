@@ -48,6 +48,7 @@ Schedule schedule_loop(Translation& translation) {
   std::ranges::copy(translation.model.lanes.get_table_accesses(),
                     std::back_inserter(schedule.sequential_nodes));
   find_inductions(translation, schedule);
+  bound_integer_sums(translation.graph, schedule);
   resolve_aliases(translation, schedule);
   convert_checks_to_limit(translation.graph, schedule);
   return schedule;
@@ -90,6 +91,10 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
     emit_stage(translation, schedule, exports, stage, loop, vector_width);
   }
   loop.costs.lane += estimate_commit_cost(loop.commit);
+  for (const CommitPlan::Object& object : loop.commit.objects) {
+    if (object.expected_length >= LoweredLoop::kMinLongFrequency)
+      loop.owned_store_count += object.expected_length;
+  }
   constexpr double kLogEntryCost = 2;
   for (const Access& access : translation.model.accesses) {
     if (access.is_accumulation)
@@ -101,6 +106,7 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   loop.has_claims = translation.model.lanes.has_claims();
   loop.prefers_inner_loops = loop.has_claims && !translation.model.lanes.are_claims_profitable();
   loop.updates_tables = !translation.model.lanes.get_table_accesses().empty();
+  loop.has_memory_recurrence = !schedule.observed_stores.empty();
   loop.has_columns = exports.has_columns;
   loop.uses_lane_heap = translation.model.lanes.is_used();
   const auto has_stage = [&](Stage stage) {

@@ -7,10 +7,13 @@ namespace alate::loops {
 
 inline constexpr size_t kProgramCount = static_cast<size_t>(Stage::kCommit);
 inline constexpr int kMinLaneCount = 32;
+inline constexpr int64_t kMaxBatchIterationCount = 1 << 14;
 /// An inner loop charges this much for each nanosecond that a pass takes per lane.
 inline constexpr int kFuelPerNanosecond = 32;
 
 struct LoweredLoop {
+  static constexpr double kMinLongFrequency = 64;
+
   std::array<simd::Program, kProgramCount> programs;  ///< By Stage. Empty for one without work.
   Location iteration_limit;
   CommitPlan commit;
@@ -26,8 +29,10 @@ struct LoweredLoop {
   bool uses_lane_heap = false;
   bool has_claims = false;
   bool updates_tables = false;
-  bool prefers_inner_loops = false;  ///< See LaneHeap::are_claims_profitable.
-  /// Per iteration, of the instructions that run so often that their own loops could be vectorized.
+  bool has_memory_recurrence = false;  ///< The tail may load what it has just stored.
+  bool prefers_inner_loops = false;    ///< See LaneHeap::are_claims_profitable.
+  /// Per iteration, of the stores into new objects that run kMinLongFrequency times or more, so
+  /// that their own loops could be vectorized. The commit's copies of private arrays count too.
   double owned_store_count = 0;
   std::string fallback_reason;  ///< FallbackSites::get_first_reason.
   Costs costs;

@@ -31,7 +31,7 @@ uint32_t RecipeBuilder::add_object(const Term& term) {
   if (is_list && object.structure[0].representation != Representation::kFloat)
     throw_for_objects("keeps a long list of values other than floats", {term});
   plan_.reads_private_memory |= is_list || object.layout == VirtualObject::Layout::kPrivateArray;
-  plan_.objects.push_back({object.layout, object.type});
+  plan_.objects.push_back({object.layout, object.type, object.expected_length});
   for (const Term& field : *fields[term.index]) {
     const CommitPlan::Recipe recipe = make_recipe(field);
     plan_.objects[index].fields.push_back(recipe);

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "loops/lowering/lowering.h"
 #include "loops/lowering/schedule.h"
 
 namespace alate::loops {
@@ -72,11 +73,46 @@ std::optional<Reduction> match_reduction(const Graph& graph, NodeId phi) {
     next = if_false == phi ? if_true : if_false;
   }
   auto [left, right, unused] = graph[next].operands;
+  reduction.update = next;
   reduction.reducer = graph[next].opcode;
-  if (reduction.reducer < kFloatAdd || reduction.reducer > kFloatMultiply) return std::nullopt;
+  if (reduction.reducer != kAdd &&
+      (reduction.reducer < kFloatAdd || reduction.reducer > kFloatMultiply))
+    return std::nullopt;
   if (right == phi && reduction.reducer != kFloatSubtract) std::swap(left, right);
   reduction.term = right;
   return left == phi ? std::optional(reduction) : std::nullopt;
+}
+
+void bound_integer_sums(Graph& graph, Schedule& schedule) {
+  // No sum of a batch then leaves the fixnum range.
+  constexpr int64_t kMaxTerm = int64_t{1} << 44;
+  constexpr int64_t kMaxInitialSum = int64_t{1} << 61;
+  static_assert(kMaxTerm * kMaxBatchIterationCount < kMaxInitialSum);
+  const auto test_bound = [&](NodeId integer, int64_t bound) {
+    return graph.add_with_constant(kLessUnsigned, graph.add_with_constant(kAdd, integer, bound),
+                                   2 * bound);
+  };
+  for (const NodeId root : std::vector(graph.roots)) {
+    if (graph[root].opcode != kCheck || graph.get_loop(root) != Graph::kEachIteration) continue;
+    const NodeId condition = graph[root].operands[0];
+    if (graph[condition].opcode != kFitsFixnum) continue;
+    const NodeId sum = graph[condition].operands[0];
+    if (graph[sum].opcode != kAdd) continue;
+    for (const NodeId phi : {graph[sum].operands[0], graph[sum].operands[1]}) {
+      if (graph[phi].opcode != kPhi || graph[phi].predicate != Graph::kEachIteration) continue;
+      const std::optional<Reduction> reduction = match_reduction(graph, phi);
+      if (!reduction || reduction->update != sum) continue;
+      graph.current = Graph::kEachIteration;
+      const NodeId is_small = test_bound(reduction->term, kMaxTerm);
+      if (is_small == Graph::kFalseNode) break;
+      graph.add_check(is_small);
+      lower_limit(graph, schedule,
+                  graph.add_and(schedule.iteration_limit,
+                                test_bound(graph[phi].operands[0], kMaxInitialSum)));
+      graph.replace_node(condition, Graph::kTrueNode);
+      break;
+    }
+  }
 }
 
 bool try_replace_tail(Translation& translation, Schedule& schedule,
@@ -94,7 +130,8 @@ bool try_replace_tail(Translation& translation, Schedule& schedule,
   for (const auto variables : {std::span<const CarriedVariable>(translation.variables), results}) {
     for (const CarriedVariable& variable : variables) {
       const NodeId next = graph.resolve_copies(variable.next.get_node());
-      if (!variable.is_opaque && variable.next.is_float() && phis.contains(next)) {
+      if (!variable.is_opaque && (variable.next.is_float() || variable.next.is_fixnum()) &&
+          phis.contains(next)) {
         used_values.insert(next);
       } else if (finder.needs_tail(variable.next)) {
         return false;

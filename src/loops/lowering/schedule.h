@@ -27,6 +27,7 @@ struct Reduction {
   NodeId total;  ///< Invariant, with the initial value. Its word of the workspace is updated.
   Operation reducer;
   NodeId term;
+  NodeId update;                                    ///< The node that applies `reducer`.
   std::vector<std::pair<NodeId, bool>> conditions;  ///< The values of masks under which it applies.
 };
 
@@ -85,6 +86,9 @@ void assign_stages(Translation& translation, Schedule& schedule,
 
 /// Returns the form of the carried `phi`, without a Reduction::total, if it has one.
 std::optional<Reduction> match_reduction(const Graph& graph, NodeId phi);
+/// Replaces the overflow check of each sum of fixnums with bounds on its terms, so that the sum
+/// needs no tail.
+void bound_integer_sums(Graph& graph, Schedule& schedule);
 /// Sets Schedule::reductions, if they are all that the tail would compute. Returns whether they
 /// are.
 bool try_replace_tail(Translation& translation, Schedule& schedule,

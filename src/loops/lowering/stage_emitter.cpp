@@ -83,7 +83,6 @@ class StageEmitter {
 
  private:
   static constexpr double kSequenceCost = 0.3;
-  static constexpr double kMinLongFrequency = 64;  ///< See LoweredLoop::owned_store_count.
   /// Cheaper varying code runs even if no lane needs it, because a kIf ends a fused sequence.
   static constexpr double kMinSkippedCost = 4;
 
@@ -300,6 +299,8 @@ class StageEmitter {
     } else if (cost >= 1 && (stage_ != Stage::kSetup || operation != kCall)) {
       // The scalar tier has inline code for most invariant callbacks.
       costs.scalar_iteration += cost * predicate.frequency;
+    } else if (graph_.get_loops()[predicate.loop].is_builtin && simd::has_float_result(operation)) {
+      costs.scalar_iteration += cost * predicate.frequency;  // The profile has not counted it.
     }
     if (stage_ != Stage::kBody) {
       (stage_ == Stage::kSetup ? costs.entry : costs.lane) += cost;
@@ -314,7 +315,7 @@ class StageEmitter {
       costs.lane += predicate.frequency * cost + frequency * get_vector_cost(kLoad, vector_width_);
     } else if (is_varying(id)) {
       if (operation == kStoreOwned &&
-          (frequency >= kMinLongFrequency || lanes_.is_claimed_store(id)))
+          (frequency >= LoweredLoop::kMinLongFrequency || lanes_.is_claimed_store(id)))
         loop_.owned_store_count += frequency;
       costs.lane += frequency * get_vector_cost(operation, vector_width_);
     } else {
@@ -460,6 +461,9 @@ class StageEmitter {
   }
 
   void emit_inner_loop(LoopId loop) {
+    constexpr double kBuiltinCallCost = 8;
+    if (const Loop& info = graph_.get_loops()[loop]; info.is_builtin)
+      loop_.costs.scalar_iteration += kBuiltinCallCost * graph_.get_predicate(info.entry).frequency;
     loop_.has_inner_loops = true;
     program_.append(kLoop);
     emit_nodes(loop);

@@ -151,9 +151,9 @@ class NestGenerator final : simd::Assembler {
     for (const Test& test : tests) j(x86::negateCond(emit_test(test)), target);
   }
 
-  void emit_branch(std::span<const Test> tests) {
-    const PredicateId if_true = find_target(0);
-    const PredicateId if_false = find_target(1);
+  void emit_branch(std::span<const Test> tests, bool is_inverted) {
+    const PredicateId if_true = find_target(is_inverted);
+    const PredicateId if_false = find_target(!is_inverted);
     if (if_true == next_block_) return jump_unless(tests, labels_[if_false]);
     jump_unless(tests.first(tests.size() - 1), labels_[if_false]);
     j(emit_test(tests.back()), labels_[if_true]);
@@ -205,8 +205,59 @@ class NestGenerator final : simd::Assembler {
                     jmp(done);
                   }));
     }
-    scalars_.move_word(get_home(load.result), scalars_.address_word({load}));
+    x86::Mem source = scalars_.address_word({load});
+    if (load.byte_count == sizeof(uint64_t)) {
+      scalars_.move_word(get_home(load.result), source);
+    } else {
+      const x86::Gpq element = scalars_.choose_register(load.result, x86::rax);
+      source.setSize(load.byte_count);
+      emit(load.byte_count == 4 ? x86::Inst::kIdMov : x86::Inst::kIdMovzx, element.r32(), source);
+      scalars_.move_word(get_home(load.result), element);
+    }
     bind(done);
+  }
+
+  void emit_store(const Statement& store) {
+    x86::Mem destination = scalars_.address_word({store});
+    const NodeId content = store.operands[2];
+    if (store.byte_count == sizeof(uint64_t))
+      return scalars_.move_word(destination, get_home(content));
+    const x86::Gpq word = scalars_.load_register(content, x86::rax);
+    destination.setSize(store.byte_count);
+    if (store.byte_count == 1) {
+      mov(destination, word.r8());
+    } else if (store.byte_count == 2) {
+      mov(destination, word.r16());
+    } else {
+      mov(destination, word.r32());
+    }
+  }
+
+  void emit_predicted_select(const simd::Step& step, const Test& test) {
+    const asmjit::Label done = newLabel();
+    jump_unless({&test, 1},
+                defer_code([this, result = step.result, other = step.operands[2], done] {
+                  scalars_.move_word(get_home(result), get_home(other));
+                  jmp(done);
+                }));
+    scalars_.move_word(get_home(step.result), get_home(step.operands[1]));
+    bind(done);
+  }
+
+  void emit_select(const simd::Step& step, const Test& test) {
+    if (step.immediate == kPredictedSelect) return emit_predicted_select(step, test);
+    const x86::Reg& result = registers_[step.result];
+    if (!result.isXmm() || !simd::has_float_operands(test.opcode))
+      return scalars_.emit_select(step, emit_test(test));
+    // The flags would add about six cycles to a recurrence.
+    const x86::VCmpImm relation = test.opcode == kFloatEqual  ? x86::VCmpImm::kEQ_OQ
+                                  : test.opcode == kFloatLess ? x86::VCmpImm::kLT_OQ
+                                                              : x86::VCmpImm::kLE_OQ;
+    const x86::Xmm left = scalars_.load_register(test.operands[0], x86::xmm0);
+    vcmpsd(x86::xmm0, left, scalars_.load_register(test.operands[1], x86::xmm1), relation);
+    const x86::Xmm if_true = scalars_.load_register(step.operands[1 + test.is_negated], x86::xmm1);
+    const x86::Xmm if_false = scalars_.load_register(step.operands[2 - test.is_negated], x86::xmm2);
+    vblendvpd(result.as<x86::Xmm>(), if_false, if_true, x86::xmm0);
   }
 
   void emit_arithmetic(const Statement& statement) {
@@ -215,7 +266,7 @@ class NestGenerator final : simd::Assembler {
     if (simd::is_comparison(step.opcode)) {
       scalars_.store_mask(step.result, scalars_.compare_operands(step));
     } else if (step.opcode == kSelect) {
-      scalars_.emit_select(step, emit_test(statement.tests[0]));
+      emit_select(step, statement.tests[0]);
     } else if (result.isXmm() && (step.opcode == kAnd || step.opcode == kXor)) {
       emit(simd::get_encoding(step.opcode).vector, result,
            scalars_.load_register(step.operands[0], x86::xmm1),
@@ -230,7 +281,6 @@ class NestGenerator final : simd::Assembler {
   }
 
   void emit_statement(const Statement& statement) {
-    const auto [a, b, c] = statement.operands;
     switch (statement.opcode) {
       case kArgument:
         return scalars_.move_word(get_home(statement.result),
@@ -240,15 +290,16 @@ class NestGenerator final : simd::Assembler {
           add(address_workspace(workspace::kHeadCount), 1);
           return;
         }
-        return scalars_.move_word(address_workspace(statement.immediate), get_home(a));
+        return scalars_.move_word(address_workspace(statement.immediate),
+                                  get_home(statement.operands[0]));
       case kLoad:
         return emit_load(statement);
       case kStore:
-        return scalars_.move_word(scalars_.address_word({statement}), get_home(c));
+        return emit_store(statement);
       case kCheck:
         return emit_check(statement);
       case kIf:
-        return emit_branch(statement.tests);
+        return emit_branch(statement.tests, statement.is_inverted);
       case kEndIf:
         emit_parallel_moves(list_phi_moves(block_));
         if (find_target(0) != next_block_) jmp(labels_[find_target(0)]);

@@ -77,6 +77,11 @@ class FlowGraph final : public Graph {
   PredicateId add_jump(LoopId loop, double frequency);
   /// Ends `current` with the back edge of `loop`.
   void close_loop(LoopId loop) { link_blocks(current, loops_[loop].body); }
+  /// Makes `branch` jump to the block in which its two sides meet, which become unreachable.
+  void bypass_branch(PredicateId branch, PredicateId join) {
+    blocks_[join].predecessors.clear();
+    link_blocks(branch, join);
+  }
   /// The time that the open `loop` takes, in nanoseconds per iteration of the nest.
   double estimate_cost(LoopId loop) const;
   /// Multiplies the frequencies of the blocks of the open `loop` by `factor`.

@@ -1,6 +1,7 @@
 #include "loops/nest/heap_model.h"
 
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/intrinsics/numeric_vectors.h"
 #include "loops/lowering/commit.h"
 #include "loops/nest/workspace.h"
 #include "math/random_generator.h"
@@ -12,15 +13,27 @@ namespace {
 using enum simd::Opcode;
 
 /// Each has one alias class, except that the fields of records are spread over several.
-constexpr std::array kMutableTypes = {ObjectType::kF64Vector, ObjectType::kVector, kPairType,
-                                      ObjectType::kVariable,  ObjectType::kBox,    ObjectType::kRng,
-                                      ObjectType::kRecord};
+/// kBytevector stands for all vectors of numeric_vectors.h.
+constexpr std::array kMutableTypes = {
+    ObjectType::kF64Vector,  ObjectType::kVector, kPairType,
+    ObjectType::kVariable,   ObjectType::kBox,    ObjectType::kRng,
+    ObjectType::kBytevector, ObjectType::kRecord};
 constexpr size_t kRecordClassCount = 8;
 
 size_t get_version_field(ObjectType type, std::optional<int64_t> index) {
+  if (get_packed_element_size(type) > 0) type = ObjectType::kBytevector;
   return size_t{ObjectModel::kIterationFieldCount} +
          (std::ranges::find(kMutableTypes, type) - kMutableTypes.begin()) +
          (type == ObjectType::kRecord ? index.value_or(0) % kRecordClassCount : 0);
+}
+
+size_t get_forwarding_field(size_t slot) {
+  return get_version_field(ObjectType::kRecord, 0) + kRecordClassCount + slot;
+}
+
+bool has_short_fixed_length(const Profile::Site& site) {
+  return site.count > 0 && !site.has_varying_length && !site.reads_non_floats &&
+         site.last_length <= kMaxUnrolledLength;
 }
 
 Heap& get_heap(void* context) { return static_cast<CallContext*>(context)->get_heap(); }
@@ -34,11 +47,17 @@ uint64_t store_with_barrier(void* context, uint64_t object, uint64_t index, uint
   return 0;
 }
 
+math::RandomGenerator& get_generator(uint64_t object) {
+  return *reinterpret_cast<math::RandomGenerator*>(Value::from_bits(object).get_address() + 1);
+}
+
 template <auto kDraw>
 uint64_t draw_from_generator(void* /*context*/, uint64_t object, uint64_t /*b*/, uint64_t /*c*/) {
-  auto* generator =
-      reinterpret_cast<math::RandomGenerator*>(Value::from_bits(object).get_address() + 1);
-  return std::bit_cast<uint64_t>((generator->*kDraw)());
+  return std::bit_cast<uint64_t>((get_generator(object).*kDraw)());
+}
+
+uint64_t draw_integer(void* /*context*/, uint64_t object, uint64_t bound, uint64_t /*c*/) {
+  return get_generator(object).draw_integer(bound);
 }
 
 uint64_t invoke_builtin(void* context, uint64_t builtin, uint64_t words, uint64_t count) {
@@ -46,6 +65,13 @@ uint64_t invoke_builtin(void* context, uint64_t builtin, uint64_t words, uint64_
   return std::bit_cast<const Builtin*>(builtin)
       ->entry.function(*static_cast<CallContext*>(context), arguments, count)
       .get_bits();
+}
+
+/// In nanoseconds per element of its arguments. A compensated sum waits for each addition.
+double estimate_element_cost(const Builtin& builtin) {
+  const std::string_view name = builtin.get_name();
+  if (name == "variance" || name == "standard-deviation") return 3;
+  return name == "mean" ? 1.5 : 0.3;
 }
 
 /// Returns the result of `if_true()` or of `if_false()`, each of which runs in a block of its own.
@@ -70,13 +96,47 @@ NodeId test_immediate(Graph& graph, NodeId number) {
 
 State HeapModel::make_initial_state() {
   State state{.predicate = graph_.current};
-  make_object(state, ObjectType::kBox,
-              State::Fields(get_version_field(ObjectType::kRecord, 0) + kRecordClassCount));
+  make_object(state, ObjectType::kBox, State::Fields(get_forwarding_field(kForwardingSlotCount)));
+  clear_forwarding_slots(state);
   return state;
 }
 
+void HeapModel::clear_forwarding_slots(State& state) {
+  const Term zero = Term::make_float(Graph::kFalseNode);
+  for (size_t slot = 0; slot < kForwardingSlotCount; ++slot) {
+    if (state.get_fields(kIterationObject)[get_forwarding_field(slot)] != zero)
+      state.set_field(kIterationObject, get_forwarding_field(slot), zero);
+  }
+}
+
+Term HeapModel::forward_float(const State& state, const Address& address, const Term& loaded) {
+  if (current_site == nullptr || (loaded.types & ~kFixnumType) != kImmediateFloatType)
+    return loaded;
+  float_accesses.push_back(
+      {current_site, address, graph_.get_predicate(graph_.current).loop, /*is_store=*/false});
+  const auto slot = forwarding_slots.find(current_site);
+  if (slot == forwarding_slots.end()) return loaded;
+  const NodeId stored =
+      state.get_fields(kIterationObject)[get_forwarding_field(slot->second)].get_node();
+  if (graph_.get_constant(stored)) return loaded;
+  Term number = untag_number(graph_, loaded);
+  const NodeId is_equal = graph_.add_node(kEqual, number.get_node(), stored);
+  number.nodes[0] =
+      graph_.add_node({kSelect, {is_equal, stored, number.get_node()}, kNoNode, kPredictedSelect});
+  return number;
+}
+
+void HeapModel::record_stored_float(State& state, const Address& address, NodeId number) {
+  if (current_site == nullptr) return;
+  float_accesses.push_back(
+      {current_site, address, graph_.get_predicate(graph_.current).loop, /*is_store=*/true});
+  for (auto [slot, end] = forwarding_slots.equal_range(current_site); slot != end; ++slot)
+    state.set_field(kIterationObject, get_forwarding_field(slot->second), Term::make_float(number));
+}
+
 NodeId HeapModel::get_version(const State& state, ObjectType type, std::optional<int64_t> index) {
-  if (std::ranges::count(kMutableTypes, type) == 0) return kNoNode;
+  if (std::ranges::count(kMutableTypes, type) == 0 && get_packed_element_size(type) == 0)
+    return kNoNode;
   return (*state.fields[kIterationObject])[get_version_field(type, index)].get_node();
 }
 
@@ -97,7 +157,9 @@ Term HeapModel::load_field(const State& state, const Term& object, ObjectType ty
     return store->second.content;
   }
   const NodeId load = load_word(graph_, object.get_node(), get_tag(type), index, is_valid, version);
-  return type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
+  const Term content =
+      type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
+  return forward_float(state, {type, object.get_node(), index}, content);
 }
 
 void HeapModel::store_field(State& state, const Term& object, ObjectType type, NodeId index,
@@ -133,18 +195,40 @@ void HeapModel::store_field(State& state, const Term& object, ObjectType type, N
         [&] { return store_word(word); }, [&] { return store_pointer(word); });
   }
   state.predicate = graph_.current;
+  if (content.is_untagged_number() && !content.is_fixnum())
+    record_stored_float(state, address, content.get_node());
   stores_.emplace(effect, Access{address, graph_.current, kNoNode, content});
   record_effect(state, type, graph_.get_constant(index), effect);
+}
+
+NodeId HeapModel::load_packed_element(const State& state, const Term& vector, ObjectType type,
+                                      NodeId index) {
+  simd::Instruction load = make_packed_load(state, vector, type, index);
+  load.operands[2] = get_version(state, type, std::nullopt);
+  return graph_.add_node(load);
+}
+
+Term HeapModel::store_packed_element(IntrinsicCall& call, ObjectType type,
+                                     NodeId (*encode)(Graph&, const Term&)) {
+  const Term& vector = call.arguments[0];
+  simd::Instruction store =
+      make_packed_load(call.state, vector, type, convert_to_fixnum_node(graph_, call.arguments[1]));
+  graph_.add_check(test_unshared(vector.get_node()));
+  store.opcode = kStore;
+  store.mask = kNoNode;
+  store.operands[2] = encode(graph_, call.arguments[2]);
+  record_effect(call.state, type, std::nullopt, graph_.add_pinned_node(store));
+  return make_constant_term(graph_, kUnspecified);
 }
 
 NodeId HeapModel::draw_word(State& state, const Term& generator) {
   return add_draw(state, generator, draw_from_generator<&math::RandomGenerator::draw_word>);
 }
 
-NodeId HeapModel::add_draw(State& state, const Term& generator, simd::Callback draw) {
+NodeId HeapModel::add_draw(State& state, const Term& generator, simd::Callback draw, NodeId bound) {
   graph_.add_check(test_type(state, generator, ObjectType::kRng));
   graph_.add_check(test_unshared(generator.get_node()));
-  const NodeId word = graph_.add_call(draw, 4, generator.get_node());
+  const NodeId word = graph_.add_call(draw, 4, generator.get_node(), bound);
   record_effect(state, ObjectType::kRng, 0, word);
   return word;
 }
@@ -179,25 +263,69 @@ NodeId HeapModel::load_heap_register(size_t offset) {
                                  static_cast<int64_t>(offset)});
 }
 
+void HeapModel::initialize_word(NodeId address, size_t index, NodeId word) {
+  graph_.add_pinned_node(
+      {kStore, {address, kNoNode, word}, kNoNode, static_cast<int64_t>(index * sizeof(Value))});
+}
+
+NodeId HeapModel::allocate_words(ObjectType type, size_t field_count) {
+  ++allocation_count;
+  const bool has_header = type != kPairType;
+  const Header header(type, field_count * (type == ObjectType::kF64Vector ? sizeof(double) : 1));
+  const size_t word_count = has_header ? header.get_word_count() : field_count;
+  const NodeId address = load_heap_register(offsetof(Heap::Registers, top));
+  initialize_word(graph_.add_argument(workspace::kHeapRegisters),
+                  offsetof(Heap::Registers, top) / sizeof(Value),
+                  graph_.add_with_constant(kAdd, address, word_count * sizeof(Value)));
+  if (has_header) initialize_word(address, 0, graph_.add_constant(header.get_word().get_bits()));
+  if (has_header + field_count < word_count)
+    initialize_word(address, word_count - 1, Graph::kFalseNode);
+  return address;
+}
+
+std::optional<Term> HeapModel::try_allocate_array(std::string_view name, IntrinsicCall& call) {
+  const ObjectType type = name == "make-vector" ? ObjectType::kVector : ObjectType::kF64Vector;
+  const auto is_element = [&](const Term& term) {
+    return type == ObjectType::kVector ? !term.is_virtual() : (term.types & kOtherType) == 0;
+  };
+  const auto make_word = [&](const Term& term) {
+    return type == ObjectType::kVector ? make_value(call.state, term)
+                                       : convert_to_float_node(graph_, term);
+  };
+  std::vector<NodeId> words;
+  if (name == "f64vector" && std::ranges::all_of(call.arguments, is_element)) {
+    std::ranges::transform(call.arguments, std::back_inserter(words), make_word);
+  } else if (name == "make-vector" || name == "make-f64vector") {
+    const Term fill = call.arguments.size() == 2 ? call.arguments[1] : Term{};
+    if (!has_short_fixed_length(call.site) || !is_element(fill)) return std::nullopt;
+    graph_.add_check(graph_.add_with_constant(
+        kEqual, convert_to_fixnum_node(graph_, call.arguments[0]), call.site.last_length));
+    words.assign(call.site.last_length, make_word(fill));
+  } else {
+    return std::nullopt;
+  }
+  const NodeId address = allocate_words(type, words.size());
+  for (size_t index = 0; index < words.size(); ++index)
+    initialize_word(address, 1 + index, words[index]);
+  return Term::make_tagged(graph_.add_with_constant(kAdd, address, get_tag(type)), kOtherType);
+}
+
+void HeapModel::add_element_loop(NodeId length, uint32_t expected_length,
+                                 std::span<NodeId> /*accumulators*/,
+                                 const std::function<void(NodeId)>& add_pass) {
+  if (current_site == nullptr || !has_short_fixed_length(*current_site))
+    throw Unsupported{"needs a loop over elements"};
+  graph_.add_check(graph_.add_with_constant(kEqual, length, expected_length));
+  for (uint32_t index = 0; index < expected_length; ++index) add_pass(graph_.add_constant(index));
+}
+
 Term HeapModel::materialize_term(State& state, Term term) {
   if (!term.is_virtual()) return term;
   graph_.current = state.predicate;
-  ++allocation_count;
   const ObjectType type = objects[term.index].type;
   const size_t field_count = state.get_fields(term).size();
   const bool has_header = type != kPairType;
-  const size_t word_count = has_header ? Header(type, field_count).get_word_count() : field_count;
-  const auto store_word = [&](NodeId base, size_t offset, NodeId word) {
-    graph_.add_pinned_node({kStore, {base, kNoNode, word}, kNoNode, static_cast<int64_t>(offset)});
-  };
-  const NodeId address = load_heap_register(offsetof(Heap::Registers, top));
-  store_word(graph_.add_argument(workspace::kHeapRegisters), offsetof(Heap::Registers, top),
-             graph_.add_with_constant(kAdd, address, word_count * sizeof(Value)));
-  if (has_header)
-    store_word(address, 0, graph_.add_constant(Header(type, field_count).get_word().get_bits()));
-  if (has_header + field_count < word_count)
-    store_word(address, (word_count - 1) * sizeof(Value), Graph::kFalseNode);
-
+  const NodeId address = allocate_words(type, field_count);
   const Term result =
       Term::make_tagged(graph_.add_with_constant(kAdd, address, get_tag(type)), kOtherType);
   std::ranges::replace(state.registers, term, result);
@@ -208,7 +336,7 @@ Term HeapModel::materialize_term(State& state, Term term) {
   }
   for (size_t field = 0; field < field_count; ++field) {
     const Term content = state.get_fields(term)[field];
-    store_word(address, (has_header + field) * sizeof(Value), make_value(state, content));
+    initialize_word(address, has_header + field, make_value(state, content));
   }
   state.fields[term.index] = nullptr;
   return result;
@@ -274,10 +402,10 @@ Term HeapModel::invoke_directly(IntrinsicCall& call) {
   for (size_t index = 0; index < call.arguments.size(); ++index)
     graph_.add_output(workspace::kFirstRegister + index,
                       make_value(call.state, call.arguments[index]));
-  const NodeId result = graph_.add_call(invoke_builtin, 10 + 0.3 * call.site.last_length,
-                                        graph_.add_constant(reinterpret_cast<int64_t>(&builtin)),
-                                        graph_.add_argument(workspace::kAddress),
-                                        graph_.add_constant(call.arguments.size()));
+  const NodeId result = graph_.add_call(
+      invoke_builtin, 10 + estimate_element_cost(builtin) * call.site.last_length,
+      graph_.add_constant(reinterpret_cast<int64_t>(&builtin)),
+      graph_.add_argument(workspace::kAddress), graph_.add_constant(call.arguments.size()));
   // A call that signals has had no effect.
   check_different(graph_, result, kSignal);
   if (is_mutator(get_builtin_access(builtin))) {
@@ -296,11 +424,17 @@ Term HeapModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) 
     return Term::make_float(add_draw(call.state, call.arguments[0],
                                      draw_from_generator<&math::RandomGenerator::draw_normal>));
   }
-  // Its check would follow the effect of the draw.
-  if (intrinsic.name == "%rng-fixnum!") return invoke_directly(call);
+  // The intrinsic's check would follow the effect of the draw.
+  if (intrinsic.name == "%rng-fixnum!") {
+    if (call.site.false_count > 0) return invoke_directly(call);
+    const NodeId bound = convert_to_fixnum_node(graph_, call.arguments[1]);
+    graph_.add_check(graph_.add_node(kLess, Graph::kFalseNode, bound));
+    return Term::make_fixnum(add_draw(call.state, call.arguments[0], draw_integer, bound));
+  }
   if (intrinsic.name == "vector")
     return make_object(call.state, ObjectType::kVector,
                        {call.arguments.begin(), call.arguments.end()});
+  if (const std::optional<Term> array = try_allocate_array(intrinsic.name, call)) return *array;
   const size_t root_count = graph_.roots.size();
   const auto progress = std::pair(graph_.current, allocation_count);
   try {

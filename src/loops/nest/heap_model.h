@@ -3,6 +3,7 @@
 #include <map>
 
 #include "loops/nest/flow_graph.h"
+#include "loops/nest/store_forwarding.h"
 
 namespace alate::loops {
 
@@ -18,6 +19,7 @@ class HeapModel final : public ObjectModel {
   State make_initial_state();
 
   Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) override;
+  bool supports_choices() const override { return false; }
   Term call_builtin(IntrinsicCall& call) override;
   Term call_procedure(const Profile::Site& site, State& state,
                       std::span<const Term> operands) override;
@@ -32,15 +34,17 @@ class HeapModel final : public ObjectModel {
                   TypeSet types) override;
   void store_field(State& state, const Term& object, ObjectType type, NodeId index,
                    Term content) override;
+  NodeId load_packed_element(const State& state, const Term& vector, ObjectType type,
+                             NodeId index) override;
+  Term store_packed_element(IntrinsicCall& call, ObjectType type,
+                            NodeId (*encode)(Graph&, const Term&)) override;
   NodeId draw_word(State& state, const Term& generator) override;
   NodeId allocate_private_words(NodeId /*count*/) override {
     throw Unsupported{"needs private memory"};
   }
-  void add_element_loop(NodeId /*length*/, uint32_t /*expected_length*/,
-                        std::span<NodeId> /*accumulators*/,
-                        const std::function<void(NodeId)>& /*add_pass*/) override {
-    throw Unsupported{"needs a loop over elements"};
-  }
+  /// Unrolls the loop for `expected_length`, if the current site has a short, fixed length.
+  void add_element_loop(NodeId length, uint32_t expected_length, std::span<NodeId> accumulators,
+                        const std::function<void(NodeId)>& add_pass) override;
 
   /// If `term` is virtual, allocates it and replaces it throughout `state`. Returns the new term.
   Term materialize_term(State& state, Term term);
@@ -49,6 +53,9 @@ class HeapModel final : public ObjectModel {
   static NodeId get_version(const State& state, ObjectType type, std::optional<int64_t> index);
   /// Records that `effect` may have changed such a word.
   void record_effect(State& state, ObjectType type, std::optional<int64_t> index, NodeId effect);
+
+  /// So that they occupy no register after their loop.
+  static void clear_forwarding_slots(State& state);
 
   /// Exits if the nursery is over `size` bytes past its soft limit.
   void check_allocation(int64_t size, ExitKind kind);
@@ -65,13 +72,23 @@ class HeapModel final : public ObjectModel {
   bool has_opaque_stores = false;  ///< See Profile.
   /// The blocks and costs of the calls that the nest makes no faster than the native tier.
   std::vector<std::pair<PredicateId, double>> opaque_calls;
+  std::vector<FloatAccess> float_accesses;
+  ForwardingSlots forwarding_slots;  ///< From the `float_accesses` of an earlier translation.
 
  private:
+  /// Returns `loaded`, by way of the slot of the current site if it has one.
+  Term forward_float(const State& state, const Address& address, const Term& loaded);
+  void record_stored_float(State& state, const Address& address, NodeId number);
+  /// Bumps the top of the nursery, and stores any header and padding. Returns the address.
+  NodeId allocate_words(ObjectType type, size_t field_count);
+  void initialize_word(NodeId address, size_t index, NodeId word);
+  /// Returns nothing unless `call` makes a short vector or f64vector of a fixed length.
+  std::optional<Term> try_allocate_array(std::string_view name, IntrinsicCall& call);
   /// The tagged word of `term`.
   NodeId make_value(State& state, const Term& term);
   NodeId make_float(NodeId number);
   NodeId load_heap_register(size_t offset);
-  NodeId add_draw(State& state, const Term& generator, simd::Callback draw);
+  NodeId add_draw(State& state, const Term& generator, simd::Callback draw, NodeId bound = kNoNode);
   std::vector<Term> materialize_terms(State& state, std::span<const Term> terms);
   Term invoke_directly(IntrinsicCall& call);
 

@@ -16,6 +16,7 @@ class InnerBatch {
                                             Nest& nest, const State& state);
   explicit InnerBatch(Nest& nest) : nest_(nest) {}
 
+  bool has_memory_recurrence() const { return loop_.has_memory_recurrence; }
   bool has_inner_loops() const { return loop_.has_inner_loops; }
   double estimate_cost(double iteration_count) const;
   /// The most iterations that run faster at `scalar_cost` each.

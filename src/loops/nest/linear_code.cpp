@@ -160,8 +160,9 @@ class Linearizer {
     if (block.successors.empty()) return {{kCheck}, kNoNode, {}, add_exit(block.exit)};
     if (block.successors.size() == 1) return {{kEndIf}};
     Statement branch{{kIf}};
-    append_tests(graph_.get_predicate(block.successors[0]).condition, false, id, true,
-                 branch.tests);
+    const NodeId condition = graph_.get_predicate(block.successors[0]).condition;
+    branch.is_inverted = graph_[condition].opcode == kOr;
+    append_tests(condition, branch.is_inverted, id, true, branch.tests);
     return branch;
   }
 
@@ -230,7 +231,7 @@ std::string print_nest(const FlowGraph& graph, const LinearCode& code) {
       text += fmt::format("\n  u{} = {}", phi, print_instruction(graph, graph[phi]));
     for (const Statement& statement : code.blocks[id].statements) {
       text += statement.result == kNoNode ? "\n  " : fmt::format("\n  u{} = ", statement.result);
-      text += print_instruction(graph, statement);
+      text += print_instruction(graph, statement) + (statement.is_inverted ? " not" : "");
       for (const Test& test : statement.tests)
         text +=
             fmt::format(" ({}{})", test.is_negated ? "not " : "", print_instruction(graph, test));

@@ -22,6 +22,7 @@ struct Statement : simd::Instruction {
   /// Their conjunction replaces the mask of a kLoad, or the condition of kIf, kCheck and kSelect.
   std::vector<Test> tests;
   int exit_index = -1;
+  bool is_inverted = false;  ///< The `tests` of this kIf select its second successor.
 };
 
 /// How an exit rebuilds the frames of a Snapshot.

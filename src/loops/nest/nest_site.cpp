@@ -20,8 +20,10 @@
 #include <fmt/format.h>
 
 #include "base/resource_usage.h"
+#include "bytecode/shortcut.h"
 #include "loops/compiled_loop.h"
 #include "loops/intrinsics/callbacks.h"
+#include "loops/intrinsics/numeric_vectors.h"
 #include "loops/nest/compiled_nest.h"
 #include "loops/settings.h"
 #include "vm/machine.h"
@@ -49,16 +51,43 @@ constexpr int64_t kProbeInstructionCount = 5'000;
 constexpr int64_t kMaxIterationLength = 150'000;
 
 /// Other loops gain too little over the native tier to repay their compilation soon.
-bool has_float_arithmetic(const Profile& profile) {
+bool has_numeric_work(const Profile& profile) {
   for (const Profile::Scope& scope : profile.scopes) {
     for (size_t index = 0; index < scope.sites.size(); ++index) {
-      const Opcode opcode = scope.code->instructions[index].get_opcode();
+      const Instruction instruction = scope.code->instructions[index];
+      const Opcode opcode = instruction.get_opcode();
+      if (opcode == Opcode::kCallBuiltin && scope.sites[index].count > 0 &&
+          accesses_packed_vector(
+              get_called_builtin(*scope.code, BuiltinOperand::decode(instruction.get_c()))))
+        return true;
       const bool may_compute = (opcode >= Opcode::kAddInteger && opcode <= Opcode::kDivide) ||
-                               opcode == Opcode::kCallBuiltin;
+                               opcode == Opcode::kCallBuiltin || opcode == Opcode::kVectorRef ||
+                               opcode == Opcode::kF64VectorRef;
       if (may_compute && (scope.sites[index].types & kFloatTypes) != 0) return true;
     }
   }
   return false;
+}
+
+/// A nest would inline the bytecode of procedures whose shortcuts the native tier calls, which are
+/// several times faster.
+void require_few_shortcuts(const Profile& profile) {
+  constexpr uint64_t kMinInstructionsPerShortcutWork = 4;
+  const auto has_shortcut = [](const Profile::Callee& callee) {
+    return callee.code != nullptr && find_shortcut(*callee.code) != nullptr;
+  };
+  uint64_t instruction_count = 0;
+  uint64_t shortcut_work = 0;
+  for (const Profile::Scope& scope : profile.scopes) {
+    for (const Profile::Site& site : scope.sites) {
+      instruction_count += site.count;
+      if (std::ranges::any_of(site.callees, has_shortcut)) shortcut_work += site.work;
+    }
+  }
+  if (kMinInstructionsPerShortcutWork * shortcut_work > instruction_count &&
+      !get_settings().is_eager)
+    throw Unsupported{
+        "spends much of its time in library procedures that native code calls faster"};
 }
 
 }  // namespace
@@ -198,11 +227,17 @@ std::optional<ProfileResult> NestSite::run_profile(
 std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const CompiledLoop* variant,
                                                     bool is_vectorized) {
   if (is_compiled()) return std::nullopt;
-  // Only inner loops that store can be faster in their own order.
+  // Only inner loops that store can be faster in their own order, and only a nest forwards stores.
+  const auto may_be_slower = [](const LoweredLoop& loop) {
+    return loop.private_word_count || loop.has_memory_recurrence;
+  };
   if (is_vectorized &&
-      (!variant->get_lowered_loop().private_word_count || variant->get_profile().calls_formulas))
+      (!may_be_slower(variant->get_lowered_loop()) || variant->get_profile().calls_formulas))
     throw Unsupported{"is faster in batches"};
-  if (is_vectorized) return variant->get_profile();
+  if (is_vectorized) {
+    require_few_shortcuts(variant->get_profile());
+    return variant->get_profile();
+  }
   if (!budget_.request_profile(kMaxIterationLength)) {
     remaining_delay_.store(kBudgetRetryDelay, kRelaxed);
     return std::nullopt;
@@ -210,17 +245,21 @@ std::optional<Profile> NestSite::profile_first_nest(Machine& machine, const Comp
   Profile profile;
   std::optional<ProfileResult> result;
   for (const int64_t count : {kProbeInstructionCount, kMaxIterationLength}) {
+    // Otherwise each retry would spend on the probe what the full profile is waiting for.
+    if (count == kProbeInstructionCount && has_passed_probe_) continue;
     result = run_profile(count, [&](int64_t limit) {
       profile = {};
       return profile_iteration(machine, machine.get_stack().frame, head_, limit, profile);
     });
     if (!result) return std::nullopt;
-    if ((result->is_complete || result->is_truncated) && !has_float_arithmetic(profile) &&
+    if ((result->is_complete || result->is_truncated) && !has_numeric_work(profile) &&
         !get_settings().is_eager)
       throw Unsupported{"has no float arithmetic"};
     if (!result->is_truncated) break;
+    has_passed_probe_ = true;
   }
   if (!result->obstacle.empty()) throw Unsupported{std::move(result->obstacle)};
+  require_few_shortcuts(profile);
   if (result->is_complete) return profile;
   if (++compilation_count_ > kMaxCompilationCount) throw Unsupported{"rarely repeats"};
   return std::nullopt;
@@ -263,6 +302,7 @@ void NestSite::deactivate_site(std::string_view reason) {
   log_decision_(fmt::format("no nest, after {} us: it {}", compilation_time_ / 1000, reason));
   delay_ = std::min(std::max(4 * delay_, kDelayPerCompilationTime * compilation_time_), kMaxDelay);
   compilation_time_ = compilation_count_ = 0;
+  has_passed_probe_ = false;
   nest_.store(nullptr, kRelaxed);
   remaining_delay_.store(delay_, kRelaxed);
 }

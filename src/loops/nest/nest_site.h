@@ -88,6 +88,7 @@ class NestSite {
   int64_t delay_;
   int64_t compilation_time_ = 0;  ///< Since the site became active, as is the next.
   int compilation_count_ = 0;
+  bool has_passed_probe_ = false;  ///< The start of a long iteration has shown no obstacle.
 };
 
 }  // namespace alate::loops

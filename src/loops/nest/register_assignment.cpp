@@ -116,9 +116,14 @@ class RegisterAssigner {
   }
 
   void record_statement(const Statement& statement, PredicateId block, size_t position) {
+    const bool forwards_float =
+        statement.opcode == kSelect && statement.immediate == kPredictedSelect;
     for (const Test& test : statement.tests) {
-      for (const NodeId id : test.operands)
-        record_use(id, block, position, simd::has_float_operands(test.opcode) ? 1 : -1);
+      for (const NodeId id : test.operands) {
+        const bool is_float = simd::has_float_operands(test.opcode) ||
+                              (forwards_float && id == statement.operands[1]);
+        record_use(id, block, position, is_float ? 1 : -1);
+      }
     }
     const Operation opcode = statement.opcode;
     const bool is_math_call = statement.is_call() && opcode != kCall;

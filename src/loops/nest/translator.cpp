@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "loops/nest/if_conversion.h"
 #include "loops/nest/inner_batch.h"
 #include "loops/nest/variables.h"
 #include "loops/nest/workspace.h"
 #include "loops/settings.h"
+#include "loops/site_table.h"
 #include "loops/translation/natural_loops.h"
 #include "loops/translation/path_translator.h"
 
@@ -117,11 +119,35 @@ class NestTranslator final : PathTranslator {
 
   NestVariables make_variables() { return {flow_, nest_.model, caller_objects_}; }
 
+  /// The indexes of the two states that have split last, in increasing order.
+  std::pair<ptrdiff_t, ptrdiff_t> find_closest_paths(std::span<const State> states) const {
+    std::pair<ptrdiff_t, ptrdiff_t> result;
+    PredicateId latest_ancestor = -1;
+    for (ptrdiff_t second = 1; second < std::ssize(states); ++second) {
+      for (ptrdiff_t first = 0; first < second; ++first) {
+        const PredicateId ancestor = flow_.find_common_ancestor(
+            std::array{states[first].predicate, states[second].predicate});
+        if (ancestor <= latest_ancestor) continue;
+        latest_ancestor = ancestor;
+        result = {first, second};
+      }
+    }
+    return result;
+  }
+
   State merge_states(std::vector<State> states) override {
     // The most frequent path passes through the fewest phis.
     std::ranges::stable_sort(states, {}, [&](const State& state) {
       return flow_.get_predicate(state.predicate).frequency;
     });
+    // Two sides of one branch meet first, so that it can become a select.
+    constexpr size_t kMaxNestedPathCount = 4;
+    while (states.size() > 2 && states.size() <= kMaxNestedPathCount) {
+      const auto [first, second] = find_closest_paths(states);
+      states[first] =
+          make_variables().merge_states(std::move(states[first]), std::move(states[second]));
+      states.erase(states.begin() + second);
+    }
     State result = std::move(states[0]);
     for (State& state : std::span(states).subspan(1))
       result = make_variables().merge_states(std::move(result), std::move(state));
@@ -205,6 +231,7 @@ class NestTranslator final : PathTranslator {
       for (State& state : states) {
         flow_.current = state.predicate;
         state.predicate = flow_.add_jump(outer.loop, frequencies[exit_index++]);
+        HeapModel::clear_forwarding_slots(state);
       }
     }
     return exits;
@@ -247,7 +274,11 @@ class NestTranslator final : PathTranslator {
     if (is_eager ? is_outermost : batch_size * scalar_cost < InnerBatch::kMinCost) return;
     const std::unique_ptr<InnerBatch> batch = InnerBatch::create(profile_, head, nest_, state);
     if (batch == nullptr) return;
-    const double speedup = batch_size * scalar_cost / batch->estimate_cost(batch_size);
+    // In nanoseconds per iteration. The cost model ignores latencies.
+    constexpr double kStoreToLoadLatency = 3;
+    const double latency =
+        batch->has_memory_recurrence() && forwards_stores(flow_, loop) ? kStoreToLoadLatency : 0;
+    const double speedup = scalar_cost / (batch->estimate_cost(batch_size) / batch_size + latency);
     // The cost model ignores that long private arrays of all lanes exceed the L1 cache.
     constexpr double kMaxCachedLength = 150;
     constexpr double kLocalityFactor = 1.5;
@@ -259,6 +290,10 @@ class NestTranslator final : PathTranslator {
                      : max_batch_size_ < kMaxCachedLength ? 1
                                                           : kLocalityFactor);
     if (is_outermost || (is_eager ? batch->needs_own_site(0) : speedup <= 1)) return;
+    // The entry of such a batch hardly matters, so it is no faster here than it was when timed.
+    if (batch->has_inner_loops() &&
+        has_lost_trials(*profile_.scopes[head.scope_index].code, head.instruction_index))
+      return;
     if (!is_eager && batch->needs_own_site(batch_size))
       throw std::length_error("has an inner loop with long batches");
     if (entry.frequency > 1) max_batch_size_ = std::max(max_batch_size_, batch_size);
@@ -325,12 +360,16 @@ class NestTranslator final : PathTranslator {
 };
 
 std::unique_ptr<Nest> translate_pass(const Profile& profile, int head, LoopHints& hints,
-                                     FallbackSites& fallback_sites, bool is_draft) {
+                                     FallbackSites& fallback_sites, const Nest* draft) {
   auto nest = std::make_unique<Nest>();
+  if (draft != nullptr) {
+    nest->model.forwarding_slots =
+        assign_forwarding_slots(draft->graph, draft->model.float_accesses);
+  }
   nest->model.fallback_sites = &fallback_sites;
   nest->model.has_opaque_stores = profile.has_opaque_stores;
   try {
-    NestTranslator(profile, *nest, hints, is_draft).translate_outer_loop(head);
+    NestTranslator(profile, *nest, hints, /*is_draft=*/draft == nullptr).translate_outer_loop(head);
   } catch (Unsupported& failure) {
     failure.objects.clear();  // A nest allocates them by itself.
     fallback_sites.add_blamed_sites(nest->model, failure);
@@ -358,10 +397,12 @@ std::unique_ptr<Nest> translate_nest(const Profile& profile, int head) {
   FallbackSites fallback_sites;
   std::unique_ptr<Nest> nest = fallback_sites.repeat_translation([&] {
     LoopHints hints;
-    translate_pass(profile, head, hints, fallback_sites, /*is_draft=*/true);
-    return translate_pass(profile, head, hints, fallback_sites, /*is_draft=*/false);
+    const std::unique_ptr<Nest> draft =
+        translate_pass(profile, head, hints, fallback_sites, nullptr);
+    return translate_pass(profile, head, hints, fallback_sites, draft.get());
   });
   require_few_opaque_calls(*nest);
+  convert_branches_to_selects(nest->graph);
   return nest;
 }
 

@@ -57,6 +57,7 @@ struct Loop {
   PredicateId body = 0;
   NodeId active = kNoNode;  ///< The phi of the lanes that have not left the loop.
   NodeId end = kNoNode;     ///< Its kEndLoop.
+  bool is_builtin = false;  ///< The scalar tier runs it inside a built-in procedure.
 };
 
 /// One iteration of a loop as predicated SSA. Adding a node folds constants, reuses an equal node,
@@ -166,6 +167,7 @@ class Graph {
   /// What `id` was in the last pass of each lane.
   NodeId add_final_value(LoopId loop, NodeId id);
   void end_loop(LoopId loop, NodeId repeat_condition);
+  void mark_builtin_loop(LoopId loop) { loops_[loop].is_builtin = true; }
 
   PredicateId current = kEachIteration;
   bool excludes_boundaries = false;  ///< See is_excluded_boundary.

@@ -63,6 +63,16 @@ void find_inductions(Translation& translation, Schedule& schedule) {
     graph[id].opcode = kIteration;
     graph[id].operands = {base, step, kNoNode};
   }
+  // So does the read set of an assigned variable, to which each iteration assigns the empty list.
+  for (NodeId id = 0; id < graph.get_node_count(); ++id) {
+    const auto [initial, next, unused] = graph[id].operands;
+    if (graph[id].opcode != kPhi || graph[id].predicate != Graph::kEachIteration ||
+        graph.get_constant(next) != static_cast<int64_t>(kNull.get_bits()))
+      continue;
+    lower_limit(graph, schedule,
+                graph.add_and(schedule.iteration_limit, graph.add_node(kEqual, initial, next)));
+    graph.replace_node(id, next);
+  }
 }
 
 std::optional<AffineForm> find_affine_form(Graph& graph, Schedule& schedule, NodeId id) {

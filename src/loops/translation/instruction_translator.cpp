@@ -248,6 +248,7 @@ Term InstructionTranslator::split_choice(State& state, std::vector<Term> operand
   const Graph::Branch branches[] = {{fields[0].get_node(), 0},
                                     {graph_.add_not(fields[0].get_node()), 0}};
   const PredicateId first = graph_.split_predicate(branches);
+  const ptrdiff_t first_new_object = std::ssize(model_.objects);
   std::vector<State> paths;
   for (int side = 0; side < 2; ++side) {
     State path = state;
@@ -269,6 +270,21 @@ Term InstructionTranslator::split_choice(State& state, std::vector<Term> operand
       std::ranges::replace(side == 0 ? state.registers : paths[0].registers, choice,
                            fields[2 - side]);
     }
+  }
+  // Merging two records would copy them, and a copy cannot be changed.
+  const auto has_record_result = [&](const State& path) {
+    const Term& result = path.registers.back();
+    return model_.has_layout(result, VirtualObject::Layout::kChoice) ||
+           (result.is_virtual() && model_.objects[result.index].type == ObjectType::kRecord &&
+            result.index < first_new_object);
+  };
+  if (paths.size() == 2 && std::ranges::all_of(paths, has_record_result) &&
+      paths[0].registers.back() != paths[1].registers.back()) {
+    State::Fields alternatives = {fields[0], paths[0].registers.back(), paths[1].registers.back()};
+    for (State& path : paths) path.registers.pop_back();
+    state = Merger(graph_, model_).merge_states(std::move(paths));
+    return model_.make_object(state, {.layout = VirtualObject::Layout::kChoice},
+                              std::move(alternatives));
   }
   state = Merger(graph_, model_).merge_states(std::move(paths));
   const Term result = state.registers.back();

@@ -5,6 +5,7 @@
 #include "loops/derivatives/imports.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/intrinsics.h"
+#include "loops/intrinsics/numeric_vectors.h"
 #include "vm/machine_layout.h"
 
 namespace alate::loops {
@@ -229,7 +230,9 @@ NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectTyp
   graph_.add_check(test_type(state, object, type));
   if (!object.is_virtual()) {
     const NodeId length = load_length(graph_, object.get_node());
-    return is_float_vector(type) ? graph_.add_with_constant(kShiftRight, length, 3) : length;
+    const unsigned size = is_float_vector(type) ? sizeof(double) : get_packed_element_size(type);
+    return size > 1 ? graph_.add_with_constant(kShiftRight, length, std::countr_zero(size))
+                    : length;
   }
   if (objects[object.index].layout == kChoice) {
     throw_for_objects("uses an object whose structure depends on a branch", {object});
@@ -256,7 +259,8 @@ NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectT
   }
   NodeId is_valid = test_type(state, object, type);
   if (object.is_virtual() || type == ObjectType::kVector || is_float_vector(type) ||
-      type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
+      type == ObjectType::kRecord || type == ObjectType::kEnvironment ||
+      get_packed_element_size(type) > 0) {
     is_valid = graph_.add_and(
         is_valid, graph_.add_node(kLessUnsigned, index, get_length(state, object, type)));
   } else if (type == ObjectType::kClosure) {
@@ -324,6 +328,33 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   }
   accesses.push_back(access);
   return content;
+}
+
+simd::Instruction ObjectModel::make_packed_load(const State& state, const Term& vector,
+                                                ObjectType type, NodeId index) {
+  const NodeId is_valid = check_access(state, vector, type, index);
+  const NodeId object = convert_to_tagged_node(graph_, vector);
+  const uint8_t size = get_packed_element_size(type);
+  if (size == sizeof(uint64_t)) return make_load(graph_, object, get_tag(type), index, is_valid);
+  const NodeId offset =
+      size == 1 ? index : graph_.add_with_constant(kShiftLeft, index, std::countr_zero(size));
+  return {.opcode = kLoad,
+          .operands = {graph_.add_node(kAdd, object, offset), kNoNode, kNoNode},
+          .mask = is_valid,
+          .immediate = get_first_word_offset(get_tag(type)),
+          .byte_count = size};
+}
+
+NodeId ObjectModel::load_packed_element(const State& state, const Term& vector, ObjectType type,
+                                        NodeId index) {
+  // Loads the word that ends with the element. It starts no earlier than the header.
+  simd::Instruction instruction = make_packed_load(state, vector, type, index);
+  const int64_t excess = sizeof(uint64_t) - std::exchange(instruction.byte_count, sizeof(uint64_t));
+  instruction.immediate -= excess;
+  const NodeId load = lanes.add_read(instruction, make_type_set(type));
+  accesses.push_back(
+      {{type, vector.get_node(), index}, graph_.current, load, Term{}, current_site});
+  return excess == 0 ? load : graph_.add_with_constant(kShiftRight, load, CHAR_BIT * excess);
 }
 
 Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,

@@ -51,8 +51,10 @@ struct VirtualObject {
   bool is_heap_copy = false;   ///< It may stand for an existing object, and so must not escape.
   ElementStructure structure;  ///< For a private list, as is the next.
   int64_t capacity = 0;
-  bool is_growing = false;       ///< A view of the buffer of a loop variable that `cons` extends.
-  const void* origin = nullptr;  ///< The site that has created it; see FallbackSites.
+  uint32_t expected_length = 0;  ///< Of a private array.
+  bool is_slice = false;    ///< A private array that is a copy of a part of an existing vector.
+  bool is_growing = false;  ///< A view of the buffer of a loop variable that `cons` extends.
+  const void* origin = nullptr;                ///< The site that has created it; see FallbackSites.
   std::array<int, 2> alternatives = {-1, -1};  ///< Those of a choice that are virtual objects.
 };
 
@@ -126,6 +128,8 @@ class ObjectModel {
   virtual ~ObjectModel() = default;
 
   virtual Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call);
+  /// Whether a virtual object may have Layout::kChoice.
+  virtual bool supports_choices() const { return true; }
   /// Calls the built-in procedure itself.
   virtual Term call_builtin(IntrinsicCall& call);
   /// For a call that is not inlined. `operands` are the procedure and its arguments.
@@ -212,6 +216,14 @@ class ObjectModel {
   Term load_cell(const State& state, const Term& cell, ObjectType type, const Profile::Site& site);
   virtual void store_field(State& state, const Term& object, ObjectType type, NodeId index,
                            Term content);
+  /// The zero-extended bits of an element of a vector in numeric_vectors.h.
+  virtual NodeId load_packed_element(const State& state, const Term& vector, ObjectType type,
+                                     NodeId index);
+  /// For the arguments `vector index number`. `encode` checks the number and returns its bits.
+  virtual Term store_packed_element(IntrinsicCall& call, ObjectType /*type*/,
+                                    NodeId (* /*encode*/)(Graph&, const Term&)) {
+    return call_builtin(call);
+  }
   /// Returns the generator's next word.
   virtual NodeId draw_word(State& state, const Term& generator);
 
@@ -273,6 +285,9 @@ class ObjectModel {
   /// Checks the access, and returns the condition.
   NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
   NodeId test_unshared(NodeId object);
+  /// Checks the access, and returns a kLoad of just the bytes of that element.
+  simd::Instruction make_packed_load(const State& state, const Term& vector, ObjectType type,
+                                     NodeId index);
 
  private:
   /// Applies `test` to each value that `term` may be.

@@ -38,6 +38,8 @@ bool is_viable(const Frame& frame, int index, int branch_count = 6) {
       case Opcode::kCallBuiltin: {
         const Builtin& builtin =
             get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()));
+        // Without that path, the read set of an assigned variable is a constant.
+        if (builtin.get_name() == "%join-reads") return false;
         if (!find_intrinsic(builtin) || builtin.effect == BuiltinEffect::kAllocatesArray ||
             builtin.effect == BuiltinEffect::kReadsSequences)
           return false;

@@ -17,6 +17,7 @@ void ObjectModel::add_element_loop(NodeId length, uint32_t expected_length,
   graph_.current = graph_.split_predicate(branches);
   const size_t root_count = graph_.roots.size();
   const LoopId loop = graph_.begin_loop(frequency * expected_length);
+  graph_.mark_builtin_loop(loop);
   const NodeId index = graph_.add_phi(Graph::kFalseNode);
   const std::vector<NodeId> initial_values(accumulators.begin(), accumulators.end());
   for (NodeId& accumulator : accumulators) accumulator = graph_.add_phi(accumulator);
@@ -79,7 +80,10 @@ Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId lengt
     graph_.add_check(graph_.add_with_constant(kLessUnsigned, length, max_length + 1));
   }
   const NodeId offset = allocate_private_words(capacity);
-  return make_object(state, {VirtualObject::Layout::kPrivateArray, type},
+  return make_object(state,
+                     {.layout = VirtualObject::Layout::kPrivateArray,
+                      .type = type,
+                      .expected_length = current_site ? current_site->last_length : 0},
                      {Term::make_fixnum(offset), Term::make_fixnum(length), fill});
 }
 

@@ -229,12 +229,13 @@ class Translator final : PathTranslator {
     int head;  ///< The target of its back edges.
     double frequency;
     RecursionTranslator::Pass translate_pass;
+    bool counts_passes = true;
   };
 
   /// Has no effect on the translation if it throws.
   Edges translate_passes(const InnerLoop& loop, const State& entry, LoopVariables& variables) {
     const Checkpoint checkpoint = make_checkpoint();
-    variables.assume_variable(get_pass_counter(), entry);
+    if (loop.counts_passes) variables.assume_variable(get_pass_counter(), entry);
     try {
       for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
         Edges exits;
@@ -255,7 +256,8 @@ class Translator final : PathTranslator {
     graph_.current = entry.predicate;
     model_.current_site = nullptr;
     variables.convert_initial_values(entry);
-    count_passes(entry, -1);  // The last pass usually only tests for the end.
+    // The last pass usually only tests for the end.
+    if (source.counts_passes) count_passes(entry, -1);
     const std::vector<NodeId> initial_nodes = variables.flatten_variables(entry);
     const auto first_object = static_cast<int>(model_.objects.size());
     const auto count_copied_objects = [&] {
@@ -271,7 +273,7 @@ class Translator final : PathTranslator {
     const size_t array_count = model_.carried_array_offsets.size();
     variables.record_carried_arrays(header);
     State counted = header;
-    count_passes(counted, 1);
+    if (source.counts_passes) count_passes(counted, 1);
     exits = source.translate_pass(std::move(counted));
     model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
@@ -363,8 +365,9 @@ class Translator final : PathTranslator {
       state = merger_.merge_states(std::move(back_edges.mapped()));
     }
     LoopVariables variables = predict_variables(frame, region, state);
-    append_edges(exits,
-                 translate_passes({site, region.start, 0, translate_pass}, state, variables));
+    // The counter would make the search depend on earlier passes. See simd/search_caching.h.
+    const InnerLoop remainder{site, region.start, 0, translate_pass, /*counts_passes=*/false};
+    append_edges(exits, translate_passes(remainder, state, variables));
     return exits;
   }
 

@@ -165,8 +165,7 @@ void ProxyHome::send_version(const ProxyRequest& request) {
   if (!is_shared_cell(cell.get_value())) throw DecodeError("only a cell has a version");
   const NodeLock lock;
   if (&cell.resolve_moves() != &cell) return service_.refuse_request(request);
-  service_.send_reply(
-      request, VersionReader::encode_reply(static_cast<SharedCell&>(cell).get_state().version));
+  VersionReader::send_reply(service_, request, static_cast<SharedCell&>(cell).get_state().version);
   count_cell_operations(cell, 1);
 }
 

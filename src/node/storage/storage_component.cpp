@@ -30,13 +30,20 @@ class MachineRoomReader {
  public:
   int64_t operator()() {
     if (const Instant now = Clock::now(); now >= next_read_time_) {
-      next_read_time_ = now + std::chrono::milliseconds(20);
       room_bytes_ = read_machine_memory().get_storage_room();
+      const std::chrono::milliseconds fill_time(room_bytes_ / kMaxBytesPerMillisecond);
+      next_read_time_ = now + std::clamp(fill_time, kMinReadInterval, kMaxReadInterval);
     }
     return room_bytes_;
   }
 
  private:
+  // A read holds the node's lock for about 0.2 ms, so it is repeated only when allocations at this
+  // rate could have filled the room.
+  static constexpr int64_t kMaxBytesPerMillisecond = 16 << 20;
+  static constexpr std::chrono::milliseconds kMinReadInterval{20};
+  static constexpr std::chrono::milliseconds kMaxReadInterval{250};
+
   Instant next_read_time_;
   int64_t room_bytes_ = 0;
 };

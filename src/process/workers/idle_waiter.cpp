@@ -1,6 +1,7 @@
 #include "process/workers/idle_waiter.h"
 
 #include "base/system_allocator.h"
+#include "process/workers/worker.h"
 
 namespace alate {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kSpinDuration = 100us;
 constexpr int kMaxSpinBackoff = 6;
 /// A spare worker that has been retired for this long ends its thread.
 constexpr Duration kSpareThreadTimeout = 5s;
+/// A worker that has been idle for this long releases a nursery that has grown.
+constexpr Duration kGrownNurseryTimeout = 500ms;
 
 }  // namespace
 
@@ -63,9 +66,12 @@ bool IdleWaiter::spin_for_work(Instant& now) {
 void IdleWaiter::sleep_for_work(Instant& now) {
   const Instant start = now;
   stall_reporter_.prepare_for_sleep(now + 2 * last_sleep_duration_);
+  Heap& heap = Worker::get_current().get_heap();
   do {
-    const Instant deadline =
-        waiting_count_ > 0 ? now + kTokenRetryInterval : steal_deferral_.retry_time;
+    if (heap.has_grown_nursery() && now >= start + kGrownNurseryTimeout)
+      heap.release_nursery_pages();
+    Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : steal_deferral_.retry_time;
+    if (heap.has_grown_nursery()) deadline = std::min(deadline, start + kGrownNurseryTimeout);
     runtime_.pool.sleep_until(slot_, status_, waiting_count_, deadline,
                               [this] { return runtime_.timers.get_next_deadline(); });
     if (status_.is_trim_requested) {

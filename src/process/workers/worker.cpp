@@ -4,6 +4,7 @@
 
 #include "base/system_allocator.h"
 #include "codec/promise_copies.h"
+#include "process/workers/task_batching.h"
 
 namespace alate {
 namespace {
@@ -101,7 +102,7 @@ void Worker::serve_network(Instant now) {
   WorkerPool& pool = runtime_.pool;
   status_.is_serving_network.store(true, std::memory_order_relaxed);
   if (has_buffered_signals) runtime_.transport->flush_signals();
-  pool.get_poller().offer_output();
+  if (TaskBatching::get_current().try_begin_output(now)) pool.get_poller().offer_output();
   pool.get_poller().deliver_input();
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
   // A long poll is no long call of the running account, and the next must not follow at once.

@@ -1,6 +1,5 @@
-;; docs/tasks.md: a memoized call is repeated if an argument has been modified. A store to a box that
-;; is an argument does not count, so the result is stale, and inside `gradient` its derivative is 0.
-;; The control passes the box's content.
+;; docs/tasks.md: a memoized call is repeated if an argument has been modified. That includes a store
+;; to a box that is an argument. The control passes the box's content.
 ;; case: severity=1
 (define spot (box 3.0))
 (define get-spot (memoize (lambda (source) (if (box? source) (unbox source) source))))

@@ -61,12 +61,21 @@ def check_exit_reports(history):
                 yield f"reported an exit that had not happened: {operation}"
 
 
+def may_raise_dataset_error(history, operation):
+    """With --concurrency above 1, a round reads datasets that another round may drop meanwhile."""
+    if operation.name != "stored-read":
+        return operation.name.startswith("name-")
+    return any(drop.arguments["key"] == operation.arguments["key"] and drop.start < operation.end
+               and drop.outcome != "not-applied"
+               for drop in history.select_operations("stored-drop"))
+
+
 def check_unexpected_errors(history):
     for event in history.select_events("crash"):
         yield f"uncaught error: {event}"
     for operation in history.operations:
         if operation.error in ("unexpected", "limit") or (
-                operation.error == "dataset" and not operation.name.startswith("name-")):
+                operation.error == "dataset" and not may_raise_dataset_error(history, operation)):
             yield f"undocumented error: {operation}"
 
 

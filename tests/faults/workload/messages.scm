@@ -63,10 +63,13 @@
       (cond ((> time (+ previous-time 1)) (loop time time))
             ((< time (+ start-time duration)) (loop start-time time))))))
 
-;; Waits in a `recv` with no `after` clause, which must raise if a message was lost.
+;; Waits in a `recv` with no `after` clause, which must raise if a message was lost. A drain can
+;; move the timer to another node than the waiter, so it repeats a send that a partition refuses.
 (define (await-loss-report)
   (let ((waiter (self)))
-    (spawn (lambda () (sleep-without-pause loss-timeout) (send waiter 'timeout)))
+    (spawn (lambda ()
+             (sleep-without-pause loss-timeout)
+             (do () ((try-send waiter 'timeout)) (sleep 0.25))))
     (recv ('timeout #t))))
 
 ;; Bursts keep several messages of one sender in flight while a route changes.

@@ -57,3 +57,28 @@
      (check-equal (map (lambda (result) (vector-ref (cadr result) 0)) results) (iota 60 1))
      (check-equal (map (lambda (result) (vector-ref (car result) 0)) results) (make-list 60 0))))
  (list (lambda (book) (make-book)) list-copy))
+
+;; Each task of a loop of `async` sees the structures that it captures as they were at
+;; its start, whether they are disjoint or overlap, and whenever the caller writes to them.
+(for-each
+ (lambda (seed derive-hedges)
+   (let* ((rng (make-rng seed))
+          (book (list->vector (make-book)))
+          (hedges (derive-hedges book)))
+     (define (inspect-captures index)
+       (list (vector-ref (vector-ref book index) 0)
+             (vector-ref (vector-ref hedges index) 0)
+             (eq? (vector-ref book index) (vector-ref hedges index))))
+     (define (start-task)
+       (let ((index (rng-integer! rng 3)))
+         (when (zero? (rng-integer! rng 25))
+           (vector-set! (vector-ref (if (even? index) book hedges) index) 0 (list (rng-integer! rng 99))))
+         (cons (async (lambda () (inspect-captures index))) (inspect-captures index))))
+     (for-each (lambda (entry) (check-equal (await (car entry)) (cdr entry)))
+               (list-tabulate 100 (lambda (_) (start-task))))
+     (check-error-message (await (async (lambda () (vector-set! book 0 (vector-length hedges)))))
+                          "the variable book")
+     (check-error-message (await (async (lambda () (vector-set! hedges 0 (vector-length book)))))
+                          "the variable hedges")))
+ '(1 2)
+ (list (lambda (book) (list->vector (make-book))) vector-copy))

@@ -74,3 +74,44 @@
        (lambda (argument) (vector-set! (vector-ref argument 0) 200000 #f))
        (lambda (argument) (set-car! (last (vector-ref argument 1)) #f))
        (lambda (argument) (set-car! (vector-ref argument 2) #f))))
+
+;; A store to a cell that an argument reaches is a modification, wherever the cell's home is.
+;; Each maker returns an argument and a procedure that modifies it.
+(define (wrap-box wrap)
+  (lambda () (let ((cell (box 1))) (values (wrap cell) (lambda () (box-add! cell 1))))))
+(define argument-makers
+  (list (wrap-box values)
+        (wrap-box (lambda (cell) (box (list cell))))
+        (wrap-box (lambda (cell) (let ((cycle (box #f))) (set-box! cycle (cons cycle cell)) cycle)))
+        (wrap-box (lambda (cell) (append (iota 20000) (list cell))))
+        (wrap-box (lambda (cell) (freeze (append (iota 20000) (list cell)))))
+        (wrap-box (lambda (cell) (lambda () (unbox cell))))
+        (lambda ()
+          (let ((rates (list 1.5 "usd")))
+            (values (lambda () rates) (lambda () (set! rates (cons 2.5 rates))))))))
+
+(define (check-stores make-argument transfer)
+  (match-let (((argument modify!) (transfer (call-with-values make-argument list)))
+              (draw-number (memoize (lambda (argument) (random-real)))))
+    (do ((count 0 (+ count 1))) ((= count 3))
+      (let ((result (draw-number argument)))
+        (when (= count 1) (share-argument! argument))
+        (check-equal (draw-number argument) result)
+        (modify!)
+        (check-equal (= (draw-number argument) result) #f)))))
+
+(for-each (lambda (make-argument)
+            (check-stores make-argument values)
+            (check-stores make-argument
+                          (lambda (_)
+                            (run-on (get-server 0)
+                                    (lambda () (call-with-values make-argument list))))))
+          argument-makers)
+
+;; The content of an unshared box is modified in place.
+(let* ((prices (vector 1 2))
+       (source (box prices))
+       (get-price (memoize (lambda (source) (vector-ref (unbox source) 0)))))
+  (check-equal (get-price source) 1)
+  (vector-set! prices 0 3)
+  (check-equal (get-price source) 3))

@@ -14,6 +14,9 @@
                   '(actual/360 actual/365 thirty/360 thirty-e/360))
              (map inexact '(75/360 75/365 76/360 75/360)))
 (check-equal (year-fraction "2028-07-02" "2027-01-01" 'actual/actual) -1.5)
+(check-equal (days-between "2027-01-08" "2027/02/08 10:00") 31)
+(for-each (lambda (date) (check-error-message (days-between date "2027-03-01") "is not a date"))
+          '("2027-02-29" "2027-13-01" "2027-01-00" "2027-0:-01"))
 (check-error-message (days-between "1/2/2027" "2027-03-01") "parse-dates")
 (check-error-message (date-add-days "9999-12-31" 1) "outside the years")
 

@@ -5,6 +5,12 @@
 
 ;; Construction and selection
 (check-equal (list (iota 3) (iota 3 1) (iota 2 0.5 0.25)) '((0 1 2) (1 2 3) (0.5 0.75)))
+(for-each (lambda (start)
+            (for-each (lambda (step)
+                        (check-equal (iota 3 start step)
+                                     (list start (+ start step) (+ start (* 2 step)))))
+                      (list 0 2 (- (expt 2 31)) (expt 2 31) (expt 2 61))))
+          (list -5 (- (expt 2 31) 1) (- (expt 2 62) 1)))
 (check-equal (list (cons* 1) (cons* 1 2 '(3)) (append) (append '(1) '() 2)) '(1 (1 2 3) () (1 . 2)))
 (check-equal (list (list-copy '(1 2 . 3)) (list-tabulate 3 -)) '((1 2 . 3) (0 -1 -2)))
 (check-equal (list (take-right '(1 2 3 . d) 2) (drop-right '(1 2 3 . d) 2) (last '(1 2)))

@@ -26,6 +26,23 @@
              '((book . #(1 2)) (fx . #(60 30)) (rates . #(20 #f)) (missing . #(40 #f))))
 (check-equal (table->alist (table-pivot empty-trades 'book 'desk 'pnl mean)) '((book . #())))
 
+;; Groups are in order of first appearance, whether their keys are dense integers or not.
+(let ((generator (make-rng 1))
+      (key-sets '((0 1 2) (-3 5.0 7) (1 1000000) (-4611686018427387904 4611686018427387903)
+                  (2 0.5) ("a" "b" c 1))))
+  (define (draw-element items) (list-ref items (rng-integer! generator (length items))))
+  (do ((trial 0 (+ trial 1))) ((= trial 60))
+    (let* ((left-keys (draw-element key-sets))
+           (right-keys (draw-element key-sets))
+           (rows (list-tabulate trial (lambda (index)
+                                        (list (draw-element left-keys) (draw-element right-keys) index)))))
+      (define (get-key row) (take row 2))
+      (define (make-expected-row key)
+        (append key (list (map third (filter (lambda (row) (equal? (get-key row) key)) rows)))))
+      (check-equal (table->rows (table-aggregate (rows->table '(left right index) rows) '(left right)
+                                                 (list 'indexes vector->list 'index)))
+                   (map make-expected-row (delete-duplicates (map get-key rows)))))))
+
 ;; A missing key matches nothing, and key columns of different types raise.
 (define (count-matches left-keys right-keys)
   (table-row-count (table-join (make-table `((key . ,left-keys))) (make-table `((key . ,right-keys))) 'key)))

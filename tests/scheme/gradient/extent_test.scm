@@ -164,3 +164,8 @@
                                list))
                            '(1 2 3))
              '(36.0 (18.0 12.0)))
+
+;; A result that was stored for a box's earlier content must not give the derivative 0.
+(let ((spot (box 2.0)) (get-spot (memoize unbox)))
+  (get-spot spot)
+  (check-error-message (gradient (lambda (x) (set-box! spot x) (get-spot spot)) 2.0) "equal?"))

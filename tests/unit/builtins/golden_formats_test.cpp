@@ -1,6 +1,7 @@
 #include "bytecode/named_procedure.h"
 #include "codec/stored/stored_format.h"
 #include "codec/wire/wire.h"
+#include "compiler/top_level/builtin_library.h"
 #include "unit/codec/payload_archive.h"
 #include "unit/golden_file.h"
 
@@ -27,8 +28,17 @@ TEST(GoldenFormats, EveryValueTypeAndOpcodeMatchesTheWireVersion) {
   EXPECT_TRUE(read_wire_golden_file("values.bin", actual) == actual) << kWireChangeAdvice;
 }
 
-// A release appends its new opcodes and procedures, private ones included, to the golden file.
+void append_new_names() {
+  for (const OpcodeInfo& info : kOpcodeInfos) {
+    append_golden_line("stored_names.txt", format_opcode(info));
+  }
+  for (const std::string_view name : list_builtin_names()) {
+    if (find_named_procedure(name)) append_golden_line("stored_names.txt", std::string(name));
+  }
+}
+
 TEST(GoldenFormats, EveryNameThatStoredCodeMayUseExists) {
+  if (is_pinning_release()) append_new_names();
   std::istringstream names(read_golden_file("stored_names.txt"));
   for (std::string name; names >> name;) {
     EXPECT_TRUE(std::ranges::count(kOpcodeInfos, name, format_opcode) == 1 ||

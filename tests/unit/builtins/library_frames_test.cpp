@@ -6,6 +6,7 @@
 
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "compiler/top_level/builtin_library.h"
 #include "unit/golden_file.h"
 
 namespace alate {
@@ -39,7 +40,17 @@ std::vector<std::string> list_frame_layouts(const std::string& name) {
   return lines;
 }
 
+void append_new_layouts() {
+  for (const std::string_view name : list_builtin_names()) {
+    if (find_builtin(name) != nullptr) continue;
+    for (const std::string& layout : list_frame_layouts(std::string(name))) {
+      if (layout != name) append_golden_line("stored_frames_1.txt", layout);
+    }
+  }
+}
+
 TEST(LibraryFrames, EveryStoredFrameStillFits) {
+  if (is_pinning_release()) append_new_layouts();
   // These only wait for tasks or combine their results, which a stored continuation cannot resume.
   const std::set<std::string> exempt_names = {"%add-equivalent-entries!", "%call-at-task-home"};
   std::istringstream lines(read_golden_file("stored_frames_1.txt"));

@@ -359,7 +359,7 @@ void add_dataset_samples(FrameSamples& samples) {
                               .holders = {kNode},
                               .attempt_id = kSerial,
                               .needs_confirmation = false};
-  add_payload_request(samples, put, make_failure());
+  add_payload_request(samples, put, {.result = make_failure(), .is_retired = true});
   samples.add_request(ConfirmPutRequest{.attempt_id = 2, .undoes_drop = true}, true);
   add_payload_request(samples, StageDatasetRequest{.put_serial = 1, .put = put},
                       StageDatasetRequest::Holder{.store = 1, .name = "holder"});

@@ -18,6 +18,7 @@ SimulatedNode::SimulatedNode(SimulatedNetwork& network, const EndpointOptions& o
       start_time_(options.start_time) {}
 
 void SimulatedNode::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
+  urgent_packet_count += size_t{is_urgent_packet(header)};
   network_.transmit_packet(get_id(), destination, lane, Bytes(header).append(body));
 }
 

@@ -46,6 +46,7 @@ class SimulatedNode final : private PacketSink {
   Instant crash_time;
   bool is_paused = false;
   bool is_stalled = false;
+  size_t urgent_packet_count = 0;  ///< Of those that it has sent.
   /// This node's clock advances by 1 + clock_drift seconds per second. Set it before time passes.
   double clock_drift = 0;
 

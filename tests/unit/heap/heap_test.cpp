@@ -68,6 +68,60 @@ TEST_F(HeapTest, RandomMutationsPreserveTheGraph) {
   }
 }
 
+TEST_F(HeapTest, CollectionKeepsThePairsOfEachListConsecutive) {
+  constexpr int64_t kListCount = 50;
+  constexpr int64_t kLength = 1000;
+  // All lists end in one shared, circular pair.
+  const Value shared_tail = heap_.make_pair(kTrue, kNull);
+  shared_tail.get_address()[1] = shared_tail;
+  roots_.assign(kListCount + 1, shared_tail);
+  for (int64_t index = kListCount * kLength; index-- > 0;) {
+    Value& list = roots_[index % kListCount];
+    list = heap_.make_pair(heap_.make_vector(1, Value::from_fixnum(index)), list);
+  }
+  for (const CollectionKind kind : {CollectionKind::kMinor, CollectionKind::kMajor}) {
+    collect(kind);
+    int64_t consecutive_count = 0;
+    for (int64_t list_index = 0; list_index < kListCount; ++list_index) {
+      Value rest = roots_[list_index];
+      for (int64_t index = 0; index < kLength; ++index, rest = get_cdr(rest)) {
+        ASSERT_EQ(load_slot(get_car(rest), 0).get_fixnum(), index * kListCount + list_index);
+        consecutive_count += get_cdr(rest).get_address() == rest.get_address() + 2;
+      }
+      ASSERT_EQ(rest, roots_.back());
+    }
+    EXPECT_EQ(get_cdr(roots_.back()), roots_.back());
+    EXPECT_GT(consecutive_count, kListCount * kLength * 9 / 10);
+  }
+}
+
+TEST_F(HeapTest, NurseryCapacityFollowsSurvivalWithinTheAllocationLimit) {
+  // Fills the nursery with arrays, collects it, and returns the new capacity in MiB.
+  const auto run_cycle = [&](bool keeps_arrays) {
+    roots_.clear();
+    while (!heap_.needs_collection()) {
+      const Value array = heap_.allocate_array<F64VectorRef>(2 * Heap::kLargeObjectWords);
+      EXPECT_TRUE(heap_.is_young(array));
+      if (keeps_arrays) roots_.push_back(array);
+    }
+    collect(CollectionKind::kMinor);
+    return (heap_.registers.soft_limit - heap_.registers.nursery_begin) * sizeof(Value) >> 20;
+  };
+  heap_.set_allocation_limit(size_t{4} << 30);
+  // The limit is at most half of the reservation, which is smaller under ThreadSanitizer.
+  const size_t maximum = Heap::kNurseryReservation >= size_t{8} << 30 ? 16 : 8;
+  for (const size_t expected : {size_t{4}, size_t{8}, maximum, maximum})
+    EXPECT_EQ(run_cycle(true), expected);
+  for (const size_t expected : {maximum / 2, size_t{4}, size_t{4}})
+    EXPECT_EQ(run_cycle(false), expected);
+  EXPECT_TRUE(heap_.has_grown_nursery());
+  heap_.release_nursery_pages();
+  EXPECT_FALSE(heap_.has_grown_nursery());
+
+  heap_.set_allocation_limit(size_t{1} << 30);
+  for (const size_t expected : {4, 4, 4}) EXPECT_EQ(run_cycle(true), expected);
+}
+
 TEST_F(HeapTest, RedirectionFindsAStoreOfAnActivationThatAllocatedNothing) {
   // The first object makes the heap large enough for a ReferrerIndex.
   roots_ = {heap_.make_vector(100'000, kFalse), heap_.make_pair(kTrue, kNull),

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include "simd/float_layout.h"
+#include "simd/formula.h"
+#include "simd/search_caching.h"
 #include "unit/simd/program_generator.h"
 #include "unit/simd/reference_evaluator.h"
 
@@ -70,14 +72,16 @@ struct Memory {
   }
 };
 
-void compare_with_reference(uint64_t seed) {
+void compare_with_reference(uint64_t seed, bool has_search = false) {
   ProgramGenerator generator(seed);
-  const Program program = generator.generate_program();
+  const Program program = generator.generate_program(has_search);
   const Memory initial_memory(generator);
   const int64_t begin = generator.draw_index(20);
-  const int64_t end = begin + generator.draw_index(seed % 3 == 0 ? 12 : 300);
+  const int max_count = has_search ? 30 : 300;
+  const int64_t end = begin + generator.draw_index(seed % 3 == 0 ? 12 : max_count);
   int kernel_index = 0;
-  for (const auto& kernel : create_kernels(program, 1 + generator.draw_index(kMaxLaneCount))) {
+  for (const auto& kernel :
+       create_kernels(program, 1 + generator.draw_index(std::min(max_count, kMaxLaneCount)))) {
     SCOPED_TRACE(testing::Message() << "seed " << seed << ", kernel " << kernel_index++);
     alignas(64) uint64_t private_memory[ProgramGenerator::kPrivateWordCount * kMaxLaneCount];
     Memory memory = initial_memory;
@@ -99,11 +103,66 @@ void compare_with_reference(uint64_t seed) {
   }
 }
 
-TEST(KernelTest, MatchesReferenceOnRandomPrograms) {
+int get_program_count(int default_count) {
   const char* setting = std::getenv("ALATE_RANDOM_PROGRAM_COUNT");
-  const int program_count = setting == nullptr ? 600 : std::stoi(setting);
-  for (int seed = 0; seed < program_count; ++seed) {
+  return setting == nullptr ? default_count : std::stoi(setting);
+}
+
+TEST(KernelTest, MatchesReferenceOnRandomPrograms) {
+  for (int seed = 0; seed < get_program_count(600); ++seed) {
     ASSERT_NO_FATAL_FAILURE(compare_with_reference(seed));
+  }
+}
+
+TEST(KernelTest, MatchesReferenceOnRandomSearches) {
+  const int program_count = get_program_count(60);
+  int cached_count = 0;
+  for (int seed = 0; seed < program_count; ++seed) {
+    ASSERT_NO_FATAL_FAILURE(compare_with_reference(seed, /*has_search=*/true));
+    const Program program = ProgramGenerator(seed).generate_program(/*has_search=*/true);
+    cached_count += int{cache_searches(program).instructions != program.instructions};
+  }
+  EXPECT_GE(cached_count, program_count / 4);
+}
+
+TEST(KernelTest, FormulaMatchesItsScalarResultInBothTiers) {
+  Program source;
+  const ValueId first = source.append(kArgument);
+  const ValueId second = source.append({.opcode = kArgument, .immediate = 1});
+  const ValueId half =
+      source.append({.opcode = kConstant, .immediate = std::bit_cast<int64_t>(0.5)});
+  source.append(kSelect, source.append(kFloatLess, first, second),
+                source.append(kExp, source.append(kFloatMultiply, first, half)),
+                source.append(kFloatSubtract, first, second));
+  const auto formula = Formula::create(source, math::detect_instruction_set());
+  ASSERT_TRUE(formula);
+  const auto formula_address = reinterpret_cast<uint64_t>(&*formula);
+  const auto threshold = std::bit_cast<uint64_t>(9.5);
+
+  Program program;
+  const ValueId array = program.append(kArgument);
+  const ValueId uniform = program.append({.opcode = kArgument, .immediate = 1});
+  const ValueId callee = program.append({.opcode = kArgument, .immediate = 2});
+  program.append(kBody);
+  const ValueId number = program.append(kIntegerToFloat, program.append(kIteration));
+  const ValueId result = program.append({kCallFormula,
+                                         {number, uniform, callee},
+                                         kNoValue,
+                                         reinterpret_cast<int64_t>(Formula::evaluate_lane)});
+  program.append(kStoreConsecutive, array, program.append(kXor, result, number));
+  std::vector<uint64_t> expected;
+  const auto kernels = create_kernels(program);
+  for (int length = 1; length < 150; ++length) {
+    const auto last_number = std::bit_cast<uint64_t>(length - 1.0);
+    expected.push_back(Formula::evaluate_lane(nullptr, last_number, threshold, formula_address) ^
+                       last_number);
+    for (const auto& kernel : kernels) {
+      std::vector<uint64_t> words(length);
+      uint64_t arguments[] = {reinterpret_cast<uint64_t>(words.data()), threshold, formula_address};
+      Invocation invocation = {.arguments = arguments, .end = length};
+      ASSERT_EQ(kernel->run(invocation), Outcome::kFinished);
+      ASSERT_EQ(words, expected);
+    }
   }
 }
 

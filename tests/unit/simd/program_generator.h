@@ -54,7 +54,8 @@ class ProgramGenerator {
             : std::normal_distribution(0.5, 3.0)(random_));
   }
 
-  Program generate_program() {
+  /// With `has_search`, the body has a loop like those that search_caching.h optimizes.
+  Program generate_program(bool has_search = false) {
     for (int index = 0; index < kArgumentCount; ++index) {
       program_.append({.opcode = kArgument, .immediate = index});  // Its id is its index.
     }
@@ -74,6 +75,7 @@ class ProgramGenerator {
       program_.append(kStorePrivate, add_constant(index), iteration_);
     }
     add_statements(1 + draw_index(choose({8, 40, 120})), 2);
+    if (has_search) add_search_loop();
     add_effects();
     return program_;
   }
@@ -138,7 +140,7 @@ class ProgramGenerator {
         add_if(max_depth - 1);
       } else if (kind == 1 && max_depth > 0) {
         draw_index(2) == 0 ? add_loop(max_depth - 1) : add_while_loop(max_depth - 1);
-      } else if (kind < 4 && has_calls_) {
+      } else if (kind < 4 && has_calls_ && !is_in_search_) {
         add_function_call();
       } else if (kind < 9) {
         add_memory_access();
@@ -212,7 +214,7 @@ class ProgramGenerator {
     const Type type = choose({kInteger, kFloat});
     const ValueId array = type == kFloat ? kFloatInput : kIntegerInput;
     const int64_t offset = choose({0, 8});
-    switch (draw_index(iteration_ == kNoValue ? 2 : 7)) {
+    switch (is_in_search_ ? choose({0, 1, 4}) : draw_index(iteration_ == kNoValue ? 2 : 7)) {
       case 0:
         return add_load(type, {kLoad, {array, add_index(256), kNoValue}, kNoValue, offset});
       case 1: {
@@ -309,6 +311,43 @@ class ProgramGenerator {
     for (const Type type : {kInteger, kFloat}) define(type, pass + 1 + type);
   }
 
+  /// Each pass loads a key, and computes from it and from earlier values. Some programs also use
+  /// the total of the earlier passes or an unrestricted statement, which must not be cached.
+  void add_search_loop() {
+    const Scope outer = scope_;
+    const ValueId zero = add_constant(0);
+    const ValueId pass = program_.append(kLoop) + 1;
+    program_.append(kPhi, zero);
+    const ValueId total = program_.append(kPhi, iteration_);
+    ValueId next_total = total;
+    for (int search_count = 1 + draw_index(2); search_count > 0; --search_count) {
+      const ValueId index = program_.append(kAnd, pass, add_constant(choose({1, 7, 255})));
+      const ValueId key = program_.append(kLoad, kIntegerInput, index);
+      const ValueId mixed = program_.append(kXor, key, iteration_);
+      scope_ = {.values = {{{iteration_, mixed},
+                            {program_.append(kIntegerToFloat, mixed)},
+                            {program_.append(kLess, key, iteration_)}}}};
+      if (draw_index(8) == 0) define(kInteger, choose({pass, total}));
+      is_in_search_ = draw_index(8) != 0;
+      add_if(1);
+      add_statements(draw_index(30), 2);
+      is_in_search_ = false;
+      std::vector results = {add_checksum()};
+      for (int count = draw_index(3); count > 0; --count) results.push_back(choose_value(kInteger));
+      for (const ValueId result : results) {
+        const ValueId rotated =
+            program_.append({kRotateLeft, {next_total, kNoValue, kNoValue}, kNoValue, 7});
+        next_total = program_.append(kAdd, rotated, result);
+      }
+    }
+    const ValueId next_pass = program_.append(kAdd, pass, add_constant(1));
+    program_.instructions[pass].operands[1] = next_pass;
+    program_.instructions[total].operands[1] = next_total;
+    program_.append(kEndLoop, program_.append(kLess, next_pass, add_constant(choose({3, 12, 70}))));
+    scope_ = outer;
+    define(kInteger, next_total);
+  }
+
   /// It keeps all values live at once, which forces spills.
   ValueId add_checksum() {
     ValueId checksum = kIntegerScalar;
@@ -347,6 +386,7 @@ class ProgramGenerator {
 
   std::mt19937_64 random_;
   bool has_calls_ = draw_index(2) == 0;  // Without calls, long runs of instructions are fused.
+  bool is_in_search_ = false;
   Program program_;
   Scope scope_;
   ValueId iteration_ = kNoValue;

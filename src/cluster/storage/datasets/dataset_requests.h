@@ -26,7 +26,11 @@ struct LookUpDatasetRequest {
 /// What a caller sends to the first of `holders`, after the value; see PayloadRequests.
 struct PutDatasetRequest {
   static constexpr std::string_view kMethod = "dataset.put";
-  using Reply = std::variant<DatasetRecordPtr, Failure>;
+  struct Reply {
+    std::variant<DatasetRecordPtr, Failure> result;
+    /// A retirement has refused the put, and has deleted any record of an earlier attempt.
+    bool is_retired = false;
+  };
   std::string name;
   std::string user;
   ContentHash digest{};

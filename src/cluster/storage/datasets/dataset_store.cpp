@@ -166,9 +166,13 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
                context_.membership.get_name(coordinator) + " is down",
            coordinator});
     }
-    if (const auto* failure = std::get_if<Failure>(&*reply))
-      return handle_put_failure(put, coordinator, *failure);
-    locator_.add_record(std::get<DatasetRecordPtr>(*reply), false);
+    if (const auto* failure = std::get_if<Failure>(&reply->result)) {
+      if (!reply->is_retired || !put->has_unknown_outcome)
+        return handle_put_failure(put, coordinator, *failure);
+      return put->on_done(Failure{FailureKind::kNodeDownUnknown,
+                                  failure->message + ", perhaps after this put had been applied"});
+    }
+    locator_.add_record(std::get<DatasetRecordPtr>(reply->result), false);
     locator_.confirm_existence(put->request.name, put->start_time);
     for (const NodeId node : put->request.holders) get_machine_failures(node).count = 0;
     put->on_done(std::nullopt);

@@ -167,6 +167,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
       if (!entry.exists() || !entry.key.starts_with(get_retirement_key({}))) continue;
       pending = RetirementRecord::decode(entry);
       if (pending && !pending->is_final()) continue;
+      is_retired_ = true;
       finish_put(Failure{FailureKind::kInvalidName,
                          "cannot put dataset " + name_ + ": the prefix " +
                              entry.key.substr(get_retirement_key({}).size()) + " was retired"});
@@ -273,9 +274,10 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
         record != nullptr && upload_ && (*record)->file.id == upload_->record.id;
     UnstageDatasetRequest request{serial_};
     if (keeps_staged_value) request.record = *record;
+    const PutDatasetRequest::Reply reply{result, is_retired_};
     const auto arrive =
         make_completion_barrier(1 + (keeps_staged_value ? request_.holders.size() : 0),
-                                [respond = respond_, result] { respond(result); });
+                                [respond = respond_, reply] { respond(reply); });
     arrive();
     if (!is_staged_) return;
     for (const NodeId node : request_.holders) {
@@ -299,6 +301,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   Revision first_revision_ = kAbsentRevision;
   std::optional<std::string> owner_;  // Of the record that this put replaces.
   std::optional<Instant> retirement_deadline_;
+  bool is_retired_ = false;
   bool is_staged_ = false;
   std::optional<Failure> stage_failure_;
   SharedBytes content_;

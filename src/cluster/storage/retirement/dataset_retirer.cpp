@@ -46,23 +46,23 @@ class DatasetRetirer::Operation : public std::enable_shared_from_this<Operation>
   }
 
   void start_attempt() {
-    ++attempt_count_;
     CatalogTransaction read;
     add_retirement_conditions(read.conditions, record_.prefix + ')');
     catalog_.commit_transaction(std::move(read), bind_step(&Operation::handle_records));
   }
 
   void retry_attempt(const CatalogFailure& failure) {
-    if (failure.kind == CatalogFailure::Kind::kNoSpace || attempt_count_ == kMaxAttemptCount)
+    if (failure.kind == CatalogFailure::Kind::kNoSpace || ++failure_count_ == kMaxAttemptCount)
       return on_done_(make_catalog_failure(action_, failure));
     start_attempt();
   }
 
-  /// Returns true after it has started another attempt or ended the operation.
+  /// Returns true after it has started another attempt or ended the operation. A conflict is no
+  /// failure: either a concurrent retirement has advanced, or the pending record has been removed,
+  /// which `pending_record_count_` limits.
   bool retry_unless_committed(const CatalogResult& result) {
     if (!result.failure && result.is_committed) return false;
-    retry_attempt(result.failure.value_or(
-        CatalogFailure{.message = "puts or retirements under the prefix keep intervening"}));
+    result.failure ? retry_attempt(*result.failure) : start_attempt();
     return true;
   }
 
@@ -120,6 +120,10 @@ class DatasetRetirer::Operation : public std::enable_shared_from_this<Operation>
     if (is_fenced_) return commit_final_record();
     // A shorter prefix has been retired and swept.
     if (!has_name_) return on_done_(std::nullopt);
+    if (++pending_record_count_ > kMaxAttemptCount) {
+      return on_done_(make_catalog_failure(
+          action_, {.message = "puts or retirements under the prefix keep intervening"}));
+    }
     catalog_.commit_transaction(record_.make_update(State::kPending),
                                 bind_step(&Operation::handle_pending_record));
   }
@@ -161,7 +165,8 @@ class DatasetRetirer::Operation : public std::enable_shared_from_this<Operation>
   RetirementRecord record_;
   const std::string action_ = "retire the prefix " + record_.prefix + ')';
   CompletionCallback on_done_;
-  size_t attempt_count_ = 0;
+  size_t failure_count_ = 0;
+  size_t pending_record_count_ = 0;
   std::string refusal_;
   bool is_retired_ = false;  // The user has a final record of this prefix or of a shorter one.
   bool is_fenced_ = false;   // The user has a record of this prefix, with `record_.revision`.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/scopes/scope_service.h"
@@ -216,6 +217,26 @@ TEST(Scopes, OfARunningMapEndWhenItsHomeExits) {
   cluster.network.stop_node(*cluster.nodes[0]);
   cluster.network.run_for(1s);
   EXPECT_EQ(cluster.count_killed_processes(), 2);
+}
+
+// An expected failure: the exit of a map's node kills a process of its tasks that is then in
+// transit to a new node. That node has never heard that the map was running. The control is the
+// process that arrives before the exit.
+TEST(Scopes, OfARunningMapKillAProcessInTransitWhenItsHomeExits) {
+  ScopeCluster cluster(1);
+  cluster.start_scope({}, /*is_map=*/true, {1});
+  cluster.network.run_for(1s);
+  ScopeCluster::Process child = *cluster.processes.front();
+  child.node_index = 2;
+  cluster.start_process(child, 1ms);
+  child.node_index = 3;
+  cluster.start_process(child, 2s);
+  cluster.network.run_for(1s);
+  cluster.network.stop_node(*cluster.nodes[0]);
+  cluster.network.run_for(kAbandonmentTimeout + 1min);
+  ASSERT_EQ(cluster.processes.size(), 3);
+  EXPECT_TRUE(cluster.processes[1]->is_killed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.processes[2]->is_killed), "is_killed");
 }
 
 TEST(Scopes, AreCancelledInBoundedStepsAfterALongPartition) {

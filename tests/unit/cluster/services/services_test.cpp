@@ -144,6 +144,15 @@ TEST(Services, HaveOneDefinitionPerNameUntilItsUserDropsIt) {
   EXPECT_THAT(list_ids(cluster.call_service(*cluster.client)), ElementsAre(3, 4));
 }
 
+TEST(Services, CloseTheirShardsSoonAfterADrop) {
+  ServiceCluster cluster;
+  for (const Bytes& key : make_shard_keys()) cluster.call_service(*cluster.client, key);
+  EXPECT_THAT(cluster.count_shards(), testing::Contains(testing::Gt(0)));
+  EXPECT_FALSE(cluster.drop_service());
+  cluster.network.run_for(200ms);
+  EXPECT_THAT(cluster.count_shards(), ElementsAre(0, 0, 0));
+}
+
 TEST(Services, AreNotServedByAFormerOwner) {
   ServiceCluster cluster;
   TaskNode& idle_client = cluster.add_client();

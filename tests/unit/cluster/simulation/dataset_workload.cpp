@@ -84,11 +84,28 @@ class DatasetWorkload final : public Workload {
     bool must_exist() const { return puts.is_latest(drops); }
   };
 
-  CompletionCallback begin_write(ModelNode& node, Operations& own, const Operations& opposite) {
+  /// A retirement deletes the only evidence of whether an attempt without a reply was applied. The
+  /// loss of that reply needs an outage since `start_time`.
+  bool may_have_retired_put(const Dataset& dataset, const Failure& failure, Instant start_time) {
+    if (!dataset.may_be_retired || failure.kind != FailureKind::kNodeDownUnknown ||
+        !failure.message.ends_with("was retired, perhaps after this put had been applied"))
+      return false;
+    std::set<NodeId> nodes;
+    for (const auto& node : network_.get_nodes()) nodes.insert(node->get_id());
+    return world_.outages.has_outage(nodes, start_time) ||
+           std::ranges::any_of(nodes, [&](NodeId node) {
+             return world_.outages.has_catalog_outage(node, start_time);
+           });
+  }
+
+  /// `own` is the `puts` or the `drops` of `dataset`.
+  CompletionCallback begin_write(ModelNode& node, const Dataset& dataset, Operations& own) {
+    const bool is_put = &own == &dataset.puts;
+    const Operations& opposite = is_put ? dataset.drops : dataset.puts;
     const auto finish = world_.begin_operation(node, "progress: a put or a drop never ended");
     ++own.started_count;
     const bool follows_all = opposite.decided_count == opposite.started_count;
-    return [=, this, &node, &own, start_time = network_.get_now(),
+    return [=, this, &node, &dataset, &own, start_time = network_.get_now(),
             opposite_count = opposite.started_count](const std::optional<Failure>& failure) {
       finish();
       if (!failure || failure->kind != FailureKind::kNodeDownUnknown) ++own.decided_count;
@@ -96,6 +113,7 @@ class DatasetWorkload final : public Workload {
         own.superseded_count = std::max(own.superseded_count.value_or(0), opposite_count);
       if (!failure || failure->kind == FailureKind::kInvalidName) return;
       ++world_.node_down_count;
+      if (is_put && may_have_retired_put(dataset, *failure, start_time)) return;
       history_.check(faults_.may_lack_write_quorum(node.get_member().id, start_time),
                      "datasets: a put or a drop failed although its caller had a quorum");
     };
@@ -115,8 +133,7 @@ class DatasetWorkload final : public Workload {
     node.get_tasks().datasets.put_dataset(
         dataset.name, compute_content_hash(text), payload, "owner", {},
         [=, this, &dataset, was_retired = dataset.is_retired,
-         finish = begin_write(node, dataset.puts, dataset.drops)](
-            const std::optional<Failure>& failure) {
+         finish = begin_write(node, dataset, dataset.puts)](const std::optional<Failure>& failure) {
           finish(failure);
           history_.check(failure || !was_retired, "datasets: a retired name was put again");
           if (!failure) return record_value(dataset, value);
@@ -129,7 +146,7 @@ class DatasetWorkload final : public Workload {
 
   void drop_dataset(ModelNode& node, Dataset& dataset) {
     node.get_tasks().datasets.drop_dataset(dataset.name, "owner",
-                                           begin_write(node, dataset.drops, dataset.puts));
+                                           begin_write(node, dataset, dataset.drops));
   }
 
   void retire_dataset(ModelNode& node, Dataset& dataset) {
@@ -137,7 +154,7 @@ class DatasetWorkload final : public Workload {
     dataset.may_be_retired = true;
     node.get_tasks().storage.get_retirer().retire_prefix(
         prefix, "owner",
-        [&dataset, finish = begin_write(node, dataset.drops, dataset.puts)](
+        [&dataset, finish = begin_write(node, dataset, dataset.drops)](
             const std::optional<Failure>& failure) {
           finish(failure);
           dataset.is_retired |= !failure;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/catalog/store_registry.h"
 #include "unit/cluster/simulation/scripted_scenario.h"
 
@@ -509,6 +511,21 @@ TEST_F(GroupScenario, ClientThatReturnsAfterFiveMinutesIsListedAgain) {
   world_.group_history.record_join(pid);
   const Members expected{pid, create_member(second_client_)};
   EXPECT_EQ(list_members(first_client_), expected);
+}
+
+// An expected failure: a client's members are listed as soon as it is reachable again after over
+// five minutes. They are omitted until it has registered them again. The control is a later lookup.
+TEST_F(GroupScenario, ClientThatReturnsAfterFiveMinutesIsListedAtOnce) {
+  const GlobalId pid = create_member(second_client_);
+  network_.isolate_node(second_client_);
+  network_.run_for(kClientExpiryTimeout + 30s);
+  world_.group_history.record_leave(pid);
+  network_.heal_partitions();
+  const bool is_listed = list_members(get_server(0)) == Members{pid};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed), "is_listed");
+  network_.run_for(10s);
+  world_.group_history.record_join(pid);
+  EXPECT_EQ(list_members(get_server(0)), Members{pid});
 }
 
 TEST_F(GroupScenario, FirstLookupOfAnExpiredClientListsItsOwnMember) {

@@ -155,8 +155,7 @@ void ModelCells::handle_request(ProxyRequest&& request) {
 void ModelCells::apply_request(const ProxyRequest& request) {
   ModelCellState& state = ModelMemory::get_cell_state(request.object);
   if (!request.details.empty()) {
-    return service_.send_reply(request,
-                               VersionReader::encode_reply(static_cast<int64_t>(state.version)));
+    return VersionReader::send_reply(service_, request, static_cast<int64_t>(state.version));
   }
   check_payload(world_.history, request.payload.bytes, request.payload.dependencies);
   ByteReader reader(request.payload.bytes);

@@ -1,5 +1,7 @@
 // A failure report does not wait for two failure timeouts in sequence.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -237,6 +239,26 @@ TEST_F(OverlappingFailures, FailureTimeoutRunsWhileTheWatchersSnapshotIsInTransi
   ASSERT_TRUE(start_migration(watcher, third_client_));
   network_.run_for(5s);
   EXPECT_TRUE(get_process(watcher).watches.empty());
+}
+
+// An expected failure: a monitor reports a failed node within 5 s, also if its target has just
+// migrated there. The notice of that move comes over TCP from the former node. If that link is
+// congested and TCP delivers nothing, the report waits for it, for up to 21 s.
+TEST_F(OverlappingFailures, ReportDoesNotWaitForACongestedFormerNode) {
+  const GlobalId watcher = create_process(get_server(1));
+  const GlobalId target = create_process(get_server(0));
+  start_monitor(watcher, target);
+  network_.run_for(1s);
+  network_.stall_connection(get_server(0), get_server(1), 15s);
+  network_.run_for(1s);
+  network_.partition_pair(get_server(0), get_server(1));  // Lost datagrams indicate congestion.
+  network_.run_for(1s);
+  network_.heal_partitions();
+  migrate_process(target, first_client_);
+  crash_node(first_client_);
+  const bool has_timely_report = wait_for_report(watcher, kFailureReportTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_timely_report), "has_timely_report");
+  EXPECT_TRUE(wait_for_report(watcher, 16s));
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "cluster/proxy/proxy_frames.h"
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -24,6 +25,37 @@ TEST_F(ProxyScenario, RequestForACollectedCellIsRefused) {
       cell, {}, {}, [&](const ProxyReply& reply) { status = reply.status; });
   network_.run_for(1s);
   EXPECT_EQ(status, ProxyReply::Status::kNotApplied);
+}
+
+TEST_F(ProxyScenario, RepeatedGrantIsNotCancelledByAnEarlierRelease) {
+  ModelNode& home = get_node(get_server(0));
+  ModelNode& forwarder = get_node(get_server(1));
+  ModelNode& holder = get_node(get_server(2));
+  const auto collect_roots = [&](ModelNode& node) {
+    node.get_memory().clear_roots();
+    network_.run_on_node(node.get_node(), [&] { node.get_memory().collect_garbage(); });
+    network_.run_for(50ms);
+  };
+  home.share_payload(forwarder, seal_payload({}, {{}, {home.get_memory().create_cell()}}));
+  network_.run_for(1s);
+  const auto forward_cell = [&] {
+    forwarder.share_payload(holder,
+                            seal_payload({}, {{}, {forwarder.get_memory().draw_reference()}}));
+    network_.run_for(50ms);
+  };
+  forward_cell();
+  // The home repeats its grant, which is in transit when the holder's release arrives.
+  network_.stall_link(get_server(0), get_server(2), 500ms);
+  Endpoint& endpoint = holder.get_node().endpoint;
+  endpoint.fence_epoch(get_server(0), endpoint.get_epoch(get_server(0)));
+  collect_roots(holder);
+  // That grant reaches a new proxy, whose registration is in transit.
+  network_.stall_link(get_server(2), get_server(0), 1500ms);
+  forward_cell();
+  network_.run_for(600ms);
+  collect_roots(forwarder);
+  collect_roots(home);
+  EXPECT_EQ(home.get_memory().collect_garbage(), 1);
 }
 
 /// The first client reads the version of a cell of the first server. A round trip takes 4 ms.
@@ -65,6 +97,37 @@ class VersionScenario : public ScriptedScenario {
   const BoundReference cell_ = home_.get_memory().create_cell();
   VersionReader version_reader_{reader_.get_cells().get_service(), "version"};
 };
+
+TEST_F(VersionScenario, ShortDemandIsUrgentBesideOtherCellOperations) {
+  SimulatedNode& reader = reader_.get_node();
+  SimulatedNode& home = home_.get_node();
+  const auto exhaust_urgency = [](SimulatedNode& node, NodeId peer) {
+    for (int index = 0; index < 300; ++index) {
+      ProxyFrames::send(node.endpoint, peer, ProxyProbeFrame());
+      node.endpoint.flush();
+    }
+    node.urgent_packet_count = 0;
+  };
+  for (int round = 0; round < 10; ++round) {
+    exhaust_urgency(reader, home.get_id());
+    exhaust_urgency(home, reader.get_id());
+    bool is_answered = false;
+    read_version([&](std::optional<int64_t>) { is_answered = true; });
+    EXPECT_EQ(reader.urgent_packet_count, 1);
+    ASSERT_TRUE(network_.run_until([&] { return is_answered; }, 10s));
+    EXPECT_GE(home.urgent_packet_count, 1);
+  }
+
+  network_.stall_link(home.get_id(), reader.get_id(), 500ms);
+  read_version([](std::optional<int64_t>) {});
+  network_.run_for(200ms);
+  exhaust_urgency(reader, home.get_id());
+  const uint64_t packet_count = reader.endpoint.get_counters().sent_packet_count;
+  read_version([](std::optional<int64_t>) {});
+  network_.run_for(1ms);
+  EXPECT_GT(reader.endpoint.get_counters().sent_packet_count, packet_count);
+  EXPECT_EQ(reader.urgent_packet_count, 0);
+}
 
 TEST_F(VersionScenario, ReadDoesNotShareAnEarlierRequest) {
   EXPECT_EQ(read_behind_reply(), 1);

@@ -198,6 +198,43 @@ TEST(Retirement, AndARacingPutOfAnotherUserNeverBothSucceed) {
   EXPECT_GT(counts_by_is_retired[true], 5);
 }
 
+TEST(Retirement, SucceedsBesideManyOthersOfItsPrefix) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    RetirementCluster cluster(3, seed);
+    ASSERT_EQ(cluster.put_as_user("(a 1)"), "ok");
+    std::vector<CompletionPtr> retirements;
+    for (size_t index = 0; index < 12; ++index) {
+      retirements.push_back(RetirementCluster::start_retirement(*cluster.servers[index % 3], "(a"));
+      cluster.network.run_for(cluster.network.draw_duration({}, 2ms));
+    }
+    for (const CompletionPtr& retirement : retirements)
+      ASSERT_EQ(cluster.await_completion(retirement), "ok") << "seed " << seed;
+  }
+}
+
+TEST(Retirement, MakesTheOutcomeOfAPutWithALostReplyUnknown) {
+  RetirementCluster cluster(4);
+  const CompletionPtr put = RetirementCluster::start_put(*cluster.client, "(a 1)", "owner");
+  cluster.network.run_until([&] { return cluster.read_entry(get_dataset_key("(a 1)")).exists(); });
+  const auto holder_names =
+      DatasetRecord::decode("(a 1)", cluster.read_entry(get_dataset_key("(a 1)")).value, 1)
+          ->metadata.holder_names;
+  TaskNode* other_server = nullptr;
+  for (TaskNode* server : cluster.servers) {
+    if (server->node.membership.get_self().name == holder_names.front()) {
+      cluster.network.crash_node(server->node);  // The coordinator.
+    } else {
+      other_server = server;
+    }
+  }
+  cluster.network.pause_node(cluster.client->node);
+  ASSERT_EQ(cluster.await_completion(RetirementCluster::start_retirement(*other_server, "(a")),
+            "ok");
+  cluster.network.resume_node(cluster.client->node);
+  ASSERT_THAT(cluster.await_completion(put), HasSubstr("was retired"));
+  EXPECT_EQ(put->value()->kind, FailureKind::kNodeDownUnknown);
+}
+
 TEST(Retirement, IsAllOrNothingIfItsCallerCrashes) {
   std::set<RetirementRecord::State> states_at_crash;
   for (int step = 0; step < 25; ++step) {

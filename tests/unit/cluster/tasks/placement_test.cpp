@@ -79,6 +79,30 @@ TEST(FewExecutors, TasksMoveToTheOtherHoldersIfTheirCodeHasBecomeSlow) {
   }
 }
 
+TEST(FewExecutors, NestedTasksLeaveTheirParentsHolderOnlyIfThatRepaysARoundTrip) {
+  TaskCluster cluster(2);
+  TaskNode& parent_node = *cluster.servers[0];
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value",
+                                   {parent_node.get_id(), cluster.servers[1]->get_id()}));
+  const auto count_nested_executors = [&](size_t task_count) {
+    return count_executors(cluster, [&] {
+      const auto group = std::make_shared<TaskGroup>();
+      group->context = "+";
+      group->code_key = 1;
+      group->procedure = TaskScript{500us}.encode();
+      for (size_t index = 0; index < task_count; ++index) group->add_task({}, "a");
+      parent_node.dispatcher.submit_group(group);
+      expect_success(cluster, group);
+      cluster.network.run_for(20ms);
+    });
+  };
+  for (const Duration delay : {100us, 10000us, 100us}) {
+    cluster.network.conditions.min_delay = cluster.network.conditions.max_delay = delay;
+    for (int index = 0; index < 60; ++index) EXPECT_EQ(count_nested_executors(200), 2);
+    EXPECT_EQ(count_nested_executors(20), delay > 1ms ? 1 : 2);
+  }
+}
+
 // The move races with the tasks' claims.
 TEST(FewExecutors, MovedTasksCauseTheirEffectOnce) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {

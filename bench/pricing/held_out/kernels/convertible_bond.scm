@@ -1,0 +1,66 @@
+;; Five-year convertible bonds on a binomial tree, split into equity and debt as by Tsiveriotis and
+;; Fernandes. Style: records and ordinary vectors. An input row has the fields of a convertible.
+
+(define-record-type convertible
+  (make-convertible parity volatility credit-spread coupon call-price)
+  convertible?
+  (parity convertible-parity)
+  (volatility convertible-volatility)
+  (credit-spread convertible-credit-spread)
+  (coupon convertible-coupon)
+  (call-price convertible-call-price))
+
+(define-record-type market
+  (make-market rate dividend-yield)
+  market?
+  (rate market-rate)
+  (dividend-yield market-dividend-yield))
+
+(define book (map (lambda (row) (apply make-convertible row)) input-rows))
+(define step-count 300)
+(define steps-per-coupon 30)
+(define first-call-step 120)
+(define dt (/ 5.0 step-count))
+
+(define (get-coupon-payment bond step)
+  (if (and (positive? step) (zero? (remainder step steps-per-coupon)))
+      (* 50.0 (convertible-coupon bond))
+      0.0))
+
+(define (price-convertible bond market)
+  (define up (exp (* (convertible-volatility bond) (sqrt dt))))
+  (define growth (exp (* (- (market-rate market) (market-dividend-yield market)) dt)))
+  (define probability (/ (- growth (/ up)) (- up (/ up))))
+  (define equity-discount (exp (- (* (market-rate market) dt))))
+  (define debt-discount (exp (- (* (+ (market-rate market) (convertible-credit-spread bond)) dt))))
+  (define parities (make-vector (+ step-count 1)))
+  (define equity (make-vector (+ step-count 1)))
+  (define debt (make-vector (+ step-count 1)))
+  (define (set-node! node equity-value debt-value)
+    (vector-set! equity node equity-value)
+    (vector-set! debt node debt-value))
+  (define (compute-expectation node-values node)
+    (+ (* probability (vector-ref node-values (+ node 1)))
+       (* (- 1.0 probability) (vector-ref node-values node))))
+  (do ((node 0 (+ node 1))) ((> node step-count))
+    (let ((parity (* (convertible-parity bond) (expt up (- (* 2 node) step-count))))
+          (redemption (+ 100.0 (get-coupon-payment bond step-count))))
+      (vector-set! parities node parity)
+      (if (> parity redemption) (set-node! node parity 0.0) (set-node! node 0.0 redemption))))
+  (do ((step (- step-count 1) (- step 1))) ((< step 0))
+    (do ((node 0 (+ node 1))) ((> node step))
+      (let* ((parity (* up (vector-ref parities node)))
+             (held-equity (* equity-discount (compute-expectation equity node)))
+             (held-debt (+ (* debt-discount (compute-expectation debt node))
+                           (get-coupon-payment bond step)))
+             (held-value (+ held-equity held-debt)))
+        (vector-set! parities node parity)
+        (cond ((and (>= step first-call-step) (> held-value (convertible-call-price bond)))
+               (set-node! node (max parity (convertible-call-price bond)) 0.0))
+              ((> parity held-value) (set-node! node parity 0.0))
+              (else (set-node! node held-equity held-debt))))))
+  (+ (vector-ref equity 0) (vector-ref debt 0)))
+
+(define (run-kernel)
+  (let ((market (make-market 0.035 0.02)))
+    (map (lambda (bond) (price-convertible bond market)) book)))
