@@ -11,7 +11,7 @@ namespace alate {
 
 /// Builds interoperate exactly when this is equal. Increment it on any change to a routed frame,
 /// a cluster protocol, the value encoding or the bytecode; tests/golden pins them.
-inline constexpr uint32_t kWireVersion = 13;
+inline constexpr uint32_t kWireVersion = 14;
 
 enum class RoutedKind : uint8_t {
   // Between routers.
