@@ -30,6 +30,10 @@ END
 
 status=0
 select_files '\.(cpp|h)$' | xargs -r clang-format --dry-run --Werror || status=1
+if select_files '\.(cpp|h)$' | xargs -r grep -nE '\.detach\(\)|pthread_detach\(' | grep .; then
+  echo "Detaching a started thread can crash. Join it, or use start_background_thread." >&2
+  status=1
+fi
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 || status=1
 select_files '\.py$' | sed '/^tests\//d' | xargs -r dirname | sort -u |
   xargs -r -I{} sh -c '/usr/bin/python3 -m mypy --no-error-summary "$1"/*.py' _ {} || status=1

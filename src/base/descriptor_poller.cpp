@@ -1,6 +1,5 @@
 #include "base/descriptor_poller.h"
 
-#include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -9,10 +8,11 @@
 #include <mutex>
 #include <span>
 #include <system_error>
-#include <thread>
 #include <unordered_map>
 #include <utility>
 #include <vector>
+
+#include "base/background_thread.h"
 
 namespace alate {
 namespace {
@@ -49,7 +49,7 @@ class DescriptorPoller {
     if (wakeup_ < 0) wakeup_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
     if (!add_descriptor(wakeup_, EPOLLIN) && errno != EEXIST)
       throw std::system_error(errno, std::generic_category(), "cannot create the poller of ports");
-    std::thread([this] { run_thread(); }).detach();
+    start_background_thread("alate-ports", [this] { run_thread(); });
     is_started_ = true;
   }
 
@@ -79,7 +79,6 @@ class DescriptorPoller {
   }
 
   [[noreturn]] void run_thread() {
-    pthread_setname_np(pthread_self(), "alate-ports");
     std::array<epoll_event, 256> events{};
     for (int timeout_ms = 0;;) {
       const int count = epoll_wait(epoll_, events.data(), events.size(), timeout_ms);
@@ -118,7 +117,7 @@ DescriptorPoller& get_poller(Readiness readiness) {
 
 void call_when_descriptor_ready(int descriptor, Readiness readiness, Duration timeout,
                                 std::function<void()> callback) {
-  get_poller(readiness).add_callback(descriptor, timeout, std::move(callback));
+  get_poller(readiness).add_callback(descriptor, timeout, bind_to_node(std::move(callback)));
 }
 
 void end_descriptor_waits(int descriptor, Readiness readiness) {

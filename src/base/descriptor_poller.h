@@ -12,7 +12,7 @@ namespace alate {
 enum class Readiness : uint8_t { kReadable, kWritable };
 
 /// Calls `callback` on that thread once `descriptor` is ready or has failed, or else soon after
-/// `timeout`.
+/// `timeout`. It is dropped if the node has ended; see bind_to_node.
 void call_when_descriptor_ready(int descriptor, Readiness readiness, Duration timeout,
                                 std::function<void()> callback);
 

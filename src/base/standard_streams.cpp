@@ -6,14 +6,14 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <iostream>
 #include <mutex>
 #include <system_error>
-#include <thread>
 #include <utility>
 #include <vector>
+
+#include "base/background_thread.h"
 
 namespace alate {
 namespace {
@@ -128,18 +128,12 @@ class OutputQueue {
   }
 
   bool try_start_thread() {
-    // The thread inherits the mask, and must not take a signal that another thread waits for.
-    sigset_t all_signals;
-    sigset_t previous_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
     try {
-      std::thread([this] { run_thread(); }).detach();
+      start_background_thread("alate-output", [this] { run_thread(); });
       has_thread_ = true;
     } catch (const std::system_error&) {
       has_thread_ = false;  // The caller writes instead.
     }
-    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
     return has_thread_;
   }
 

@@ -5,12 +5,11 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <list>
 #include <mutex>
 #include <system_error>
-#include <thread>
 
+#include "base/background_thread.h"
 #include "base/compilation_timer.h"
 #include "base/resource_usage.h"
 #include "loops/settings.h"
@@ -134,21 +133,15 @@ class CompilerThread {
   }
 
   void start_thread() {
-    std::thread thread([this] { run_thread(); });
+    start_background_thread("alate-compiler", [this] { run_thread(); });
     has_thread_ = true;
-    pthread_setname_np(thread.native_handle(), "alate-compiler");
-    // In this class, a wakeup does not preempt the worker that submitted the work. The thread may
-    // have inherited the idle class from that worker.
-    const sched_param parameters{};
-    if (sched_getscheduler(getpid()) == SCHED_OTHER)
-      pthread_setschedparam(thread.native_handle(), SCHED_BATCH, &parameters);
-    thread.detach();
   }
 
   [[noreturn]] void run_thread() {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
+    // In this class, a wakeup does not preempt the worker that submitted the work.
+    const sched_param parameters{};
+    if (sched_getscheduler(getpid()) == SCHED_OTHER)
+      sched_setscheduler(0, SCHED_BATCH, &parameters);
     for (std::unique_lock lock(mutex_);;) {
       auto entry = queue_.end();
       queue_grown_.wait(lock, [&] {

@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
+#include "base/background_thread.h"
 #include "base/log.h"
 #include "net/tcp_dialer.h"
 
@@ -87,9 +86,15 @@ std::optional<SocketAddress> Connector::poll_socket_address(const std::string& a
   NameLookup& lookup = name_lookups_[address];
   const Instant now = Clock::now();
   if (now >= lookup.expiry) {
-    std::packaged_task<SocketAddress()> task([host_port] { return look_up_address(host_port); });
-    lookup = {.result = task.get_future(), .expiry = Instant::max()};
-    std::thread(std::move(task)).detach();
+    const auto task = std::make_shared<std::packaged_task<SocketAddress()>>(
+        [host_port] { return look_up_address(host_port); });
+    const std::shared_future<SocketAddress> result = task->get_future();
+    try {
+      start_background_thread("alate-lookup", [task] { (*task)(); });
+    } catch (const std::system_error& error) {
+      throw NetworkError(fmt::format("cannot look up {}: {}", address, error.what()));
+    }
+    lookup = {.result = result, .expiry = Instant::max()};
   }
   if (lookup.result.wait_for(0s) != std::future_status::ready) return std::nullopt;
   lookup.expiry = std::min(lookup.expiry, now + kNameLookupLifetime);

@@ -3,6 +3,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "base/background_thread.h"
 #include "base/check.h"
 #include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
@@ -98,6 +99,7 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
 
 Node::~Node() {
   stop();
+  cancel_node_callbacks();
   scheduler_->discard_requests();  // Their destructors call components.
   while (!components_.empty()) components_.pop_back();
   scheduler_.reset();

@@ -11,8 +11,8 @@
 #include <filesystem>
 #include <map>
 #include <set>
-#include <thread>
 
+#include "base/background_thread.h"
 #include "base/log.h"
 #include "base/standard_streams.h"
 #include "base/time.h"
@@ -162,7 +162,7 @@ FileOutputPort::~FileOutputPort() {
     registry.closing_job_tasks.erase(closing_entry);
     registry.flush_ended.notify_all();
   };
-  is_blocked ? std::thread(std::move(finish)).detach() : finish();
+  is_blocked ? start_background_thread("alate-close", std::move(finish)) : finish();
 }
 
 void FileOutputPort::visit_ports(const std::function<void(std::vector<FileOutputPort*>&)>& select,
@@ -211,7 +211,7 @@ void FileOutputPort::start_spare_flush_thread() {
   FileRegistry& registry = get_registry();
   if (registry.idle_thread_count > 0 || registry.flush_thread_count == kMaxFlushThreadCount) return;
   try {
-    std::thread(run_flush_thread).detach();
+    start_background_thread("alate-flush", run_flush_thread);
     ++registry.flush_thread_count;
     ++registry.idle_thread_count;
   } catch (const std::system_error&) {

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "base/background_thread.h"
 #include "base/check.h"
 #include "jit/tier.h"
 #include "process/messaging/signal_delivery.h"
@@ -41,6 +42,7 @@ Scheduler::Scheduler(const SchedulerOptions& options)
 
 Scheduler::~Scheduler() {
   stop_workers();
+  cancel_node_callbacks();
   runtime_.reset();
   current_scheduler = nullptr;
   current_runtime = nullptr;

@@ -5,9 +5,9 @@
 #include <map>
 #include <thread>
 
+#include "base/background_thread.h"
 #include "process/accounting/file_quota.h"
 #include "process/runtime.h"
-#include "process/workers/thread_priority.h"
 
 namespace alate {
 namespace {
@@ -79,9 +79,7 @@ class HelperSupervisor {
   /// Needs `mutex`.
   HelperPool& obtain_pool(Account& account, const HelperKind& kind) {
     if (!is_running_) {
-      std::thread thread([this] { run_thread(); });
-      undo_inherited_idle_class(thread.native_handle());
-      thread.detach();
+      start_thread();
       is_running_ = true;
     }
     HelperPool& pool = pools_[{&account, kind}];
@@ -130,22 +128,31 @@ class HelperSupervisor {
     return std::nullopt;
   }
 
-  void run_thread() {
-    pthread_setname_np(pthread_self(), "alate-helpers");
-    for (;;) {
-      std::this_thread::sleep_for(kSupervisionInterval);
-      for (Helper* helper : list_active_helpers()) meter_helper(*helper);
-      serve_waiters();
-      std::list<Helper> ended_helpers;  // Destroyed without the lock.
-      const std::lock_guard guard(mutex);
-      for (auto entry = pools_.begin(); entry != pools_.end();) {
-        HelperPool& pool = entry->second;
-        remove_ended_helpers(pool, ended_helpers);
-        entry = pool.helpers.empty() && pool.waiters.empty() ? pools_.erase(entry) : ++entry;
+  /// The thread ends with the last pool, or with the node.
+  void start_thread() {
+    const auto has_pools = std::make_shared<bool>(true);
+    const auto supervise = bind_to_node([this, has_pools] { *has_pools = supervise_pools(); });
+    start_background_thread("alate-helpers", [supervise, has_pools] {
+      while (std::exchange(*has_pools, false)) {
+        std::this_thread::sleep_for(kSupervisionInterval);
+        supervise();
       }
-      is_running_ = !pools_.empty();
-      if (!is_running_) return;
+    });
+  }
+
+  /// Returns whether a pool remains.
+  bool supervise_pools() {
+    for (Helper* helper : list_active_helpers()) meter_helper(*helper);
+    serve_waiters();
+    std::list<Helper> ended_helpers;  // Destroyed without the lock.
+    const std::lock_guard guard(mutex);
+    for (auto entry = pools_.begin(); entry != pools_.end();) {
+      HelperPool& pool = entry->second;
+      remove_ended_helpers(pool, ended_helpers);
+      entry = pool.helpers.empty() && pool.waiters.empty() ? pools_.erase(entry) : ++entry;
     }
+    is_running_ = !pools_.empty();
+    return is_running_;
   }
 
   std::vector<Helper*> list_active_helpers() {

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <thread>
+#include <future>
 
+#include "base/background_thread.h"
 #include "builtins/ports/port_arguments.h"
 #include "builtins/ports/tcp_ports.h"
 #include "net/socket.h"
@@ -37,13 +38,19 @@ struct SocketRequest {
   void start() const {
     if (const auto numeric_address = parse_numeric_address(address))
       return open_socket(*numeric_address);
-    std::thread([request = *this] {
+    const auto lookup = std::make_shared<std::packaged_task<SocketAddress()>>(
+        [address = address] { return look_up_address(address); });
+    const auto finish = bind_to_node([request = *this, target = lookup->get_future().share()] {
       try {
-        request.open_socket(look_up_address(request.address));
+        request.open_socket(target.get());
       } catch (const std::runtime_error& error) {
         request.fail(error.what());
       }
-    }).detach();
+    });
+    start_background_thread("alate-lookup", [lookup, finish] {
+      (*lookup)();
+      finish();
+    });
   }
 
   void open_socket(const SocketAddress& target, int collection_count = 3) const {

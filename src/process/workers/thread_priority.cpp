@@ -13,8 +13,8 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
+#include "base/background_thread.h"
 #include "base/resource_usage.h"
 
 namespace alate {
@@ -31,13 +31,16 @@ bool set_scheduling_class(pid_t thread_id, int policy) {
 // The trial is on a blocked thread, because a thread in the idle class may not run for seconds.
 bool can_leave_idle_class() {
   std::promise<void> trial_end;
-  std::thread subject([ended = trial_end.get_future()] { ended.wait(); });
-  const sched_param parameters{};
-  const bool can_leave =
-      sched_getscheduler(0) == SCHED_OTHER &&
-      pthread_setschedparam(subject.native_handle(), SCHED_IDLE, &parameters) == 0 &&
-      pthread_setschedparam(subject.native_handle(), SCHED_OTHER, &parameters) == 0;
-  subject.detach();
+  const auto trial_start = std::make_shared<std::promise<pid_t>>();
+  std::future<pid_t> started = trial_start->get_future();
+  start_background_thread("alate-trial", [trial_start, ended = trial_end.get_future().share()] {
+    trial_start->set_value(gettid());
+    ended.wait();
+  });
+  const pid_t thread_id = started.get();
+  const bool can_leave = sched_getscheduler(0) == SCHED_OTHER &&
+                         set_scheduling_class(thread_id, SCHED_IDLE) &&
+                         set_scheduling_class(thread_id, SCHED_OTHER);
   trial_end.set_value();
   return can_leave;
 }
