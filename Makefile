@@ -59,6 +59,8 @@ test-dataframes: all
 	ALATE=$(abspath $(BUILD))/alate $(BUILD)/conda/bin/pytest -q -o 'pythonpath=python tools/testbed' \
 	  --junitxml=$(REPORT_DIRECTORY)/dataframes.xml -k 'not client' \
 	  tests/dataframes tests/integration/test_python.py
+	ALATE=$(BUILD)/alate DATA_PYTHON=$(abspath $(BUILD))/conda/bin/python /usr/bin/python3 \
+	  tests/cases/run_cases.py --dataframes --report $(REPORT_DIRECTORY)/dataframe-cases.xml
 
 # Debian's QuantLib needs an older Boost than Alate does, so both are unpacked, not installed.
 test-quantlib: all

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import os
 import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -49,6 +50,10 @@ class StageResult:
     failed_tests: list[str] = field(default_factory=list)
 
 
+def create_case_stage(name: str, flags: str) -> Stage:
+    return Stage(name, f"make test-cases 'CASE_FLAGS={flags}'")
+
+
 def create_sanitizer_stage(sanitizer: str, name: str, options: str = "") -> Stage:
     target = "build-tests" if name == "build" else f"test-{name}"
     command = f"make test-{sanitizer} SANITIZED_TARGET={target} {options}"
@@ -75,7 +80,9 @@ PHASES = [
             Stage("dataframes", "make test-dataframes"),
             Stage("quantlib", "make test-quantlib"),
             create_sanitizer_stage("thread", "unit")]),
-     Queue([Stage("cases", "make test-cases CASE_FLAGS=--skip-exclusive")]),
+     # Many open bugs exhaust a resource, so their cases do not run beside the others.
+     Queue([create_case_stage("cases", "--skip-exclusive --skip-expected-failures"),
+            create_case_stage("open-cases", "--skip-exclusive --only-expected-failures")]),
      Queue([create_sanitizer_stage("address", "build"), Stage("fuzz", "scripts/fuzz.sh")],
            core_fraction=1 / 2)],
     [Queue([create_thread_shard_stage(0, 80), create_sanitizer_stage("thread", "cases")]),
@@ -83,7 +90,7 @@ PHASES = [
             create_sanitizer_stage("address", "cases"), create_thread_shard_stage(80, 100)]),
      Queue([create_sanitizer_stage("address", "unit"), Stage("lint", "make lint")],
            core_fraction=1 / 4)],
-    [Queue([Stage("exclusive-cases", "make test-cases CASE_FLAGS=--only-exclusive")])],
+    [Queue([create_case_stage("exclusive-cases", "--only-exclusive")])],
 ]
 
 running_processes: set["subprocess.Popen[bytes]"] = set()
@@ -128,7 +135,7 @@ def run_stage(stage: Stage, cores: list[int]) -> StageResult:
     environment = {"CCACHE": "", **os.environ, "REPORT_DIRECTORY": str(directory)}
     if IS_CONCURRENT:
         environment["UNIT_JOBS"] = str(len(CORES) // 4)
-    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *stage.command.split()]
+    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *shlex.split(stage.command)]
     log_path = directory / "output.log"
     start_time = time.monotonic()
     with log_path.open("w") as log_file:
