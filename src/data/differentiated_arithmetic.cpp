@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "math/derivatives.h"
 #include "value/call_limits.h"
 
 namespace alate {
@@ -37,9 +38,7 @@ Value multiply_differentiated(Heap& heap, Value left, Value right) {
 }
 
 Value divide_differentiated(Heap& heap, Value left, Value right) {
-  return record_operation<divide_numbers>(
-      heap, left, right,
-      [](double /*x*/, double y, double quotient) { return std::pair(1 / y, -quotient / y); });
+  return record_operation<divide_numbers>(heap, left, right, math::differentiate_quotient<double>);
 }
 
 Value negate_differentiated(Heap& heap, Value number) {

@@ -69,6 +69,7 @@ const uint8_t* Compiler::compile_stub(const Stub& stub) {
   if (stub.kind == Stub::Kind::kBranch) continue_at(index_);
   attempt_ = stub.attempt;
   dispatch_depth_ = stub.dispatch_depth;
+  has_actual_samples_ = true;
   return compile_path();
 }
 
@@ -135,6 +136,7 @@ void Compiler::continue_at(int index) {
   has_advanced_ = index > index_;
   index_ = index;
   attempt_ = dispatch_depth_ = 0;
+  has_actual_samples_ = false;
   needs_merge_ |= scope_->info->merge_points[index];
   release_dead_slots(index);
 }
@@ -238,9 +240,10 @@ void Compiler::exit_if(Condition condition, NativeTier::Exit exit) {
 
 bool Compiler::require_sample(int slot) {
   if (samples[slot] != kAbsent) return true;
-  // Counting an attempt at the start of a fragment guarantees progress.
-  const bool is_repeated = code.get_address() == start_;
-  emit_stub(Stub::Kind::kRetry, std::nullopt, index_, attempt_ + is_repeated);
+  // A retry has only the samples of the instruction's operands. If this compilation had those too,
+  // counting an attempt guarantees progress.
+  emit_stub(Stub::Kind::kRetry, std::nullopt, index_, attempt_ + has_actual_samples_)
+      .dispatch_depth = dispatch_depth_;
   finish_fragment();
   return false;
 }

@@ -123,7 +123,8 @@ class Compiler {
   int index_;
   int attempt_ = 0;
   int dispatch_depth_ = 0;
-  bool has_advanced_ = false;  ///< The previous instruction has a lower index than this one.
+  bool has_actual_samples_ = true;  ///< The fragment has started at this instruction.
+  bool has_advanced_ = false;       ///< The previous instruction has a lower index than this one.
   bool needs_merge_ = false;
   bool is_finished_ = false;
   const uint8_t* start_;

@@ -242,9 +242,13 @@ bool compile_extremum(Compiler& compiler, const Operation& operation) {
   compiler.code.mov(rax, candidates[0]);
   compiler.code.cmova(rax, candidates[1]);
   const bool has_both_nodes = has_node(compiler, operation[0]) && has_node(compiler, operation[1]);
-  compiler.define_gpr(operation.result, rax,
-                      has_both_nodes ? Type::kDifferentiatedFloat : Type::kUnknown,
-                      has_both_nodes ? compiler.samples[operation[0]] : kAbsent);
+  const double first = get_value_sample(compiler, operation[0]).value_or(0);
+  const double second = get_value_sample(compiler, operation[1]).value_or(0);
+  const Value sample = compiler.samples[operation[kIsMinimum ? second < first : second > first]];
+  compiler.define_gpr(
+      operation.result, rax, has_both_nodes ? Type::kDifferentiatedFloat : Type::kUnknown,
+      sample.is_fixnum() ? compiler.samples.make_float(static_cast<double>(sample.get_fixnum()))
+                         : sample);
   return true;
 }
 

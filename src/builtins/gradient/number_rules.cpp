@@ -45,10 +45,7 @@ Value differentiate_logarithm(const RuleCall& call) {
 
 Value differentiate_arctangent(const RuleCall& call) {
   if (call.arguments.size() == 1) return differentiate_function<math::differentiate_atan>(call);
-  return differentiate_binary_function(call, [](double y, double x, double /*angle*/) {
-    const double scale = 1 / (x * x + y * y);
-    return std::pair(x * scale, -y * scale);
-  });
+  return differentiate_binary_function(call, math::differentiate_atan2<double>);
 }
 
 Value differentiate_power(const RuleCall& call) {

@@ -508,6 +508,7 @@ LoweredLoop emit_differentiated_loop(Translation& translation, Schedule& schedul
   loop.costs.lane += costs.lane;
   loop.costs.entry += kBatchCost;
   loop.has_only_body = false;
+  loop.has_columns = true;  // The rows of the sweep.
   if (plan.blocks.size() > 1 || plan.has_private_derivatives) {
     // A batch is then one group of lanes. A wide one amortizes the dispatch of each RowOperation,
     // as long as the PassLog stays in the cache.

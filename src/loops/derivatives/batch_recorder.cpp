@@ -6,6 +6,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/check.h"
 #include "heap/heap.h"
 #include "loops/derivatives/lane_activity.h"
 #include "loops/derivatives/pass_log.h"
@@ -206,6 +207,7 @@ BatchRecorder::BatchRecorder(const std::shared_ptr<const DerivativePlan>& plan, 
       tape_(tape),
       buffers_(Buffers::get_instance()),
       log_{plan.get(), iteration_count} {
+  ALATE_CHECK(iteration_count <= workspace::kColumnCapacity);
   const bool has_inner_loops = plan->blocks.size() > 1;
   log_.width = has_inner_loops ? memory.lane_count : log_.get_padded_count();
   if (plan->has_private_derivatives) log_.private_word_count = private_word_count;
@@ -250,7 +252,7 @@ void BatchRecorder::record_invariants() {
     TapeNode& node = words[word_index] = kPlainNode;
     for (const auto& term : terms) {
       const double partial = log_.resolve_operand(term.partial, log_.batch_record).get_float(0);
-      if (words[term.source] == kPlainNode || !std::islessgreater(partial, 0.0)) continue;
+      if (words[term.source] == kPlainNode || partial == 0) continue;
       if (node == kPlainNode) node = tape_.add_nodes();
       tape_.add_edge(node, words[term.source], partial);
     }

@@ -1,13 +1,54 @@
-// The formulas are those of math/derivatives.h and builtins/gradient/number_rules.cpp.
 #include "loops/derivatives/chain_rule.h"
 
 #include <map>
 
+#include "loops/translation/terms.h"
 #include "math/derivatives.h"
 
 namespace alate::loops {
 
 using enum simd::Opcode;
+
+/// The `Number` of math/derivatives.h whose operations add nodes.
+class ChainRule::Expression {
+ public:
+  Expression(ChainRule& rule, NodeId node) : rule_(&rule), node_(node) {}
+
+  NodeId get_node() const { return node_; }
+
+  friend Expression operator+(Expression a, Expression b) {
+    return a.apply_operation(kFloatAdd, b.node_);
+  }
+  friend Expression operator*(Expression a, Expression b) {
+    return a.apply_operation(kFloatMultiply, b.node_);
+  }
+  friend Expression operator/(Expression a, Expression b) {
+    return a.apply_operation(kFloatDivide, b.node_);
+  }
+  friend Expression operator+(double a, Expression b) { return b.make_constant(a) + b; }
+  friend Expression operator-(double a, Expression b) {
+    return b.make_constant(a).apply_operation(kFloatSubtract, b.node_);
+  }
+  friend Expression operator*(double a, Expression b) { return b * b.make_constant(a); }
+  friend Expression operator*(Expression a, double b) { return b * a; }
+  friend Expression operator/(double a, Expression b) { return b.make_constant(a) / b; }
+  friend Expression operator-(Expression a) { return -1 * a; }
+  friend Expression sqrt(Expression a) { return a.apply_operation(kSqrt); }
+  friend Expression exp(Expression a) { return a.apply_operation(kExp); }
+  friend Expression sin(Expression a) { return a.apply_operation(kSin); }
+  friend Expression cos(Expression a) { return a.apply_operation(kCos); }
+
+ private:
+  Expression make_constant(double number) const {
+    return {*rule_, rule_->graph_.add_float(number)};
+  }
+  Expression apply_operation(Operation operation, NodeId second = kNoNode) const {
+    return {*rule_, rule_->add_node(operation, node_, second)};
+  }
+
+  ChainRule* rule_;
+  NodeId node_;
+};
 
 std::vector<ChainRule::Term> ChainRule::differentiate_expression(
     NodeId root, const std::function<bool(NodeId)>& is_leaf) {
@@ -27,7 +68,7 @@ std::vector<ChainRule::Term> ChainRule::differentiate_expression(
       if (!activity_.is_active(operand)) continue;
       const NodeId term = differentiate_operand(id, position, adjoint);
       const auto [entry, is_new] = adjoints.emplace(operand, term);
-      if (!is_new) entry->second = add_node(kFloatAdd, remove_nan(entry->second), remove_nan(term));
+      if (!is_new) entry->second = add_node(kFloatAdd, entry->second, term);
     }
   }
   return terms;
@@ -44,62 +85,71 @@ NodeId ChainRule::differentiate_operand(NodeId id, size_t position, NodeId adjoi
     case kFloatAdd:
       return adjoint;
     case kFloatSubtract:
-      return position == 0 ? adjoint : scale(adjoint, -1);
+      if (position == 0) return adjoint;
+      [[fallthrough]];
     case kXor:
-      return scale(adjoint, -1);
+      return multiply_derivatives(adjoint, graph_.add_float(-1));
     case kAnd:
       return add_node(kXor, adjoint, add_node(kAnd, a, graph_.add_constant(INT64_MIN)));
     case kFloatMultiply:
-      return multiply(adjoint, position == 0 ? b : a);
-    case kFloatDivide:
-      return position == 0 ? divide(adjoint, b) : scale(multiply(divide(adjoint, b), id), -1);
-    case kSqrt:
-      return divide(scale(adjoint, 0.5), id);
-    case kLog:
-      return divide(adjoint, a);
+      return multiply_derivatives(adjoint, position == 0 ? b : a);
+    case kPow:
+      return multiply_derivatives(adjoint, differentiate_power(id, position));
     default:
-      return multiply(adjoint, differentiate_function(id, position));
+      return multiply_derivatives(adjoint, differentiate_function(id, position).get_node());
   }
 }
 
-NodeId ChainRule::differentiate_function(NodeId id, size_t position) {
-  const auto [x, y, unused] = graph_[id].operands;
-  const NodeId one = graph_.add_float(1);
-  const auto add_square = [&](NodeId sum, NodeId a) {
-    return add_node(kFloatAdd, sum, multiply(a, a));
+ChainRule::Expression ChainRule::differentiate_function(NodeId id, size_t position) {
+  const Expression x(*this, graph_[id].operands[0]);
+  const Expression second(*this, graph_[id].operands[1]);
+  const Expression y(*this, id);
+  const auto select_partial = [&](const std::pair<Expression, Expression>& partials) {
+    return position == 0 ? partials.first : partials.second;
   };
-  switch (const Operation operation = graph_[id].opcode) {
-    case kExp:
-      return id;
-    case kSin:
-      return add_node(kCos, x);
-    case kCos:
-      return scale(add_node(kSin, x), -1);
-    case kTan:
-      return add_square(one, id);
-    case kAsin:
-    case kAcos:
-      return divide(
-          graph_.add_float(operation == kAsin ? 1 : -1),
-          add_node(kSqrt, multiply(add_node(kFloatSubtract, one, x), add_node(kFloatAdd, one, x))));
-    case kAtan:
-      return divide(one, add_square(one, x));
-    case kNormalCdf:
-      return scale(add_node(kExp, multiply(scale(x, -0.5), x)), 1 / math::kSqrtTwoPi);
-    case kNormalQuantile:
-      return scale(add_node(kExp, multiply(scale(id, 0.5), id)), math::kSqrtTwoPi);
+  switch (graph_[id].opcode) {
+    case kFloatDivide:
+      return select_partial(math::differentiate_quotient(x, second, y));
     case kAtan2:
-      return divide(position == 0 ? y : scale(x, -1), add_square(multiply(x, x), y));
+      return select_partial(math::differentiate_atan2(x, second, y));
+    case kSqrt:
+      return math::differentiate_sqrt(x, y);
+    case kExp:
+      return math::differentiate_exp(x, y);
+    case kLog:
+      return math::differentiate_log(x, y);
+    case kSin:
+      return math::differentiate_sin(x, y);
+    case kCos:
+      return math::differentiate_cos(x, y);
+    case kTan:
+      return math::differentiate_tan(x, y);
+    case kAsin:
+      return math::differentiate_asin(x, y);
+    case kAcos:
+      return math::differentiate_acos(x, y);
+    case kAtan:
+      return math::differentiate_atan(x, y);
+    case kNormalCdf:
+      return math::differentiate_normal_cdf(x, y);
+    case kNormalQuantile:
+      return math::differentiate_normal_quantile(x, y);
     default:
-      break;
+      throw Unsupported{"passes a differentiated number to an unsupported operation"};
   }
-  if (position == 1) return multiply(id, add_node(kLog, x));
-  // x to the power y - 1, without another kPow.
-  const NodeId limit_at_zero = add_node(kSelect, add_node(kFloatEqual, y, one), one,
-                                        add_node(kSelect, add_node(kFloatLess, one, y),
+}
+
+/// As in builtins/gradient/number_rules.cpp, where check_power_domain has passed.
+NodeId ChainRule::differentiate_power(NodeId id, size_t position) {
+  const auto [base, exponent, unused] = graph_[id].operands;
+  if (position == 1) return multiply_derivatives(id, add_node(kLog, base));
+  const NodeId one = graph_.add_float(1);
+  const NodeId limit_at_zero = add_node(kSelect, add_node(kFloatEqual, exponent, one), one,
+                                        add_node(kSelect, add_node(kFloatLess, one, exponent),
                                                  Graph::kFalseNode, graph_.add_float(HUGE_VAL)));
-  return multiply(y, add_node(kSelect, add_node(kFloatEqual, x, Graph::kFalseNode), limit_at_zero,
-                              divide(id, x)));
+  return multiply_derivatives(
+      exponent, add_node(kSelect, add_node(kFloatEqual, base, Graph::kFalseNode), limit_at_zero,
+                         add_node(kFloatDivide, id, base)));
 }
 
 NodeId ChainRule::add_node(Operation operation, NodeId a, NodeId b, NodeId c) {
@@ -107,14 +157,17 @@ NodeId ChainRule::add_node(Operation operation, NodeId a, NodeId b, NodeId c) {
       {operation, {graph_.resolve_copies(a), graph_.resolve_copies(b), graph_.resolve_copies(c)}});
 }
 
-NodeId ChainRule::multiply(NodeId a, NodeId b) {
+NodeId ChainRule::multiply_derivatives(NodeId a, NodeId b) {
   const NodeId one = graph_.add_float(1);
-  return a == one ? graph_.resolve_copies(b) : b == one ? a : add_node(kFloatMultiply, a, b);
-}
-
-NodeId ChainRule::divide(NodeId a, NodeId b) {
-  return graph_.is_invariant(b) ? multiply(a, add_node(kFloatDivide, graph_.add_float(1), b))
-                                : add_node(kFloatDivide, a, b);
+  if (a == one || b == one) return graph_.resolve_copies(a == one ? b : a);
+  const auto is_normal_constant = [&](NodeId id) {
+    return std::isnormal(std::bit_cast<double>(graph_.get_constant(id).value_or(0)));
+  };
+  const NodeId product = add_node(kFloatMultiply, a, b);
+  if (is_normal_constant(a) || is_normal_constant(b)) return product;
+  return select_adjoint(add_node(kOr, add_node(kFloatEqual, a, Graph::kFalseNode),
+                                 add_node(kFloatEqual, b, Graph::kFalseNode)),
+                        false, product);
 }
 
 NodeId ChainRule::select_adjoint(NodeId condition, bool expected, NodeId adjoint) {
@@ -122,27 +175,20 @@ NodeId ChainRule::select_adjoint(NodeId condition, bool expected, NodeId adjoint
                   expected ? Graph::kFalseNode : adjoint);
 }
 
-/// Whether `id` is evidently no NaN.
-bool ChainRule::is_number(NodeId id) const {
-  if (const auto bits = graph_.get_constant(id)) return !std::isnan(std::bit_cast<double>(*bits));
-  const Node& node = graph_[id];
-  if (node.opcode != kSelect) return false;
-  const Node& condition = graph_[node.operands[0]];
-  const auto is_constant_or_selection = [&](NodeId operand) {
-    const auto [unused, b, c] = graph_[operand].operands;
-    return (graph_.get_constant(operand) || b == Graph::kFalseNode || c == Graph::kFalseNode) &&
-           is_number(operand);
+void check_power_domain(Graph& graph, NodeId power, NodeId base, NodeId exponent,
+                        bool may_differentiate_exponent) {
+  const auto test_normal = [&](NodeId number) {
+    return graph.add_and(
+        test_magnitude(graph, number, std::numeric_limits<double>::infinity()),
+        graph.add_not(test_magnitude(graph, number, std::numeric_limits<double>::min())));
   };
-  const bool is_tested =
-      condition.opcode == kFloatEqual && condition.operands[0] == node.operands[1];
-  return (is_tested || is_constant_or_selection(node.operands[1])) &&
-         is_constant_or_selection(node.operands[2]);
-}
-
-NodeId ChainRule::remove_nan(NodeId partial) {
-  return is_number(partial)
-             ? partial
-             : select_adjoint(add_node(kFloatEqual, partial, partial), true, partial);
+  const NodeId has_limit_at_zero =
+      graph.add_and(graph.add_node(kFloatEqual, base, Graph::kFalseNode),
+                    graph.add_node(kFloatLessEqual, Graph::kFalseNode, exponent));
+  graph.add_check(
+      graph.add_or(graph.add_and(test_normal(power), test_normal(base)), has_limit_at_zero));
+  if (may_differentiate_exponent)
+    graph.add_check(graph.add_node(kFloatLessEqual, Graph::kFalseNode, base));
 }
 
 }  // namespace alate::loops

@@ -9,8 +9,7 @@ namespace alate::loops {
 /// Adds the nodes that compute the partial derivatives of an expression, by reverse mode. The tape
 /// then needs one term for each leaf of the expression, instead of an edge for each operand.
 ///
-/// A partial that is NaN stands for 0. It arises where a branch that was not taken, or a zero
-/// factor, meets a value that is not finite; see multiply_derivatives.
+/// The rules are those of the scalar tiers, and each product is that of multiply_derivatives.
 class ChainRule {
  public:
   struct Term {
@@ -27,24 +26,26 @@ class ChainRule {
   std::vector<Term> differentiate_expression(NodeId root,
                                              const std::function<bool(NodeId)>& is_leaf);
 
-  /// Replaces NaN with 0.
-  NodeId remove_nan(NodeId partial);
-
  private:
+  class Expression;
+
   /// Returns `adjoint` times the partial derivative of `id` with respect to operand `position`.
   NodeId differentiate_operand(NodeId id, size_t position, NodeId adjoint);
-  NodeId differentiate_function(NodeId id, size_t position);
+  Expression differentiate_function(NodeId id, size_t position);
+  NodeId differentiate_power(NodeId id, size_t position);
 
   NodeId add_node(Operation operation, NodeId a, NodeId b = kNoNode, NodeId c = kNoNode);
-  NodeId multiply(NodeId a, NodeId b);
-  NodeId divide(NodeId a, NodeId b);
-  NodeId scale(NodeId a, double factor) { return multiply(a, graph_.add_float(factor)); }
+  /// As alate::multiply_derivatives.
+  NodeId multiply_derivatives(NodeId a, NodeId b);
   NodeId select_adjoint(NodeId condition, bool expected, NodeId adjoint);
-  bool is_number(NodeId id) const;
 
   Graph& graph_;
   const Activity& activity_;
   const NodeBuilder build_node_;
 };
+
+/// Fails the lanes in which the scalar rule for `expt` raises, or needs more than ChainRule has.
+void check_power_domain(Graph& graph, NodeId power, NodeId base, NodeId exponent,
+                        bool may_differentiate_exponent);
 
 }  // namespace alate::loops

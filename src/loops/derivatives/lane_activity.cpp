@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <cmath>
 
 #include "heap/tape.h"
 
@@ -31,7 +30,7 @@ uint64_t LaneActivity::get_used_lanes(size_t index) const {
 }
 
 uint64_t LaneActivity::find_nonzero_lanes(BatchLog::Lanes lanes, size_t index) const {
-  if (lanes.stride == 0) return std::islessgreater(lanes.get_float(0), 0.0) ? ~uint64_t{0} : 0;
+  if (lanes.stride == 0) return lanes.get_float(0) != 0 ? ~uint64_t{0} : 0;
   const size_t first_lane = index * kMaskWidth;
   return get_row_kernels().find_nonzero_words(
       lanes.words + first_lane, std::min(kMaskWidth, log_.get_padded_count() - first_lane));
@@ -130,7 +129,7 @@ void LaneActivity::run_recurrences() const {
     for (const RowOperation& operation : plan.sequential_tail) {
       if (!is_active(operation.source, lane)) continue;
       const BatchLog::Lanes partials = log_.resolve_operand(operation.partial, log_.batch_record);
-      if (std::islessgreater(partials.get_float(lane), 0.0)) set_lane(operation.target, lane, true);
+      if (partials.get_float(lane) != 0) set_lane(operation.target, lane, true);
     }
   }
 }

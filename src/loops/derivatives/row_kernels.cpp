@@ -3,8 +3,8 @@
 #include <immintrin.h>
 
 #include <bit>
-#include <cmath>
 
+#include "heap/tape.h"
 #include "loops/settings.h"
 
 namespace alate::loops {
@@ -13,8 +13,8 @@ namespace {
 void add_products(double* sums, double* adjoints, const uint64_t* partials, size_t partial_stride,
                   bool clears, size_t length) {
   for (size_t lane = 0; lane < length; ++lane) {
-    const double product = adjoints[lane] * std::bit_cast<double>(partials[lane * partial_stride]);
-    sums[lane] += std::isnan(product) ? 0 : product;
+    sums[lane] += multiply_derivatives(adjoints[lane],
+                                       std::bit_cast<double>(partials[lane * partial_stride]));
     if (clears) adjoints[lane] = 0;
   }
 }
@@ -22,7 +22,7 @@ void add_products(double* sums, double* adjoints, const uint64_t* partials, size
 uint64_t find_nonzero_words(const uint64_t* words, size_t length) {
   uint64_t mask = 0;
   for (size_t lane = 0; lane < length; ++lane)
-    mask |= uint64_t{std::islessgreater(std::bit_cast<double>(words[lane]), 0.0)} << lane;
+    mask |= uint64_t{std::bit_cast<double>(words[lane]) != 0} << lane;
   return mask;
 }
 
@@ -33,8 +33,10 @@ uint64_t find_nonzero_words(const uint64_t* words, size_t length) {
   __m256d factor = _mm256_broadcast_sd(factors);
   for (size_t lane = 0; lane < length; lane += 4) {
     if (partial_stride != 0) factor = _mm256_loadu_pd(factors + lane);
-    const __m256d product = _mm256_loadu_pd(adjoints + lane) * factor;
-    const __m256d term = _mm256_and_pd(product, _mm256_cmp_pd(product, product, _CMP_ORD_Q));
+    const __m256d adjoint = _mm256_loadu_pd(adjoints + lane);
+    const __m256d has_zero = _mm256_or_pd(_mm256_cmp_pd(adjoint, _mm256_setzero_pd(), _CMP_EQ_OQ),
+                                          _mm256_cmp_pd(factor, _mm256_setzero_pd(), _CMP_EQ_OQ));
+    const __m256d term = _mm256_andnot_pd(has_zero, adjoint * factor);
     _mm256_storeu_pd(sums + lane, _mm256_loadu_pd(sums + lane) + term);
     if (clears) _mm256_storeu_pd(adjoints + lane, _mm256_setzero_pd());
   }
@@ -44,7 +46,7 @@ uint64_t find_nonzero_words(const uint64_t* words, size_t length) {
   uint64_t mask = 0;
   for (size_t lane = 0; lane < length; lane += 4) {
     const __m256d numbers = _mm256_loadu_pd(reinterpret_cast<const double*>(words + lane));
-    const int bits = _mm256_movemask_pd(_mm256_cmp_pd(numbers, _mm256_setzero_pd(), _CMP_NEQ_OQ));
+    const int bits = _mm256_movemask_pd(_mm256_cmp_pd(numbers, _mm256_setzero_pd(), _CMP_NEQ_UQ));
     mask |= static_cast<uint64_t>(bits) << lane;
   }
   return mask;
@@ -56,11 +58,12 @@ uint64_t find_nonzero_words(const uint64_t* words, size_t length) {
   __m512d factor = _mm512_set1_pd(std::bit_cast<double>(*partials));
   for (size_t lane = 0; lane < length; lane += kRowGranule) {
     if (partial_stride != 0) factor = _mm512_loadu_pd(partials + lane);
-    const __m512d product = _mm512_loadu_pd(adjoints + lane) * factor;
+    const __m512d adjoint = _mm512_loadu_pd(adjoints + lane);
+    const __mmask8 has_term =
+        _mm512_mask_cmp_pd_mask(_mm512_cmp_pd_mask(factor, _mm512_setzero_pd(), _CMP_NEQ_UQ),
+                                adjoint, _mm512_setzero_pd(), _CMP_NEQ_UQ);
     const __m512d sum = _mm512_loadu_pd(sums + lane);
-    _mm512_storeu_pd(
-        sums + lane,
-        _mm512_mask_add_pd(sum, _mm512_cmp_pd_mask(product, product, _CMP_ORD_Q), sum, product));
+    _mm512_storeu_pd(sums + lane, _mm512_mask_add_pd(sum, has_term, sum, adjoint * factor));
     if (clears) _mm512_storeu_pd(adjoints + lane, _mm512_setzero_pd());
   }
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <cmath>
 
 namespace alate::loops {
 namespace {
@@ -10,11 +9,6 @@ namespace {
 using Kind = RowOperation::Kind;
 
 constexpr uint64_t kOneBits = std::bit_cast<uint64_t>(1.0);
-
-double multiply_partial(double adjoint, double partial) {
-  const double product = adjoint * partial;
-  return std::isnan(product) ? 0 : product;
-}
 
 }  // namespace
 
@@ -107,7 +101,7 @@ void RowSweep::sweep_linear_recurrences() {
       }
     } else {
       for (size_t lane = log_.count; lane-- > 0;)
-        carry = multiply_partial(next[lane] += carry, partials.get_float(lane)) + current[lane];
+        carry = multiply_derivatives(next[lane] += carry, partials.get_float(lane)) + current[lane];
     }
     current[0] = carry;
   }
@@ -133,7 +127,7 @@ void RowSweep::sweep_recurrences() {
       std::span(terms.data(), terms.size()).subspan(plan.recurrences.size());
   for (size_t lane = log_.count; lane-- > 0; applied_terms = {terms.data(), terms.size()}) {
     for (const auto& [sums, adjoints, partials] : applied_terms)
-      sums[lane] += multiply_partial(adjoints[lane], partials.get_float(lane));
+      sums[lane] += multiply_derivatives(adjoints[lane], partials.get_float(lane));
   }
 }
 

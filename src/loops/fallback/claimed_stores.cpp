@@ -22,8 +22,9 @@ std::optional<LaneHeap::Row> LaneHeap::find_row(NodeId index) const {
 }
 
 bool LaneHeap::claim_address(const Address& address, bool is_write) {
-  if ((claimed_types_ & make_type_set(address.type)) == 0) return false;
-  const bool is_partitioned = std::ranges::count(partitioned_objects_, address.object) > 0;
+  if ((assumptions_.claimed_types & make_type_set(address.type)) == 0) return false;
+  const bool is_partitioned =
+      std::ranges::count(assumptions_.partitioned_objects, address.object) > 0;
   const bool is_own = is_partitioned || is_per_iteration(address.object);
   // The claim may be hoisted above the type check, and must not save an object of another type.
   const NodeId object =
@@ -47,6 +48,7 @@ bool LaneHeap::claim_address(const Address& address, bool is_write) {
   constexpr double kClaimCost = 15;
   call_costs_[claim] = {kClaimCost, 0};
   graph_.add_check(claim);
+  if (is_own) model_.accesses.push_back({Access::Kind::kClaimed, address, graph_.current});
   return is_own;
 }
 
@@ -56,9 +58,10 @@ bool LaneHeap::try_claimed_store(const Address& address, const Term& content) {
   if (allows_claims && is_immediate && graph_.is_in_inner_loop() && address.type != kPairType &&
       model_.current_site->count > 0) {
     const bool is_row = graph_.is_invariant(address.object) && find_row(address.index);
-    if (is_row && std::ranges::count(partitioned_objects_, address.object) == 0)
-      partitioned_objects_.push_back(address.object);
-    if (is_row || is_per_iteration(address.object)) claimed_types_ |= make_type_set(address.type);
+    if (is_row && std::ranges::count(assumptions_.partitioned_objects, address.object) == 0)
+      assumptions_.partitioned_objects.push_back(address.object);
+    if (is_row || is_per_iteration(address.object))
+      assumptions_.claimed_types |= make_type_set(address.type);
   }
   if (!claim_address(address, /*is_write=*/true)) return false;
   // Only a word that is no pointer needs no write barrier.
@@ -75,7 +78,7 @@ bool LaneHeap::try_claimed_store(const Address& address, const Term& content) {
 NodeId LaneHeap::advance_generator(const Address& position, NodeId is_valid) {
   if (!allows_claims || !is_per_iteration(position.object) || !model_.current_site->has_effects)
     throw Unsupported{"draws from a different existing generator in each iteration"};
-  claimed_types_ |= make_type_set(position.type);
+  assumptions_.claimed_types |= make_type_set(position.type);
   check_postponed_store(position);  // A lane call needs the block of an owned generator.
   claim_address(position, /*is_write=*/true);
   const NodeId count = add_ordered_load(

@@ -40,36 +40,30 @@ void LaneHeap::begin_attempt() {
   ordered_nodes_.clear();
   may_be_owned_.clear();
   table_accesses_.clear();
-  initial_assumptions_ = get_assumptions();
+  initial_assumptions_ = assumptions_;
 }
 
 bool LaneHeap::revise_assumptions() {
   constexpr size_t kMaxObjectCount = 8;
-  bool has_changed = initial_assumptions_ != get_assumptions();
-  // A new claimed type has already made it true.
-  written_types_ |= claimed_types_;
-  varying_types_ |= claimed_types_;
+  assumptions_.written_types |= assumptions_.claimed_types;
+  assumptions_.varying_types |= assumptions_.claimed_types;
   const auto add_write = [&](ObjectType type, NodeId object) {
     const ObjectTypeSet member = make_type_set(type);
-    const bool is_listed =
-        std::ranges::count(written_objects_, object) > 0 && (written_types_ & member) != 0;
-    if (!reads_write_set_ || is_listed || (varying_types_ & member) != 0) return;
-    has_changed = true;
-    written_types_ |= member;
-    if (graph_.is_invariant(object) && written_objects_.size() < kMaxObjectCount) {
-      written_objects_.push_back(object);
+    const bool is_listed = std::ranges::count(assumptions_.written_objects, object) > 0 &&
+                           (assumptions_.written_types & member) != 0;
+    if (!reads_write_set_ || is_listed || (assumptions_.varying_types & member) != 0) return;
+    assumptions_.written_types |= member;
+    if (graph_.is_invariant(object) && assumptions_.written_objects.size() < kMaxObjectCount) {
+      assumptions_.written_objects.push_back(object);
     } else {
-      varying_types_ |= member;
+      assumptions_.varying_types |= member;
     }
   };
-  for (const Access& access : model_.accesses) {
-    if (access.is_write()) add_write(access.address.type, access.address.object);
+  for (const Access& access : model_.list_all_accesses()) {
+    if (access.is_postponed()) add_write(access.address.type, access.address.object);
   }
-  for (const Promotion& promotion : model_.promotions)
-    add_write(promotion.address.type, promotion.address.object);
-  for (const ScratchArray& array : model_.scratch_arrays) add_write(array.type, array.object);
-  for (const NodeId table : updated_tables_) add_write(ObjectType::kHashTable, table);
-  return has_changed;
+  for (const NodeId table : assumptions_.updated_tables) add_write(ObjectType::kHashTable, table);
+  return assumptions_ != initial_assumptions_;
 }
 
 // Nodes.
@@ -136,7 +130,7 @@ NodeId LaneHeap::add_read(const simd::Instruction& instruction, ObjectTypeSet ty
     return operand != kNoNode && may_be_owned(operand);
   };
   const bool is_ordered =
-      (stored_types_ & types) != 0 && instruction.mask != Graph::kFalseNode &&
+      (assumptions_.stored_types & types) != 0 && instruction.mask != Graph::kFalseNode &&
       (instruction.opcode == kLoad ? reaches_owned(instruction.operands[0])
                                    : std::ranges::any_of(instruction.operands, reaches_owned));
   if (is_ordered) return add_ordered_load(instruction);
@@ -189,7 +183,7 @@ Term LaneHeap::allocate_object(ObjectType type, std::span<const Term> fields) {
 
 bool LaneHeap::try_store(const Profile::Site& site, const Address& address, const Term& content) {
   if (!site.changes_new_objects || site.has_effects || !may_be_owned(address.object)) return false;
-  stored_types_ |= make_type_set(address.type);
+  assumptions_.stored_types |= make_type_set(address.type);
   graph_.add_check(test_owned(address.object));
   store_word(address.object, address.type, address.index,
              address.type == ObjectType::kF64Vector ? content.get_node() : make_value(content));
@@ -198,7 +192,8 @@ bool LaneHeap::try_store(const Profile::Site& site, const Address& address, cons
 
 void LaneHeap::check_postponed_store(const Address& address) {
   // It would overwrite what a later store has stored at once.
-  if ((stored_types_ & make_type_set(address.type)) != 0 && !graph_.is_invariant(address.object))
+  if ((assumptions_.stored_types & make_type_set(address.type)) != 0 &&
+      !graph_.is_invariant(address.object))
     graph_.add_check(graph_.add_not(test_owned(address.object)));
 }
 
@@ -258,8 +253,9 @@ NodeId LaneHeap::describe_batch() {
   reads_write_set_ = true;
   const NodeId words[] = {
       add_call(callbacks::kGetHeapTop, Graph::kFalseNode),
-      graph_.add_constant(static_cast<int64_t>(uint64_t{written_types_} << 32 | varying_types_))};
-  return link_words(words, link_words(written_objects_));
+      graph_.add_constant(static_cast<int64_t>(uint64_t{assumptions_.written_types} << 32 |
+                                               assumptions_.varying_types))};
+  return link_words(words, link_words(assumptions_.written_objects));
 }
 
 NodeId LaneHeap::make_call(const Profile::Site& site, const Builtin* builtin,
@@ -284,9 +280,9 @@ NodeId LaneHeap::make_call(const Profile::Site& site, const Builtin* builtin,
     call = add_read(instruction, kAllObjectTypes);
   } else {
     has_allocations_ = true;
-    if (site.changes_new_objects) stored_types_ = kAllObjectTypes;
+    if (site.changes_new_objects) assumptions_.stored_types = kAllObjectTypes;
     call = allocations_.emplace_back(graph_.add_pinned_node(instruction));
-    if (stored_types_ != 0) ordered_nodes_.push_back(call);
+    if (assumptions_.stored_types != 0) ordered_nodes_.push_back(call);
   }
   call_costs_[call] = estimate_call_cost(site, builtin != nullptr);
   check_different(graph_, call, kSignal);

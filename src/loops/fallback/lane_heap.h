@@ -72,12 +72,14 @@ class LaneHeap {
   /// Whether `id` may be an object that its lane has allocated.
   bool may_be_owned(NodeId id);
   bool is_used() const { return is_used_; }
-  bool has_claims() const { return claimed_types_ != 0; }
+  bool has_claims() const { return assumptions_.claimed_types != 0; }
   /// False if each inner loop with a claimed store is better vectorized itself.
   bool are_claims_profitable() const;
   bool is_claimed_store(NodeId id) const { return claimed_stores_.contains(id); }
   /// The types of the objects that change at once, after their initialization.
-  ObjectTypeSet get_stored_types() const { return stored_types_ | claimed_types_; }
+  ObjectTypeSet get_stored_types() const {
+    return assumptions_.stored_types | assumptions_.claimed_types;
+  }
   std::span<const NodeId> get_ordered_nodes() const { return ordered_nodes_; }
   /// The nodes that belong in the tail; see table_updates.h.
   std::span<const NodeId> get_table_accesses() const { return table_accesses_; }
@@ -94,11 +96,20 @@ class LaneHeap {
     NodeId first_index;
   };
 
-  using Assumptions = std::tuple<ObjectTypeSet, ObjectTypeSet, size_t, size_t>;
+  /// What the translation assumes about the loop's stores. Each member only grows, and an attempt
+  /// is valid only if none has changed.
+  struct Assumptions {
+    friend bool operator==(const Assumptions&, const Assumptions&) = default;
 
-  Assumptions get_assumptions() const {
-    return {stored_types_, claimed_types_, partitioned_objects_.size(), updated_tables_.size()};
-  }
+    ObjectTypeSet stored_types = 0;
+    ObjectTypeSet claimed_types = 0;
+    std::vector<NodeId> partitioned_objects;  ///< The invariant vectors that are claimed by rows.
+    std::vector<NodeId> updated_tables;       ///< Each is invariant.
+    ObjectTypeSet written_types = 0;          ///< See WriteSet, as for the next two.
+    ObjectTypeSet varying_types = 0;
+    std::vector<NodeId> written_objects;
+  };
+
   NodeId add_table_access(const simd::Instruction& call);
   std::optional<Term> try_table_store(const Profile::Site& site, std::span<const Term> arguments);
   bool is_per_iteration(NodeId id) const;
@@ -132,15 +143,8 @@ class LaneHeap {
   std::set<NodeId> cacheable_calls_;
   std::set<NodeId> claimed_stores_;
 
-  // What an attempt assumes. Each only grows.
-  ObjectTypeSet stored_types_ = 0;
-  ObjectTypeSet claimed_types_ = 0;
-  std::vector<NodeId> partitioned_objects_;  ///< The invariant vectors that are claimed by rows.
-  std::vector<NodeId> updated_tables_;       ///< Each is invariant.
-  Assumptions initial_assumptions_;          ///< Of the four above.
-  ObjectTypeSet written_types_ = 0;          ///< See WriteSet, as for the next two.
-  ObjectTypeSet varying_types_ = 0;
-  std::vector<NodeId> written_objects_;
+  Assumptions assumptions_;
+  Assumptions initial_assumptions_;  ///< At the start of the attempt.
 };
 
 }  // namespace alate::loops

@@ -71,8 +71,8 @@ NodeId LaneHeap::add_table_access(const simd::Instruction& call) {
 
 NodeId LaneHeap::add_table_lookup(const simd::Instruction& call) {
   const NodeId table = call.operands[0];
-  if (std::ranges::count(updated_tables_, table) > 0) return add_table_access(call);
-  for (const NodeId updated_table : updated_tables_)
+  if (std::ranges::count(assumptions_.updated_tables, table) > 0) return add_table_access(call);
+  for (const NodeId updated_table : assumptions_.updated_tables)
     graph_.add_check(graph_.add_not(graph_.add_node(Operation::kEqual, table, updated_table)));
   return add_read(call, kAllObjectTypes);
 }
@@ -80,12 +80,12 @@ NodeId LaneHeap::add_table_lookup(const simd::Instruction& call) {
 std::optional<Term> LaneHeap::try_table_store(const Profile::Site& site,
                                               std::span<const Term> arguments) {
   // A later store into an owned object would precede a load through the table.
-  if (!allows_claims || !site.has_effects || stored_types_ != 0 || !arguments[0].is_tagged() ||
-      !graph_.is_invariant(arguments[0].get_node()))
+  if (!allows_claims || !site.has_effects || assumptions_.stored_types != 0 ||
+      !arguments[0].is_tagged() || !graph_.is_invariant(arguments[0].get_node()))
     return std::nullopt;
   const NodeId table = arguments[0].get_node();
   if (arguments[1].is_virtual() && !site.has_list_key) return std::nullopt;
-  model_.has_list_search |= site.has_list_key;
+  if (site.has_list_key) model_.record_type_access(Access::Kind::kSearch, kPairType);
   const simd::Callback callback = site.has_list_key ? store_in_table<true> : store_in_table<false>;
   if (arguments[2].is_virtual())
     throw_for_objects("stores a new object in a hash table", {arguments[2]});
@@ -97,7 +97,8 @@ std::optional<Term> LaneHeap::try_table_store(const Profile::Site& site,
                         reinterpret_cast<int64_t>(callback)});
   call_costs_[store] = {.lane = 25, .scalar = 10};
   check_different(graph_, store, kSignal);
-  if (std::ranges::count(updated_tables_, table) == 0) updated_tables_.push_back(table);
+  if (std::ranges::count(assumptions_.updated_tables, table) == 0)
+    assumptions_.updated_tables.push_back(table);
   return make_constant_term(graph_, kTrue);
 }
 

@@ -6,7 +6,8 @@
 // program can observe. Each returns kSignal for a case that the scalar tier must handle.
 namespace alate::loops {
 
-/// Adds the call, and the check of its result.
+/// Adds the call, and the check of its result. The call may be reused and hoisted, so `callback`
+/// must read nothing that a loop can change; see ObjectModel::add_reading_callback for the others.
 Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
                   NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode);
 

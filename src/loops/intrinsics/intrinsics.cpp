@@ -12,28 +12,25 @@ using enum ObjectType;
 
 /// The operands are the first argument, `second` and the constant `third`.
 Term add_reading_callback(IntrinsicCall& call, simd::Callback callback, const Term& second,
-                          uint64_t third) {
+                          uint64_t third, bool reads_pairs) {
   Graph& graph = call.graph;
-  const NodeId result = call.model.add_reading_call(
-      {.opcode = Operation::kCall,
-       .operands = {convert_to_tagged_node(graph, call.arguments.front()),
-                    convert_to_tagged_node(graph, second),
-                    graph.add_constant(static_cast<int64_t>(third))},
-       .immediate = reinterpret_cast<int64_t>(callback)});
-  check_different(graph, result, kSignal);
-  return Term::make_tagged(result, call.site.types);
+  return call.model.add_reading_callback(
+      callback,
+      {convert_to_tagged_node(graph, call.arguments.front()), convert_to_tagged_node(graph, second),
+       graph.add_constant(static_cast<int64_t>(third))},
+      reads_pairs, call.site.types);
 }
 
 template <const simd::Callback& kCallback>
 Term call_in_each_lane(IntrinsicCall& call) {
-  return add_builtin_callback(call, kCallback);
+  return add_builtin_callback(call, kCallback, /*reads_pairs=*/false);
 }
 
 Term search_table(IntrinsicCall& call) {
   Graph& graph = call.graph;
-  call.model.has_list_search |= call.site.has_list_key;
   Term result = add_reading_callback(call, callbacks::kFindTableValue, call.arguments[1],
-                                     Value::from_boolean(call.site.has_list_key).get_bits());
+                                     Value::from_boolean(call.site.has_list_key).get_bits(),
+                                     call.site.has_list_key);
   result.nodes[0] = graph.add_select(
       graph.add_with_constant(Operation::kEqual, result.get_node(), kAbsent.get_bits()),
       convert_to_tagged_node(graph, call.arguments[2]), result.get_node());
@@ -231,9 +228,9 @@ constexpr Intrinsic kObjectIntrinsics[] = {
 
 }  // namespace
 
-Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback) {
+Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback, bool reads_pairs) {
   return add_reading_callback(call, callback, call.arguments.back(),
-                              reinterpret_cast<uint64_t>(&call.builtin));
+                              reinterpret_cast<uint64_t>(&call.builtin), reads_pairs);
 }
 
 void require_single_value(const IntrinsicCall& call, const Term& term) {

@@ -34,6 +34,6 @@ std::span<const Intrinsic> get_type_intrinsics();
 void require_single_value(const IntrinsicCall& call, const Term& term);
 
 /// For a procedure of one or two arguments that returns no new mutable object.
-Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback);
+Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback, bool reads_pairs);
 
 }  // namespace alate::loops

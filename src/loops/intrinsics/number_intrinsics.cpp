@@ -1,4 +1,5 @@
 // The intrinsics for numeric built-in procedures.
+#include "loops/derivatives/chain_rule.h"
 #include "loops/intrinsics/callbacks.h"
 #include "loops/intrinsics/generic_arithmetic.h"
 #include "loops/intrinsics/intrinsics.h"
@@ -162,7 +163,14 @@ Term compute_power(IntrinsicCall& call) {
   graph.add_check(graph.add_not(graph.add_and(base.get_exactness(), exponent.get_exactness())));
   if (convert_to_float_node(graph, exponent) == graph.add_float(2))  // As in math::pow.
     return Term::make_float(combine_as_floats(graph, kFloatMultiply, base, base));
-  return Term::make_float(combine_as_floats(graph, kPow, base, exponent));
+  const NodeId power = combine_as_floats(graph, kPow, base, exponent);
+  if (graph.tape_nodes) {
+    const NodeId float_exponent = convert_to_float_node(graph, exponent);
+    check_power_domain(
+        graph, power, convert_to_float_node(graph, base), float_exponent,
+        exponent.get_exactness() != Graph::kTrueNode && !graph.get_constant(float_exponent));
+  }
+  return Term::make_float(power);
 }
 
 template <Operation kOperation>
@@ -295,8 +303,9 @@ std::optional<Term> test_possible_non_number(IntrinsicCall& call) {
   const Term& term = call.arguments[0];
   require_single_value(call, term);
   if ((term.types & kOtherType) == 0) return std::nullopt;
-  return term.is_tagged() ? add_builtin_callback(call, callbacks::kCallUnaryBuiltin)
-                          : make_constant_term(call.graph, kFalse);
+  return term.is_tagged()
+             ? add_builtin_callback(call, callbacks::kCallUnaryBuiltin, /*reads_pairs=*/false)
+             : make_constant_term(call.graph, kFalse);
 }
 
 Term test_plain_float(IntrinsicCall& call) {

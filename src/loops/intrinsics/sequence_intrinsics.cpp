@@ -151,8 +151,7 @@ NodeId get_private_length(const IntrinsicCall& call, const Term& list) {
 
 template <const simd::Callback& kCallback>
 Term search_list(IntrinsicCall& call) {
-  call.model.has_list_search = true;
-  return add_builtin_callback(call, kCallback);
+  return add_builtin_callback(call, kCallback, /*reads_pairs=*/true);
 }
 
 template <size_t kField>

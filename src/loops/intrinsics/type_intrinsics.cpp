@@ -34,8 +34,9 @@ Term test_boolean(IntrinsicCall& call) {
 /// For a type that no virtual object or untagged value has.
 Term test_other_type(IntrinsicCall& call) {
   require_single_value(call, call.arguments[0]);
-  return call.arguments[0].is_tagged() ? add_builtin_callback(call, callbacks::kCallUnaryBuiltin)
-                                       : make_constant_term(call.graph, kFalse);
+  return call.arguments[0].is_tagged()
+             ? add_builtin_callback(call, callbacks::kCallUnaryBuiltin, /*reads_pairs=*/false)
+             : make_constant_term(call.graph, kFalse);
 }
 
 constexpr Intrinsic kTypeIntrinsics[] = {

@@ -97,7 +97,7 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   }
   constexpr double kLogEntryCost = 2;
   for (const Access& access : translation.model.accesses) {
-    if (access.is_accumulation)
+    if (access.kind == Access::Kind::kAccumulation)
       loop.costs.lane +=
           kLogEntryCost * translation.graph.get_predicate(access.predicate).frequency;
   }

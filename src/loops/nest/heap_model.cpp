@@ -197,7 +197,7 @@ void HeapModel::store_field(State& state, const Term& object, ObjectType type, N
   state.predicate = graph_.current;
   if (content.is_untagged_number() && !content.is_fixnum())
     record_stored_float(state, address, content.get_node());
-  stores_.emplace(effect, Access{address, graph_.current, kNoNode, content});
+  stores_.emplace(effect, Access{Access::Kind::kStore, address, graph_.current, kNoNode, content});
   record_effect(state, type, graph_.get_constant(index), effect);
 }
 

@@ -180,7 +180,7 @@ void InnerBatch::compile_stages(const State& state) {
           HeapModel::get_version(state, address.type, source.get_constant(address.index));
   };
   for (const Access& access : translation_.model.accesses) {
-    if (!access.is_store()) record_load(access.load, access.address);
+    if (access.kind == Access::Kind::kLoad) record_load(access.load, access.address);
   }
   for (const Promotion& promotion : translation_.model.promotions)
     record_load(promotion.initial.get_node(), promotion.address);
@@ -233,16 +233,14 @@ NodeId InnerBatch::add_call(State& state, NodeId iteration_limit, double expecte
       graph.add_call(run_iterations, estimate_cost(expected_count),
                      graph.add_constant(reinterpret_cast<int64_t>(nest_.batches.back())),
                      graph.add_argument(workspace::kAddress), iteration_limit);
-  const auto record_store = [&](const Address& address) {
-    nest_.model.record_effect(state, address.type, translation_.graph.get_constant(address.index),
-                              count);
-  };
-  for (const Access& access : translation_.model.accesses) {
-    if (access.is_store()) record_store(access.address);
+  for (const Access& access : translation_.model.list_all_accesses()) {
+    if (!access.is_postponed()) continue;
+    nest_.model.record_effect(state, access.address.type,
+                              translation_.graph.get_constant(access.address.index), count);
   }
-  for (const Promotion& promotion : translation_.model.promotions) record_store(promotion.address);
   if (!loop_.has_only_body) nest_.model.count_call();
-  nest_.model.has_list_search |= translation_.model.has_list_search;
+  if (translation_.model.has_access(Access::Kind::kSearch))
+    nest_.model.record_type_access(Access::Kind::kSearch, kPairType);
   return count;
 }
 

@@ -57,7 +57,7 @@ class NestTranslator final : PathTranslator {
       }
     }
     require_complete_translation();
-    if (model_.has_list_search && nest_.model.has_pair_store)
+    if (model_.has_access(Access::Kind::kSearch) && nest_.model.has_pair_store)
       throw Unsupported{"both searches and changes lists"};
   }
 

@@ -109,10 +109,7 @@ void Accumulations::store_term(State& state, const Address& address, const Term&
     length = graph_.add_with_constant(kAdd, length, kLogWordCount);
   }
   state.set_field(model_.promoted_count, ObjectModel::kLogLength, Term::make_fixnum(length));
-  model_.accesses.push_back({.address = address,
-                             .predicate = graph_.current,
-                             .load = Graph::kFalseNode,
-                             .is_accumulation = true});
+  model_.accesses.push_back({Access::Kind::kAccumulation, address, graph_.current});
 }
 
 }  // namespace alate::loops

@@ -1,5 +1,8 @@
 // A batch loads before it stores, and keeps promoted words out of memory. This pass finds each pair
-// of accesses for which that could show, and rules it out in the cheapest way that applies.
+// of accesses for which that could show, and rules it out in the cheapest way that applies. It runs
+// after the last translation. A pair that no rule covers leaves the loop scalar.
+//
+// LaneHeap orders the accesses to a lane's own objects, and checks lane calls as they run.
 #include <algorithm>
 
 #include "loops/lowering/schedule.h"
@@ -9,6 +12,9 @@ namespace alate::loops {
 namespace {
 
 using enum simd::Opcode;
+using Kind = Access::Kind;
+
+constexpr const char* kDependenceReason = "has an inner loop that reads what the loop stores";
 
 /// A dependence over fewer iterations is left to the tail, rather than shortening the batch.
 constexpr int64_t kMinDependenceDistance = 64;
@@ -23,31 +29,18 @@ class AliasAnalysis {
         schedule_(schedule) {}
 
   void resolve_aliases() {
-    for (const Promotion& promotion : model_.promotions) {
-      require_unsearched(promotion.address);
-      for (const Access& access : accesses_) check_disjoint(access, promotion.address);
-      for (const Promotion* other = model_.promotions.data(); other != &promotion; ++other) {
-        check_disjoint({other->address, Graph::kEachIteration}, promotion.address);
-      }
-    }
-    for (const ScratchArray& array : model_.scratch_arrays) isolate_scratch_array(array);
-    for (const Access& access : accesses_) {
-      if (access.is_accumulation) isolate_accumulation(access.address);
-    }
+    const std::vector<Access> all_accesses = model_.list_all_accesses();
+    require_unchanged_originals(all_accesses);
     schedule_.store_stages.assign(accesses_.size(), Stage::kBody);
-    for (size_t store = 0; store < accesses_.size(); ++store) {
-      if (!accesses_[store].is_store()) continue;
-      require_unsearched(accesses_[store].address);
-      convert_content(store);
-      for (size_t other = 0; other < accesses_.size(); ++other) {
-        if (accesses_[other].is_accumulation ||
-            !may_alias(accesses_[store].address, accesses_[other].address))
-          continue;
-        if (!accesses_[other].is_store()) {
-          order_load(other, store);
-        } else if (other < store) {
-          order_stores(other, store);
-        }
+    for (size_t write = 0; write < all_accesses.size(); ++write) {
+      if (!all_accesses[write].is_postponed()) continue;
+      if (all_accesses[write].is_store()) convert_content(write);
+      if (all_accesses[write].kind == Kind::kAccumulation &&
+          is_stored_at_once(all_accesses[write].address.type))
+        throw Unsupported{kDependenceReason};
+      for (size_t other = 0; other < all_accesses.size(); ++other) {
+        if (other != write && all_accesses[other].address.type == all_accesses[write].address.type)
+          resolve_pair(all_accesses, write, other);
       }
     }
     for (size_t index = 0, count = accesses_.size(); index < count; ++index) {
@@ -56,10 +49,44 @@ class AliasAnalysis {
   }
 
  private:
-  void require_unsearched(const Address& address) const {
-    if (address.type == kPairType && model_.has_list_search) {
-      throw Unsupported{"both searches and changes lists"};
+  bool is_stored_at_once(ObjectType type) const {
+    return (model_.lanes.get_stored_types() & make_type_set(type)) != 0;
+  }
+
+  /// A store would miss the copy of its object. The next translation makes the copies real.
+  void require_unchanged_originals(std::span<const Access> all_accesses) const {
+    ObjectTypeSet changed_types = model_.lanes.get_stored_types();
+    for (const Access& access : all_accesses) {
+      if (access.is_postponed()) changed_types |= make_type_set(access.address.type);
     }
+    if (std::ranges::none_of(all_accesses, [&](const Access& access) {
+          return access.kind == Kind::kCopy &&
+                 (changed_types & make_type_set(access.address.type)) != 0;
+        }))
+      return;
+    Unsupported failure{"both passes on and changes objects of one type"};
+    for (int index = 0; index < std::ssize(model_.objects); ++index) {
+      if (model_.objects[index].is_heap_copy) failure.objects.push_back(index);
+    }
+    throw failure;
+  }
+
+  /// The two accesses are to objects of one type, and that at `write_index` is postponed.
+  void resolve_pair(std::span<const Access> all_accesses, size_t write_index, size_t other_index) {
+    const Access& write = all_accesses[write_index];
+    const Access& other = all_accesses[other_index];
+    const auto has_kind = [&](Kind kind) { return write.kind == kind || other.kind == kind; };
+    if (other.address.object == kNoNode) throw Unsupported{"both searches and changes lists"};
+    // Two postponed accesses are visited in both orders.
+    if (other.is_postponed() && other_index > write_index) return;
+    if (write.kind == Kind::kAccumulation && other.kind == Kind::kAccumulation) return;
+    if (has_kind(Kind::kAccumulation) || has_kind(Kind::kScratchArray))
+      return check_distinct_objects(other.address.object, write.address.object);
+    if (!may_alias(write.address, other.address)) return;
+    if (write.kind == Kind::kPromotion) return check_disjoint(other, write.address);
+    if (other.kind == Kind::kLoad) return order_load(other_index, write_index);
+    if (other.kind == Kind::kStore) return order_stores(other_index, write_index);
+    check_distinct_objects(other.address.object, write.address.object);
   }
 
   void delay_store(size_t store, Stage stage) {
@@ -129,9 +156,15 @@ class AliasAnalysis {
 
   /// `invariant` must be. The check is made where `id` is defined.
   void check_unequal(NodeId id, NodeId invariant) {
-    if (id == invariant) throw Unsupported{"has an inner loop that reads what the loop stores"};
+    if (id == invariant) throw Unsupported{kDependenceReason};
     graph_.current = graph_[id].predicate;
     graph_.add_check(graph_.add_not(graph_.add_node(kEqual, id, invariant)));
+  }
+
+  void check_distinct_objects(NodeId left, NodeId right) {
+    if (graph_.is_invariant(right)) return check_unequal(left, right);
+    if (!graph_.is_invariant(left)) throw Unsupported{kDependenceReason};
+    check_unequal(right, left);
   }
 
   /// `address` must be invariant if `access` is in an inner loop.
@@ -193,43 +226,11 @@ class AliasAnalysis {
       return check_unequal(load.index, store.index);
     }
     graph_.current = accesses_[load_index].predicate;
-    if (graph_.is_in_inner_loop())
-      throw Unsupported{"has an inner loop that reads what the loop stores"};
+    if (graph_.is_in_inner_loop()) throw Unsupported{kDependenceReason};
     if (load_index > store_index && load != store) check_disjoint(accesses_[load_index], store);
     schedule_.sequential_nodes.push_back(accesses_[load_index].load);
     schedule_.observed_stores.push_back(store_index);
     delay_store(store_index, Stage::kTail);
-  }
-
-  /// Nothing but logged additions may reach the vector of `address`.
-  void isolate_accumulation(const Address& address) {
-    constexpr const char* kReason = "has an inner loop that reads what the loop stores";
-    if ((model_.lanes.get_stored_types() & make_type_set(address.type)) != 0)
-      throw Unsupported{kReason};
-    for (const Access& other : accesses_) {
-      if (other.is_accumulation || other.address.type != address.type) continue;
-      if (graph_.is_invariant(address.object)) {
-        check_unequal(other.address.object, address.object);
-      } else if (graph_.is_invariant(other.address.object)) {
-        check_unequal(address.object, other.address.object);
-      } else {
-        throw Unsupported{kReason};
-      }
-    }
-  }
-
-  /// Nothing may reach a scratch array except through its private copy.
-  void isolate_scratch_array(const ScratchArray& array) {
-    const auto check_object = [&](ObjectType type, NodeId object) {
-      if (type == array.type) check_unequal(object, array.object);
-    };
-    for (const Access& access : accesses_) check_object(access.address.type, access.address.object);
-    for (const Promotion& promotion : model_.promotions)
-      check_object(promotion.address.type, promotion.address.object);
-    for (const ScratchArray* other = model_.scratch_arrays.data(); other != &array; ++other)
-      check_object(other->type, other->object);
-    if (std::ranges::count(model_.copied_types, array.type) > 0)
-      throw Unsupported{"both passes on and changes objects of one type"};
   }
 
   void order_stores(size_t first_index, size_t second_index) {

@@ -183,7 +183,8 @@ bool LoopVariables::revise_outer_variable(Variable variable, const State& entry,
   if (widening == Widening::kChanged && !copies_.contains(variable)) return true;
   shapes_.erase(variable);
   const bool is_read = std::ranges::any_of(model_.accesses, [&](const Access& access) {
-    return access.address.object == variable.read_term(header).get_node();
+    return access.kind <= Access::Kind::kAccumulation &&
+           access.address.object == variable.read_term(header).get_node();
   });
   if (!is_read || !model_.has_layout(variable.read_term(last), VirtualObject::Layout::kSlots) ||
       !try_add_copy(variable, entry, last)) {

@@ -31,6 +31,25 @@ Term ObjectModel::call_builtin(IntrinsicCall& call) {
   return lanes.call_builtin(call.site, call.state, call.builtin, call.arguments);
 }
 
+Term ObjectModel::add_reading_callback(simd::Callback callback,
+                                       const std::array<NodeId, 3>& operands, bool reads_pairs,
+                                       TypeSet types) {
+  if (reads_pairs) record_type_access(Access::Kind::kSearch, kPairType);
+  const NodeId result =
+      add_reading_call({kCall, operands, kNoNode, reinterpret_cast<int64_t>(callback)});
+  check_different(graph_, result, kSignal);
+  return Term::make_tagged(result, types);
+}
+
+std::vector<Access> ObjectModel::list_all_accesses() const {
+  std::vector<Access> result = accesses;
+  for (const Promotion& promotion : promotions)
+    result.push_back({Access::Kind::kPromotion, promotion.address});
+  for (const ScratchArray& array : scratch_arrays)
+    result.push_back({Access::Kind::kScratchArray, {array.type, array.object, kNoNode}});
+  return result;
+}
+
 Term ObjectModel::translate_call(const Profile::Site& site,
                                  const std::function<Term()>& translate) {
   const auto index = static_cast<int>(calls.size());
@@ -312,7 +331,7 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   Term content = make_content(load);
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
   if (const auto pending = accumulations.try_load(state, address, content)) return *pending;
-  const Access access{address, graph_.current, load, content, current_site};
+  const Access access{Access::Kind::kLoad, address, graph_.current, load, content, current_site};
   for (const Access& store : accesses) {
     if (!store.is_store() || store.address != address) continue;
     if (graph_.implies(graph_.current, store.predicate)) {
@@ -352,8 +371,12 @@ NodeId ObjectModel::load_packed_element(const State& state, const Term& vector, 
   const int64_t excess = sizeof(uint64_t) - std::exchange(instruction.byte_count, sizeof(uint64_t));
   instruction.immediate -= excess;
   const NodeId load = lanes.add_read(instruction, make_type_set(type));
-  accesses.push_back(
-      {{type, vector.get_node(), index}, graph_.current, load, Term{}, current_site});
+  accesses.push_back({Access::Kind::kLoad,
+                      {type, vector.get_node(), index},
+                      graph_.current,
+                      load,
+                      Term{},
+                      current_site});
   return excess == 0 ? load : graph_.add_with_constant(kShiftRight, load, CHAR_BIT * excess);
 }
 
@@ -421,7 +444,7 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
       if (content.is_untagged_number() && accumulations.try_add_site(address)) return;
       throw Unsupported{"has an inner loop that stores into existing objects"};
     }
-    accesses.push_back({address, graph_.current, kNoNode, content});
+    accesses.push_back({Access::Kind::kStore, address, graph_.current, kNoNode, content});
   } else if (const auto promotion = find_promotion(address)) {
     promotions[*promotion].is_written = true;
     if (*promotion < promoted_count) state.set_field(*promotion, 0, content);

@@ -86,16 +86,30 @@ struct Address {
   NodeId index;
 };
 
+/// A use of memory whose order a batch may change. alias_analysis.cpp checks each pair of them.
 struct Access {
-  bool is_store() const { return load == kNoNode; }
-  bool is_write() const { return is_store() || is_accumulation; }
+  enum class Kind : uint8_t {
+    kLoad,
+    kStore,  ///< It is postponed.
+    kAccumulation,
+    kPromotion,     ///< Stands for all accesses to a Promotion.
+    kScratchArray,  ///< Stands for all accesses to a ScratchArray.
+    kClaimed,       ///< A load or store that takes effect at once; see claims.h.
+    // These have only a type, and may reach any object of it.
+    kSearch,  ///< A callback reads the objects.
+    kCopy,    ///< A virtual object stands for the object from then on.
+  };
 
+  bool is_store() const { return kind == Kind::kStore; }
+  /// Whether memory is out of date after it, until the commit.
+  bool is_postponed() const { return kind >= Kind::kStore && kind <= Kind::kScratchArray; }
+
+  Kind kind = Kind::kLoad;
   Address address;
-  PredicateId predicate;
+  PredicateId predicate = Graph::kEachIteration;
   NodeId load = kNoNode;
   Term content;                         ///< Its `types` include those that the profile saw.
   const Profile::Site* site = nullptr;  ///< Of a load.
-  bool is_accumulation = false;         ///< It counts as a load of the constant 0.
 };
 
 /// A word at an invariant address that the loop writes. It is a loop-carried variable during a
@@ -137,12 +151,10 @@ class ObjectModel {
                               std::span<const Term> operands) {
     return lanes.call_procedure(site, state, operands);
   }
-  /// Adds a kCall that reads the objects of its operands.
-  virtual NodeId add_reading_call(const simd::Instruction& call) {
-    return call.immediate == reinterpret_cast<int64_t>(callbacks::kFindTableValue)
-               ? lanes.add_table_lookup(call)
-               : lanes.add_read(call, kAllObjectTypes);
-  }
+  /// Adds the kCall `callback`, and the check of its result. It may read the strings, numbers and
+  /// hash tables in `operands`, and if `reads_pairs`, any pairs.
+  Term add_reading_callback(simd::Callback callback, const std::array<NodeId, 3>& operands,
+                            bool reads_pairs, TypeSet types);
   /// Returns `translate()`, during which a failure blames the call at `site`.
   Term translate_call(const Profile::Site& site, const std::function<Term()>& translate);
   bool is_fallback_site(const void* site) const {
@@ -227,6 +239,16 @@ class ObjectModel {
   /// Returns the generator's next word.
   virtual NodeId draw_word(State& state, const Term& generator);
 
+  /// For Access::Kind::kSearch and Access::Kind::kCopy.
+  void record_type_access(Access::Kind kind, ObjectType type) {
+    accesses.push_back({kind, {type, kNoNode, kNoNode}});
+  }
+  bool has_access(Access::Kind kind) const {
+    return std::ranges::count(accesses, kind, &Access::kind) > 0;
+  }
+  /// `accesses`, followed by one for each promotion and each scratch array.
+  std::vector<Access> list_all_accesses() const;
+
   /// Records that virtual object `copy` may stand for `original`.
   void record_copy(int original, int copy);
   /// The elements of all private lists are one family, which the iteration's object stands for.
@@ -273,8 +295,6 @@ class ObjectModel {
   std::vector<Promotion> promotions;
   /// The promotions from here on were found in this attempt, which must therefore be repeated.
   size_t promoted_count = 0;
-  bool has_list_search = false;          ///< A kCall reads pairs.
-  std::vector<ObjectType> copied_types;  ///< A store to an existing object would miss its copy.
   /// Of the private arrays and lists in the variables of the enclosing inner loops.
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
@@ -282,6 +302,11 @@ class ObjectModel {
   Accumulations accumulations;
 
  protected:
+  virtual NodeId add_reading_call(const simd::Instruction& call) {
+    return call.immediate == reinterpret_cast<int64_t>(callbacks::kFindTableValue)
+               ? lanes.add_table_lookup(call)
+               : lanes.add_read(call, kAllObjectTypes);
+  }
   /// Checks the access, and returns the condition.
   NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
   NodeId test_unshared(NodeId object);

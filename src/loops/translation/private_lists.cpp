@@ -319,7 +319,7 @@ Term PrivateLists::copy_part(State& state, const Term& term, const ElementPart*&
   const Term copy =
       model_.make_object(state, {.type = own.type, .is_heap_copy = true}, std::move(fields));
   model_.record_copy(term.is_virtual() ? term.index : copy.index, copy.index);
-  model_.copied_types.push_back(own.type);
+  model_.record_type_access(Access::Kind::kCopy, own.type);
   return copy;
 }
 
@@ -332,7 +332,6 @@ Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
                                      const ElementStructure& structure, int64_t capacity) {
   const Term result = make_list(state, structure, capacity);
   model_.objects[result.index].is_heap_copy = true;
-  model_.has_list_search = true;
   const NodeId buffer = get_view(state, result).buffer;
   View view{buffer, Graph::kFalseNode, buffer, graph_.add_constant(count_words(structure))};
   // Each returns the index of the first new element, or stores one.
@@ -345,7 +344,8 @@ Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
     store_element(state, result, locate_element(view, index),
                   copy_object(state, element, structure));
   };
-  for (Term list : lists) {
+  for (const Term& source : lists) {
+    Term list = source;
     for (; model_.is_virtual_pair(list); list = state.get_fields(list)[1]) {
       model_.record_copy(list.index, result.index);
       store_copy(extend_result(graph_.add_constant(1)), Term(state.get_fields(list)[0]));
@@ -357,11 +357,14 @@ Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
         store_copy(graph_.add_node(kAdd, first, index), load_element(state, list, index));
       });
     } else if (list != make_constant_term(graph_, kNull)) {
+      // The program shares the pairs of the last list.
+      if (&source == &lists.back()) model_.record_type_access(Access::Kind::kCopy, kPairType);
       NodeId cursor = convert_to_tagged_node(graph_, list);
+      const NodeId builtin = graph_.add_constant(reinterpret_cast<int64_t>(find_builtin("length")));
       const NodeId count = convert_to_fixnum_node(
           graph_,
-          add_callback(graph_, callbacks::kCallUnaryBuiltin, kFixnumType, cursor, cursor,
-                       graph_.add_constant(reinterpret_cast<int64_t>(find_builtin("length")))));
+          model_.add_reading_callback(callbacks::kCallUnaryBuiltin, {cursor, cursor, builtin},
+                                      /*reads_pairs=*/true, kFixnumType));
       const NodeId first = extend_result(count);
       model_.add_element_loop(count, 1, {&cursor, 1}, [&](NodeId index) {
         const Term pair = Term::make_tagged(cursor, kOtherType);

@@ -57,7 +57,6 @@ class Translator final : PathTranslator {
       if (has_changed) continue;
       if (model_.has_changed_dynamic_register(last))
         throw Unsupported{"continues inside a parameterize"};
-      require_unchanged_originals();
       variables.close_phis(last, phis);
       translation_.pass_count = get_pass_counter().read_term(last).get_node();
       for (const auto& [site, frequency] : loop_frequencies_)
@@ -82,7 +81,6 @@ class Translator final : PathTranslator {
     model_.objects.clear();
     model_.current_site = nullptr;
     model_.lanes.begin_attempt();
-    model_.copied_types.clear();
     model_.promoted_count = model_.promotions.size();
     State state;
     for (Promotion& promotion : model_.promotions) {
@@ -105,29 +103,6 @@ class Translator final : PathTranslator {
       return false;
     return std::cmp_equal(variable.owner, model_.promoted_count) ||
            model_.promotions[variable.owner].address.type == ObjectType::kRng;
-  }
-
-  void require_unchanged_originals() const {
-    const auto is_copied = [&](const Address& address) {
-      return std::ranges::count(model_.copied_types, address.type) > 0;
-    };
-    if (std::ranges::any_of(model_.promotions, is_copied, &Promotion::address) ||
-        std::ranges::any_of(model_.accesses, [&](const Access& access) {
-          return access.is_write() && is_copied(access.address);
-        })) {
-      throw blame_copies();
-    }
-    for (const ObjectType type : model_.copied_types) {
-      if ((model_.lanes.get_stored_types() & make_type_set(type)) != 0) throw blame_copies();
-    }
-  }
-
-  Unsupported blame_copies() const {
-    Unsupported failure{"both passes on and changes objects of one type"};
-    for (int index = 0; index < std::ssize(model_.objects); ++index) {
-      if (model_.objects[index].is_heap_copy) failure.objects.push_back(index);
-    }
-    return failure;
   }
 
   /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
