@@ -7,6 +7,7 @@
 (check-golden-values (deserialize (serialize (make-golden-values))))
 (check-golden-values (read-golden-file "tests/golden/stored_values_1.bin"))
 (check-golden-values (read-golden-file "tests/golden/stored_values_1_0.3.0.bin"))
+(check-golden-values (read-golden-file "tests/golden/stored_values_1_22b6b8a9.bin"))
 (check-golden-values (read-golden-file "tests/golden/stored_values_1_0.4.0.bin"))
 
 ;; The result is a mutable copy, in which a node-bound value keeps its identity.
