@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import select
 import shutil
 import socket
 import struct
@@ -50,6 +51,8 @@ class Client:
         self._socket, remote_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket.setblocking(True)  # Whatever socket.setdefaulttimeout has set.
         remote_socket.setblocking(True)
+        self._poll = select.poll()
+        self._poll.register(self._socket, select.POLLIN)
         try:
             with remote_socket, open(_create_buffer_file(), "r+b", buffering=0) as buffer_file:
                 buffer_file.truncate(_BUFFER_SIZE)
@@ -70,13 +73,15 @@ class Client:
             self.stop_process()
             raise
 
-    def stop_process(self) -> None:
+    def stop_process(self) -> Error | None:
+        """Returns an error if this call finds that the process has failed."""
         if self._is_closed or os.getpid() != self._owner_pid:
-            return
+            return None
         self._is_closed = True
         self._socket.shutdown(socket.SHUT_RDWR)
         self._process.wait()
         self._output.copy_pending_output()
+        return self._describe_exit() if self._process.returncode else None
 
     def release_resources(self) -> None:
         """Call after stop_process."""
@@ -128,6 +133,8 @@ class Client:
             raise self._make_exit_error() from None
 
     def _receive_packet(self) -> tuple[int, int]:
+        # Polars makes the kernel restart `recv` after a SIGINT, so Python's handler would not run.
+        self._poll.poll()
         try:
             data = self._socket.recv(_PACKET.size)
         except ConnectionError:
@@ -141,6 +148,9 @@ class Client:
         if self._is_closed:
             return Error("the session is closed")
         self.stop_process()
+        return self._describe_exit()
+
+    def _describe_exit(self) -> Error:
         status = self._process.returncode
         cause = f"was killed by signal {-status}" if status < 0 else f"exited with status {status}"
         last_line = self._output.last_error_text.strip().rpartition("\n")[2]

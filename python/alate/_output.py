@@ -47,8 +47,11 @@ class OutputRelay:
     def _write_text(self, stream_name: str, text: str) -> None:
         if stream_name == "stderr":
             self.last_error_text = (self.last_error_text + text)[-_MAX_ERROR_TEXT_LENGTH:]
+        stream = getattr(sys, stream_name)
+        encoding = getattr(stream, "encoding", None) or "utf-8"
         try:
-            print(text, end="", file=getattr(sys, stream_name), flush=True)
+            print(text.encode(encoding, "backslashreplace").decode(encoding), end="", file=stream,
+                  flush=True)
         except (OSError, ValueError):
             pass  # The stream is closed. The client would block if this thread ended.
 

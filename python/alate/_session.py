@@ -24,6 +24,7 @@ class Session:
             find_executable() if executable is None else os.fspath(executable),
             [f"--{name}={value}" for name, value in options.items() if value is not None])
         self._lock = threading.RLock()
+        self._is_in_request = False
         self._released_numbers: deque[int] = deque()
         self._unconfirmed_numbers: list[int] = []
         weakref.finalize(self, self._client.stop_process)
@@ -35,10 +36,16 @@ class Session:
         self.close()
 
     def close(self) -> None:
-        """Ends the session and its processes, and any evaluation of another thread."""
-        self._client.stop_process()
+        """Ends the session and its processes, and any evaluation of another thread.
+
+        Raises Error if the client has crashed, or has lost output, a message or a `service-send`.
+        """
+        error = self._client.stop_process()
         with self._lock:
-            self._client.release_resources()
+            if not self._is_in_request:
+                self._client.release_resources()
+        if error:
+            raise error
 
     def evaluate(self, source: str) -> Any:
         """Evaluates the forms in `source`, and returns the value of the last one."""
@@ -60,26 +67,35 @@ class Session:
 
     def _run_request(self, kind: int, text: str, arguments: Sequence[Any]) -> Any:
         with self._lock:
-            buffer = self._client.acquire_buffer()
-            while self._released_numbers:
-                self._unconfirmed_numbers.append(self._released_numbers.pop())
-            writer = Writer(buffer, self._released_numbers)
-            writer.write_counts(self._unconfirmed_numbers)
-            writer.write_text(text)
-            writer.write_sequence(arguments)
-            request_size = buffer.tell()
-            reply_kind, reply_size = self._client.send_request(kind, request_size)
-            reader = Reader(buffer, self._released_numbers)
+            if self._is_in_request:
+                raise Error("a signal handler or finalizer cannot call the session during a call")
             try:
-                if reply_kind == _client.ERROR:
-                    message, report, backtrace, node = (reader.read_text() for _ in range(4))
-                    raise Error(message, report.removeprefix("error: ").rstrip(), backtrace, node)
-                if reply_size == 0:
-                    return None
-                self._unconfirmed_numbers.clear()
-                return reader.read_value()
+                self._is_in_request = True
+                return self._exchange_request(kind, text, arguments)
             finally:
-                self._client.trim_buffer(max(request_size, reply_size))
+                self._is_in_request = False
+
+    def _exchange_request(self, kind: int, text: str, arguments: Sequence[Any]) -> Any:
+        buffer = self._client.acquire_buffer()
+        while self._released_numbers:
+            self._unconfirmed_numbers.append(self._released_numbers.pop())
+        writer = Writer(buffer, self._released_numbers)
+        writer.write_counts(self._unconfirmed_numbers)
+        writer.write_text(text)
+        writer.write_sequence(arguments)
+        request_size = buffer.tell()
+        reply_kind, reply_size = self._client.send_request(kind, request_size)
+        reader = Reader(buffer, self._released_numbers)
+        try:
+            if reply_kind == _client.ERROR:
+                message, report, backtrace, node = (reader.read_text() for _ in range(4))
+                raise Error(message, report.removeprefix("error: ").rstrip(), backtrace, node)
+            if reply_size == 0:
+                return None
+            self._unconfirmed_numbers.clear()
+            return reader.read_value()
+        finally:
+            self._client.trim_buffer(max(request_size, reply_size))
 
 
 def start(nodes: int = 0, *, threads: int | None = None, max_memory: int | str | None = None,

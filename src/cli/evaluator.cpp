@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include "base/standard_streams.h"
-#include "builtins/ports/connection_closing.h"
 #include "cli/error_display.h"
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
@@ -38,7 +37,6 @@ Evaluator::Evaluator(Node& server, std::vector<std::string> command_line)
 Evaluator::~Evaluator() {
   if (node_.get_options().is_client) node_.get_component<OutputComponent>().flush_servers();
   node_.stop();
-  if (node_.get_options().is_client) wait_for_socket_output();
 }
 
 void Evaluator::spawn_main_process() {
@@ -110,6 +108,7 @@ std::optional<EvaluationResult> Evaluator::take_pending_result() {
   if (results_.empty()) return std::nullopt;
   EvaluationResult result = std::move(results_.front());
   results_.pop_front();
+  has_failed_ |= result.status == EvaluationResult::Status::kFailed;
   return result;
 }
 

@@ -33,6 +33,9 @@ class Evaluator final : private EvaluationChannel {
   std::string get_node_name() const;
   bool was_interrupted() const { return was_interrupted_; }
 
+  /// Whether it has returned or printed a failure.
+  bool has_failed() const { return has_failed_; }
+
   /// Returns a failure or exit that happened between two evaluations.
   std::optional<EvaluationResult> take_pending_result();
   /// Returns the built-in names and those that the user has bound.
@@ -52,6 +55,7 @@ class Evaluator final : private EvaluationChannel {
 
   const std::vector<std::string> command_line_;
   uint64_t last_scope_ = 0;
+  bool has_failed_ = false;
   Value main_pid_ = kFalse;
   /// A server's main process exits after its one evaluation, because a drain cannot move it.
   std::atomic<bool> is_finished_ = false;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <cstdio>
 #include <iostream>
@@ -38,6 +39,18 @@ Json make_reply(const EvaluationResult& result, SourceText cell) {
   return reply;
 }
 
+void write_reply(const std::string& id, const Json& reply) {
+  constexpr size_t kMaxPartSize = PIPE_BUF * 3 / 4;  // The rest is for `id`.
+  const std::string text =
+      reply.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  // The last line starts with a brace.
+  const std::string head = text.size() > kMaxPartSize ? text.substr(0, text.size() - 1) : "";
+  for (size_t offset = 0; offset < head.size(); offset += kMaxPartSize)
+    std::cout << id + '+' + head.substr(offset, kMaxPartSize) + '\n';
+  std::cout << id + text.substr(head.size()) + '\n';
+  std::cout.flush();
+}
+
 /// Takes stdin for the requests, and leaves an empty one for the cells.
 std::FILE* take_standard_input() {
   std::FILE* requests = fdopen(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "r");
@@ -71,9 +84,7 @@ int serve_notebook(Evaluator& evaluator) {
     } else {
       reply["names"] = evaluator.list_visible_names();
     }
-    std::cout << request.at("id").get<std::string>() +
-                     reply.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'
-              << std::flush;
+    write_reply(request.at("id").get<std::string>(), reply);
   }
   return 0;
 }

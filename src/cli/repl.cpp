@@ -52,7 +52,8 @@ class Repl {
       print_result(*result, {kInputName, transcript_, first_line_});
     }
     if (!is_at_end) return std::nullopt;
-    return has_failed_ && !is_interactive_ ? EXIT_FAILURE : EXIT_SUCCESS;
+    return (has_failed_ || evaluator_.has_failed()) && !is_interactive_ ? EXIT_FAILURE
+                                                                        : EXIT_SUCCESS;
   }
 
   size_t get_incomplete_size() const { return transcript_.size() - offset_; }

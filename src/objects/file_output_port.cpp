@@ -1,7 +1,6 @@
 #include "objects/file_output_port.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -100,12 +99,10 @@ FileOutputPort::FileId read_file_id(int descriptor) {
 }
 
 /// Returns zero or an errno.
-int write_and_close(int descriptor, std::string_view bytes, bool is_socket) {
+int write_and_close(int descriptor, std::string_view bytes) {
   const int error = write_to_descriptor(descriptor, bytes, /*may_wait=*/true);
   end_descriptor_waits(descriptor, Readiness::kWritable);
-  if (!is_socket) return ::close(descriptor) != 0 && error == 0 ? errno : error;
-  ::shutdown(descriptor, SHUT_WR);
-  return error;
+  return ::close(descriptor) != 0 && error == 0 ? errno : error;
 }
 
 }  // namespace
@@ -123,11 +120,6 @@ FileOutputPort* FileOutputPort::try_open(const std::string& path, bool is_binary
   }
   count_external_allocation(kFileDescriptorCost);
   return new FileOutputPort(descriptor, path, is_binary ? kBinary : 0, opener, job_task);
-}
-
-FileOutputPort& FileOutputPort::create_for_socket(int descriptor, std::string_view name,
-                                                  bool is_binary) {
-  return *new FileOutputPort(descriptor, name, kSocket | (is_binary ? kBinary : 0), {}, {});
 }
 
 FileOutputPort::FileOutputPort(int descriptor, std::string_view path, uint8_t flags,
@@ -153,10 +145,9 @@ FileOutputPort::~FileOutputPort() {
   const bool is_blocked = write_buffer() == EAGAIN;
   auto finish = [&registry, descriptor = descriptor_, bytes = std::move(buffer_),
                  path = std::string(get_name()), payer = get_payer(), closing_entry,
-                 is_socket = has_flag(kSocket), reservation = get_reservation(),
-                 opener = has_raised_ ? GlobalId() : opener_,
+                 reservation = get_reservation(), opener = has_raised_ ? GlobalId() : opener_,
                  job_task = has_raised_ ? GlobalId() : job_task_] {
-    if (const int error = write_and_close(descriptor, bytes, is_socket); error != 0 && !is_socket)
+    if (const int error = write_and_close(descriptor, bytes); error != 0)
       registry.record_loss(payer, opener, job_task, path, error);
     const std::lock_guard count_lock(registry.mutex);
     registry.closing_job_tasks.erase(closing_entry);
@@ -316,7 +307,7 @@ std::vector<std::string> FileOutputPort::flush_all_files(bool may_wait,
   };
   std::vector<std::string> messages;
   visit_ports(select, [&](FileOutputPort& port) {
-    if (const int error = port.write_buffer(may_wait); error != 0 && !port.has_flag(kSocket))
+    if (const int error = port.write_buffer(may_wait); error != 0)
       messages.push_back(describe_file_error("write to", port.get_name(), error));
   });
   std::unique_lock lock(registry.mutex);
@@ -427,7 +418,7 @@ bool FileOutputPort::prepare_close() { return write_buffer() != EAGAIN; }
 void FileOutputPort::close() {
   record_raise();
   int error = write_buffer();
-  const int close_error = write_and_close(std::exchange(descriptor_, -1), {}, has_flag(kSocket));
+  const int close_error = write_and_close(std::exchange(descriptor_, -1), {});
   if (error == 0) error = close_error;
   if (const std::lock_guard lock(get_registry().mutex); is_flush_scheduled_)
     get_registry().remove_flush(flush_sequence_);

@@ -10,7 +10,7 @@
 
 namespace alate {
 
-/// Writes to a file or a socket through a buffer, which keeps the bytes that a failed flush has not
+/// Writes to a file through a buffer, which keeps the bytes that a failed flush has not
 /// written. It never blocks on a pipe. A thread flushes the buffer within a few milliseconds, so
 /// that a port that an error or a kill has left open does not later overwrite newer content of its
 /// file.
@@ -23,9 +23,6 @@ class FileOutputPort final : public OutputPort {
   /// file error. `job_task` is the outermost task of the job of `opener`, or is empty.
   static FileOutputPort* try_open(const std::string& path, bool is_binary, GlobalId opener,
                                   GlobalId job_task);
-  /// See set_reservation. Closing the port half-closes the connection. Only its own
-  /// operations report a failure, because a successful write is no proof of delivery either.
-  static FileOutputPort& create_for_socket(int descriptor, std::string_view name, bool is_binary);
   ~FileOutputPort() override;
 
   /// Whether flush_all_files has any work for `payer`. It waits for no file.

@@ -21,6 +21,12 @@ bool is_readable(int descriptor) {
   return poll(&request, 1, 0) > 0;
 }
 
+/// As InputSource::read_bytes.
+ssize_t read_bytes(int descriptor, std::span<char> bytes) {
+  const ssize_t size = read(descriptor, bytes.data(), bytes.size());
+  return size < 0 ? -errno : size;
+}
+
 /// The size of the first `count` characters of `utf8`, or nothing if it has fewer complete ones.
 std::optional<size_t> measure_characters(std::string_view utf8, size_t count, bool is_at_end) {
   std::string_view rest = utf8;
@@ -55,9 +61,9 @@ InputPort& InputPort::open(const std::string& path, bool is_binary) {
   return *new InputPort(descriptor, path, is_binary);
 }
 
-InputPort& InputPort::create_for_socket(int descriptor, std::string_view name, bool is_binary) {
+InputPort::InputPort(std::shared_ptr<InputSource> socket, std::string_view name, bool is_binary)
+    : Port(kInput | kSocket | (is_binary ? kBinary : 0), name), socket_(std::move(socket)) {
   count_external_allocation(kFileDescriptorCost);
-  return *new InputPort(kInput | kSocket | (is_binary ? kBinary : 0), descriptor, name);
 }
 
 InputPort::~InputPort() { InputPort::close(); }
@@ -79,8 +85,9 @@ void InputPort::close() {
   if (descriptor_ == STDIN_FILENO) return;  // The REPL takes back the buffered input.
   if (descriptor_ > STDIN_FILENO) {
     end_descriptor_waits(descriptor_, Readiness::kReadable);
-    if (!has_flag(kSocket)) ::close(descriptor_);
+    ::close(descriptor_);
   }
+  if (socket_) std::exchange(socket_, nullptr)->close_input();
   descriptor_ = -1;
   Bytes().swap(buffer_);
   offset_ = 0;
@@ -90,10 +97,10 @@ std::optional<Value> InputPort::transfer(const OperationContext& context,
                                          const Operation& operation) {
   if (const Value element = read_single_byte(operation.kind); element != kAbsent) return element;
   require_open();
-  for (bool is_at_end = descriptor_ < 0;; is_at_end = !fill_buffer(context.heap)) {
+  for (bool is_at_end = descriptor_ < 0 && !socket_;; is_at_end = !fill_buffer(context.heap)) {
     if (const auto result = read_buffered(context.heap, operation, is_at_end)) return result;
     if (is_at_end) return kEof;
-    if (!is_readable(descriptor_)) {
+    if (!(socket_ ? socket_->is_readable() : is_readable(descriptor_))) {
       trim_buffer();
       return operation.kind == OperationKind::kIsReady ? std::optional(kFalse) : std::nullopt;
     }
@@ -203,9 +210,11 @@ bool InputPort::fill_buffer(const Heap& heap) {
   // Doubling keeps the repeated scans of a long line or datum linear in total.
   buffer_.resize(old_size + std::max(old_size, kReadSize));
   set_buffer_size(buffer_.capacity());
-  const ssize_t read_size = read(descriptor_, buffer_.data() + old_size, buffer_.size() - old_size);
+  const std::span<char> space = std::span(buffer_).subspan(old_size);
+  const ssize_t read_size = socket_ ? socket_->read_bytes(space) : read_bytes(descriptor_, space);
   buffer_.resize(old_size + std::max<ssize_t>(read_size, 0));
-  if (read_size < 0 && errno != EINTR && errno != EAGAIN) throw_system_error("read from");
+  if (read_size < 0 && read_size != -EINTR && read_size != -EAGAIN)
+    throw_file_error("read from", get_name(), static_cast<int>(-read_size));
   if (std::exchange(may_have_byte_order_mark_, false) && buffer_.starts_with("\xEF\xBB\xBF")) {
     offset_ = 3;
   }
@@ -226,6 +235,7 @@ Bytes InputPort::exchange_unread(Bytes text, bool skips_blank_line) {
 
 void InputPort::call_when_ready(std::function<void()>&& callback) {
   const std::lock_guard lock(mutex_);
+  if (socket_) return socket_->call_when_readable(std::move(callback));
   call_when_polled(descriptor_, Readiness::kReadable, std::move(callback));
 }
 

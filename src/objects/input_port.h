@@ -1,11 +1,26 @@
 #pragma once
 
+#include <span>
+
 #include "objects/port.h"
 
 namespace alate {
 
-/// Reads from memory or from a file descriptor, without ever blocking its caller: an operation that
-/// lacks input consumes nothing, and is tried again once the descriptor is readable.
+/// The input of a socket. No method blocks.
+class InputSource {
+ public:
+  virtual ~InputSource() = default;
+
+  virtual bool is_readable() = 0;
+  /// Returns the number of bytes, zero at the end of the input, or a negated errno.
+  virtual ssize_t read_bytes(std::span<char> bytes) = 0;
+  virtual void call_when_readable(std::function<void()> callback) = 0;
+  /// The last call.
+  virtual void close_input() = 0;
+};
+
+/// Reads from memory, a file descriptor or a socket, without ever blocking its caller: an operation
+/// that lacks input consumes nothing, and is tried again once there is more.
 class InputPort final : public Port {
  public:
   InputPort(Bytes content, bool is_binary);
@@ -14,8 +29,7 @@ class InputPort final : public Port {
             std::optional<uint64_t> permanent_serial = std::nullopt);
   /// Throws a file error. A text file's byte order mark is skipped.
   static InputPort& open(const std::string& path, bool is_binary);
-  /// See set_reservation.
-  static InputPort& create_for_socket(int descriptor, std::string_view name, bool is_binary);
+  InputPort(std::shared_ptr<InputSource> socket, std::string_view name, bool is_binary);
   ~InputPort() override;
 
   void call_when_ready(std::function<void()>&& callback) override;
@@ -39,9 +53,6 @@ class InputPort final : public Port {
   }
 
  private:
-  InputPort(uint8_t flags, int descriptor, std::string_view name)
-      : Port(flags, name), descriptor_(descriptor) {}
-
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;
   void close() override;
@@ -60,6 +71,7 @@ class InputPort final : public Port {
   ByteView get_unread() const { return ByteView(buffer_).substr(offset_); }
 
   int descriptor_ = -1;
+  std::shared_ptr<InputSource> socket_;
   Bytes buffer_;
   size_t offset_ = 0;
   bool may_have_byte_order_mark_ = false;

@@ -29,12 +29,9 @@ void Port::throw_system_error(std::string_view action) const {
   throw_file_error(action, get_name());
 }
 
-void Port::call_when_polled(int descriptor, Readiness readiness,
-                            std::function<void()>&& callback) const {
-  // The callback of a request that has been abandoned keeps the port alive until the timeout. A
-  // node may have thousands of idle sockets.
-  const std::chrono::seconds timeout(has_flag(kSocket) ? 10 : 1);
-  call_when_descriptor_ready(descriptor, readiness, timeout, std::move(callback));
+void Port::call_when_polled(int descriptor, Readiness readiness, std::function<void()>&& callback) {
+  // The callback of a request that has been abandoned keeps the port alive until the timeout.
+  call_when_descriptor_ready(descriptor, readiness, std::chrono::seconds(1), std::move(callback));
 }
 
 std::string describe_file_error(std::string_view action, std::string_view path, int error) {

@@ -15,7 +15,7 @@ class Port : public BoundObject {
  public:
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) final;
   /// `reservation` is destroyed when the port is closed or collected. Call it before any operation.
-  /// That of a socket's port owns the descriptor.
+  /// That of a listener owns the descriptor.
   void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
   size_t get_memory_size() const final { return BoundObject::get_memory_size() + buffer_size_; }
 
@@ -56,8 +56,8 @@ class Port : public BoundObject {
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;
   /// As call_when_descriptor_ready. Needs `mutex_`, so that `descriptor` is not being closed.
-  void call_when_polled(int descriptor, Readiness readiness,
-                        std::function<void()>&& callback) const;
+  static void call_when_polled(int descriptor, Readiness readiness,
+                               std::function<void()>&& callback);
 
   AdaptiveMutex mutex_;
 

@@ -1,7 +1,9 @@
 """TCP ports, against sockets of this test process on the loopback address."""
 
 import os
+import random
 import resource
+import select
 import socket
 import struct
 import threading
@@ -247,3 +249,40 @@ def test_listener_of_a_crashed_process_frees_its_address(alate):
                (spawn-monitor (lambda () (tcp-listen {alate.allocate_ports()}) (raise 'crash)))
                (recv (('down _ _ reason) reason)))
              (iota 3))""") == "(crash crash crash)"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_operations_follow_the_model_of_a_connection(alate, listener, seed):
+    """The peer gets each written byte, and the end of its input exactly once the output port is
+    closed or both ports are gone. The program reads what the peer sends until then."""
+    generator = random.Random(seed)
+    repl = alate.start_repl()
+    for _ in range(4):
+        connect = format_connect(listener, mode="'binary")
+        repl.evaluate(f"(define ports (call-with-values (lambda () {connect}) vector))")
+        with accept_peer(listener) as peer:
+            stream = peer.makefile("rb")
+            states = {"input": "open", "output": "open"}
+            while "open" in states.values():
+                port = generator.choice([name for name in states if states[name] == "open"])
+                action = generator.choice(["transfer"] * 3 + ["closed", "dropped"])
+                size, byte = generator.choice([1, 4095, 4096, 70000]), generator.randrange(256)
+                index = list(states).index(port)
+                reference = f"(vector-ref ports {index})"
+                if action != "transfer":
+                    states[port] = action
+                    repl.evaluate(f"(close-port {reference})" if action == "closed" else
+                                  f"(vector-set! ports {index} #f) (collect-garbage)")
+                elif port == "output":
+                    repl.send_input(
+                        f"(write-bytevector (make-bytevector {size} {byte}) {reference})")
+                    assert stream.read(size) == bytes([byte]) * size
+                else:
+                    repl.send_input(f"(equal? (read-bytevector {size} {reference})"
+                                    f" (make-bytevector {size} {byte}))")
+                    peer.sendall(bytes([byte]) * size)
+                    assert repl.read_line() == "#t"
+                if states["output"] == "closed" or "open" not in states.values():
+                    assert stream.read() == b""
+                else:
+                    assert not select.select([peer], [], [], 0)[0], states

@@ -6,6 +6,7 @@
 
 import argparse
 import codecs
+import contextlib
 import html
 import json
 import os
@@ -48,26 +49,32 @@ class AlateProcess:
         # Processes also write between requests, and would block on a full pipe.
         threading.Thread(target=self._read_output, daemon=True).start()
 
-    def is_running(self) -> bool:
-        return self._process.poll() is None
-
     def send_request(self, request: Message, write_output: OutputWriter | None) -> Message:
-        """Returns the reply. Until then `write_output`, if given, replaces the default writer."""
+        """Returns the reply. Until then `write_output`, if given, replaces the default writer.
+
+        Once the process has exited, every reply is an error with the key `has_exited`.
+        """
         assert self._process.stdin
         self._write_request_output = write_output
-        self._process.stdin.write(json.dumps({"id": self._marker, **request}).encode() + b"\n")
-        self._process.stdin.flush()
-        return self._replies.get()
+        with contextlib.suppress(BrokenPipeError):
+            self._process.stdin.write(json.dumps({"id": self._marker, **request}).encode() + b"\n")
+            self._process.stdin.flush()
+        reply = self._replies.get()
+        if "has_exited" in reply:
+            self._replies.put(reply)
+        return reply
 
     def stop(self) -> None:
         assert self._process.stdin
-        self._process.stdin.close()
+        with contextlib.suppress(BrokenPipeError):
+            self._process.stdin.close()
         self._process.wait()
 
     def _read_output(self) -> None:
         assert self._process.stdout
         decoder = codecs.getincrementaldecoder("utf-8")("replace")
         pending = ""
+        reply_parts: list[str] = []
         while chunk := os.read(self._process.stdout.fileno(), READ_SIZE):
             pending += decoder.decode(chunk)
             while True:
@@ -75,11 +82,14 @@ class AlateProcess:
                 (self._write_request_output or self._write_output)(output)
                 if "\n" not in pending:
                     break
-                reply, pending = pending.removeprefix(self._marker).split("\n", 1)
-                self._write_request_output = None
-                self._replies.put(json.loads(reply))
+                part, pending = pending.removeprefix(self._marker).split("\n", 1)
+                reply_parts.append(part.removeprefix("+"))
+                if not part.startswith("+"):
+                    self._write_request_output = None
+                    self._replies.put(json.loads("".join(reply_parts)))
+                    reply_parts.clear()
         self._replies.put({"error": f"alate exited with status {self._process.wait()}; "
-                                    "the next cell starts a new session"})
+                                    "the next cell starts a new session", "has_exited": True})
 
 
 def split_before_marker(text: str, marker: str) -> tuple[str, str]:
@@ -129,7 +139,7 @@ class AlateKernel(Kernel):
     _alate: AlateProcess | None = None
 
     def _send_request(self, request: Message, write_output: OutputWriter | None = None) -> Message:
-        if not self._alate or not self._alate.is_running():
+        if not self._alate:
             self._alate = AlateProcess(json.loads(os.environ[COMMAND_VARIABLE]), self._write_output)
         # Alate handles an interrupt and then replies, so it must not raise KeyboardInterrupt here.
         signal.signal(signal.SIGINT, lambda number, frame: None)
@@ -142,6 +152,8 @@ class AlateKernel(Kernel):
     def do_execute(self, code: str, silent: bool, *unused: Any, **unused_keywords: Any) -> Message:
         reply = self._send_request({"code": code, "name": f"<cell {self.execution_count}>"},
                                    (lambda text: None) if silent else None)
+        if "has_exited" in reply:
+            self.do_shutdown(restart=True)
         if "error" in reply:
             lines = reply["error"].splitlines()
             error = {"ename": "error", "evalue": lines[0].removeprefix("error: "),
@@ -172,6 +184,7 @@ class AlateKernel(Kernel):
     def do_shutdown(self, restart: bool) -> Message:
         if self._alate:
             self._alate.stop()
+            self._alate = None
         return {"status": "ok", "restart": restart}
 
 

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/standard_streams.h"
 #include "builtins/language/top_level.h"
+#include "builtins/services/program_end.h"
 #include "compiler/expander/name_suggestions.h"
 #include "data/lists.h"
 #include "data/python/exchange.h"
 #include "heap/condition.h"
 #include "node/components/signal_conversion.h"
+#include "node/node.h"
 #include "node/race_checks/cell_access_log.h"
 #include "objects/standard_ports.h"
 #include "process/scheduler.h"
@@ -46,8 +49,27 @@ void enter_owner_scope(uint64_t scope) {
     set_current_owner(get_scheduler().intern_owner(owner));
 }
 
+/// The last step of a program that ends before its node: one that calls `exit`, or that of a
+/// server. Flushes its sends to services, whose errors make a client exit with 1 and a server's
+/// `result` a failure. Returns false while the built-in procedure must suspend.
+bool finish_program(CallContext& call, EvaluationResult& result) {
+  const std::optional<std::vector<std::string>> messages = flush_program_sends(call);
+  if (!messages) return false;
+  for (const std::string& message : *messages) {
+    if (get_node().get_options().is_client) {
+      report_lost_output(message);
+    } else if (result.status == Status::kFailed) {
+      result.notes.push_back(message);
+    } else {
+      result = {.status = Status::kFailed, .message = message};
+    }
+  }
+  return true;
+}
+
 Value finish_evaluation(CallContext& call, EvaluationResult result) {
   if (EvaluationChannel* channel = get_main_channel()) {
+    if (!get_node().get_options().is_client && !finish_program(call, result)) return call.suspend();
     // The interrupt's kill must find this process in the scope, or it would end a later evaluation.
     if (!channel->disable_interrupts() && get_current_owner().get_id().scope != 0)
       return call.suspend();
@@ -203,8 +225,11 @@ Value exit_program(CallContext& call, std::optional<Value> status) {
   const int low_byte = code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : 0;
   const int exit_code = is_success ? 0 : std::max(low_byte, 1);
   EvaluationChannel* channel = get_owner_channel();
-  if (channel != nullptr && !get_current_owner().get_id().is_task()) {
-    channel->deliver_result({.status = Status::kExited, .exit_code = exit_code});
+  if (channel != nullptr && !get_current_owner().get_id().is_task() &&
+      (is_success || get_node().get_options().is_client)) {
+    EvaluationResult result{.status = Status::kExited, .exit_code = exit_code};
+    if (!finish_program(call, result)) return call.suspend();
+    channel->deliver_result(std::move(result));
   } else if (exit_code != 0) {
     return call.fail(make_condition(call.get_heap(),
                                     SchemeError("the process exited with the status", {code}),

@@ -1,13 +1,10 @@
 #include "builtins/ports/tcp_ports.h"
 
 #include <netdb.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 
-#include "builtins/ports/connection_closing.h"
 #include "net/socket.h"
-#include "objects/file_output_port.h"
 #include "objects/input_port.h"
+#include "objects/output_port.h"
 #include "process/accounting/file_quota.h"
 
 namespace alate {
@@ -27,36 +24,51 @@ std::string format_local_address(const FileDescriptor& socket) {
   return format_address(address);
 }
 
+class SocketOutputPort final : public OutputPort {
+ public:
+  SocketOutputPort(std::shared_ptr<TcpConnection> connection, std::string_view name, bool is_binary)
+      : OutputPort(kOutput | kSocket | (is_binary ? kBinary : 0), name),
+        connection_(std::move(connection)) {}
+  ~SocketOutputPort() override {
+    if (connection_) connection_->drop_output();
+  }
+
+  void call_when_ready(std::function<void()>&& callback) override {
+    const std::lock_guard lock(mutex_);
+    if (connection_) return connection_->call_when_writable(std::move(callback));
+    call_when_polled(-1, Readiness::kWritable, std::move(callback));
+  }
+
+ private:
+  bool prepare_append() override { return check_result(connection_->prepare_append()); }
+  void append(const Heap&, ByteView bytes) override {
+    check_result(connection_->append_output(bytes));
+  }
+  bool try_flush() override { return check_result(connection_->flush_output()); }
+  bool prepare_close() override { return connection_->prepare_close(); }
+  void close() override { check_result(std::exchange(connection_, nullptr)->close_output()); }
+
+  /// Returns false for EAGAIN, and throws for any other error.
+  bool check_result(int error) const {
+    if (error != 0 && error != EAGAIN) throw_file_error("write to", get_name(), error);
+    return error == 0;
+  }
+
+  std::shared_ptr<TcpConnection> connection_;  // Null once the port is closed.
+};
+
 }  // namespace
 
-ReservedSocket::~ReservedSocket() {
-  if (has_connection_ports) close_connection(std::move(descriptor), std::move(reservation));
-}
-
 SocketPtr reserve_socket(MemoryShare& share) {
-  auto socket = std::make_shared<ReservedSocket>();
-  socket->reservation = reserve_file_descriptor(share, DescriptorUse::kSocket);
-  return socket;
+  return std::make_shared<ReservedSocket>(ReservedSocket{
+      share.shared_from_this(), reserve_file_descriptor(share, DescriptorUse::kSocket)});
 }
 
 Value make_connection_ports(Heap& heap, const SocketPtr& socket, std::string_view peer_name,
                             bool is_binary) {
-  const int descriptor = socket->descriptor.get();
-  const auto set_option = [&](int level, int name, int value) {
-    ::setsockopt(descriptor, level, name, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // The port has a buffer.
-  // A read from a machine that has vanished raises after two minutes.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 6);
-  register_connection(socket->descriptor);
-  socket->has_connection_ports = true;
-  Port& input = InputPort::create_for_socket(descriptor, peer_name, is_binary);
-  Port& output = FileOutputPort::create_for_socket(descriptor, peer_name, is_binary);
-  input.set_reservation(socket);
-  output.set_reservation(socket);
+  const auto connection = TcpConnection::create(std::move(*socket), peer_name);
+  const Port& input = *new InputPort(connection, peer_name, is_binary);
+  const Port& output = *new SocketOutputPort(connection, peer_name, is_binary);
   return heap.make_object(ObjectType::kMultipleValues, {input.get_value(), output.get_value()});
 }
 

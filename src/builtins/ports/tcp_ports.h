@@ -1,25 +1,16 @@
 #pragma once
 
-#include "net/file_descriptor.h"
+#include "node/sockets/tcp_connection.h"
 #include "objects/port.h"
-#include "process/accounting/memory_share.h"
 
 namespace alate {
 
-/// A socket that counts as one open file.
-struct ReservedSocket {
-  ~ReservedSocket();
-
-  std::shared_ptr<void> reservation;
-  FileDescriptor descriptor;
-  bool has_connection_ports = false;
-};
 using SocketPtr = std::shared_ptr<ReservedSocket>;
 
 /// Returns one without a descriptor. Throws as reserve_file_descriptor does.
 SocketPtr reserve_socket(MemoryShare& share);
 
-/// Returns an input and an output port, as two values.
+/// Returns an input and an output port, as two values. They take the content of `socket`.
 Value make_connection_ports(Heap& heap, const SocketPtr& socket, std::string_view peer_name,
                             bool is_binary);
 

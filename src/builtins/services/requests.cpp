@@ -1,5 +1,6 @@
 // Calls, sends and flushes of services.
 
+#include "builtins/services/program_end.h"
 #include "builtins/services/service_support.h"
 #include "codec/stored/stored_datum.h"
 
@@ -28,12 +29,13 @@ void throw_if_failed(ProcessSends& sends) {
 }
 
 /// Returns false while the built-in procedure must suspend, as do the next.
-bool await_condition(ProcessSends& sends, Condition condition, std::string_view name = {}) {
+bool await_condition(ProcessSends& sends, Condition condition, std::string_view name = {},
+                     const RequestOptions& options = {}) {
   const auto start_wait = [&](RequestToken token) {
     const NodeLock lock;
     sends.await_condition(condition, std::string(name), token);
   };
-  return await_request(start_wait).has_value();
+  return await_request(start_wait, options).has_value();
 }
 
 /// Throws if there is no service `name`. If that is unknown, a request will find out.
@@ -162,4 +164,14 @@ constexpr Builtin kRequestBuiltins[] = {
 const BuiltinTopic kTopic("Services", kRequestBuiltins);
 
 }  // namespace
+
+std::optional<std::vector<std::string>> flush_program_sends(CallContext& call) {
+  ProcessSends* sends = ProcessSends::find_current(call);
+  if (sends == nullptr) return std::vector<std::string>();
+  if (!await_condition(*sends, Condition::kAllFlushed, {}, {.is_allowed_in_update = true}))
+    return std::nullopt;
+  call.set_process_local(get_unflushed_sends_key(), kFalse);
+  return sends->take_errors().format_messages();
+}
+
 }  // namespace alate

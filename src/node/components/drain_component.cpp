@@ -15,6 +15,7 @@
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
+#include "node/sockets/tcp_connection.h"
 #include "process/runtime.h"
 #include "value/identity.h"
 
@@ -123,6 +124,8 @@ void DrainComponent::continue_drain() {
     status_.remaining.push_back("messages for the unreachable server " +
                                 node_.get_node_name(server));
   }
+  for (const std::string& peer_name : TcpConnection::list_closing_connections())
+    status_.remaining.push_back("output of a socket to " + peer_name);
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
     service.continue_drain(service.can_move_state() ? status_.remaining : immovable);

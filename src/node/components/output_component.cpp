@@ -4,6 +4,7 @@
 #include "base/standard_streams.h"
 #include "cluster/membership/reconnection.h"
 #include "node/proxy/proxy_component.h"
+#include "node/sockets/tcp_connection.h"
 #include "objects/file_output_port.h"
 #include "process/runtime.h"
 
@@ -19,6 +20,14 @@ struct FlushState {
   std::vector<NodeId> unanswered_servers;
   std::vector<std::pair<NodeId, FlushOutputRequest::Reply>> replies;
 };
+
+/// As FileOutputPort::flush_all_files. Without `payer` the node is about to end, so it also
+/// delivers the output of the sockets.
+std::vector<std::string> flush_ports(bool may_wait, std::optional<PayerId> payer) {
+  std::vector<std::string> messages = FileOutputPort::flush_all_files(may_wait, payer);
+  if (!payer) std::ranges::move(TcpConnection::finish_connections(), std::back_inserter(messages));
+  return messages;
+}
 
 }  // namespace
 
@@ -63,14 +72,13 @@ void OutputComponent::handle_flush_request(FlushOutputRequest request,
   const MemorySharePtr share = get_runtime().owners.obtain_share(respond.get_requester());
   const auto payer = request.includes_all_files ? std::nullopt : std::optional(share->get_payer());
   const auto flush_files = [respond, payer] {
-    const FlushOutputRequest::Reply messages =
-        FileOutputPort::flush_all_files(/*may_wait=*/false, payer);
+    const FlushOutputRequest::Reply messages = flush_ports(/*may_wait=*/false, payer);
     const NodeLock lock;
     respond(messages);
   };
   node_.get_component<ProxyComponent>().get_console_relay().call_when_flushed(
       respond.get_requester(), [respond, payer, share, flush_files] {
-        if (!FileOutputPort::has_files(payer)) return respond();
+        if (payer && !FileOutputPort::has_files(payer)) return respond();
         get_runtime().background.submit_work(share.get(), flush_files);
       });
 }
@@ -112,7 +120,7 @@ void OutputComponent::flush_servers() {
 
 void OutputComponent::flush_local_files() {
   const bool is_client = node_.get_options().is_client;
-  for (const std::string& message : FileOutputPort::flush_all_files(/*may_wait=*/is_client))
+  for (const std::string& message : flush_ports(/*may_wait=*/is_client, std::nullopt))
     is_client ? report_lost_output(message)
               : log_warning("file_output_lost", {{"reason", message}});
   // A wait for the reader must end before the node does, because callbacks of ports refer to it.

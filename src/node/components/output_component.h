@@ -21,8 +21,8 @@ struct OutputFileNoticeRequest {
   using Reply = EmptyReply;
 };
 
-/// Completes console and file output before a node exits. Its methods block, so they are not for a
-/// worker thread.
+/// Completes console, file and socket output before a node exits. Its methods block, so they are
+/// not for a worker thread.
 class OutputComponent {
  public:
   explicit OutputComponent(Node& node);
@@ -30,8 +30,8 @@ class OutputComponent {
   /// Tells `client`, once, that one of its processes has opened a file here. Does not block.
   void announce_file(NodeId client);
   /// For a client: waits until the live servers have sent it their buffered console output and have
-  /// flushed its files, or all files if the servers exit with it. Reports the files that have
-  /// failed. A server that can have no such output gets only a short timeout.
+  /// flushed its files, or all files and sockets if the servers exit with it. Reports the files
+  /// that have failed. A server that can have no such output gets only a short timeout.
   void flush_servers();
   /// Call after the workers have stopped.
   void flush_local_files();

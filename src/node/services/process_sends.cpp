@@ -1,6 +1,8 @@
 #include "node/services/process_sends.h"
 
 #include "cluster/storage/failure_encoding.h"
+#include "codec/stored/stored_datum.h"
+#include "data/error_report.h"
 #include "heap/unlimited_allocation.h"
 #include "node/services/service_component.h"
 #include "process/workers/worker.h"
@@ -18,6 +20,16 @@ bool may_be_applied_later(const ChunkOutcome& outcome) {
 }
 
 }  // namespace
+
+std::vector<std::string> SendErrors::format_messages() const {
+  std::vector<std::string> messages;
+  if (failure) messages.push_back("a service-send has failed: " + failure->message);
+  for (const auto& [name, datum] : raised_values) {
+    messages.push_back("the handler of the service " + name + " raised for a service-send: " +
+                       format_raised_object(decode_read_only_datum(datum, {})));
+  }
+  return messages;
+}
 
 ProcessSends* ProcessSends::find_current(CallContext& call) {
   return call.get_process_local(get_unflushed_sends_key()).is_false() ? nullptr

@@ -12,6 +12,8 @@ namespace alate {
 /// What a process has not been told about its sends.
 struct SendErrors {
   bool is_empty() const { return !failure && raised_values.empty(); }
+  /// For errors that no process can raise any more.
+  std::vector<std::string> format_messages() const;
 
   /// Of a send that no owner has confirmed. The next operation on any service raises it.
   std::optional<Failure> failure;

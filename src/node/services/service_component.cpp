@@ -3,8 +3,6 @@
 #include <bit>
 
 #include "base/standard_streams.h"
-#include "codec/stored/stored_datum.h"
-#include "data/error_report.h"
 #include "node/services/handler_run.h"
 #include "node/services/process_sends.h"
 #include "node/storage/background_call.h"
@@ -87,12 +85,9 @@ void ServiceComponent::finish_sends() {
   const NodeLock lock;
   for (const auto& entry : std::exchange(sends_with_errors_, {})) {
     const std::shared_ptr<ProcessSends> sends = entry.lock();
-    const SendErrors errors = sends ? sends->take_errors() : SendErrors();
-    if (errors.failure) report_lost_output("a service-send has failed: " + errors.failure->message);
-    for (const auto& [name, datum] : errors.raised_values) {
-      report_lost_output("the handler of the service " + name + " raised for a service-send: " +
-                         format_raised_object(decode_read_only_datum(datum, {})));
-    }
+    if (!sends) continue;
+    for (const std::string& message : sends->take_errors().format_messages())
+      report_lost_output(message);
   }
 }
 
