@@ -154,6 +154,7 @@ enum class Safeguard : uint8_t {
 
   // Claims of remote processes, and scopes.
   kPermitConfirmation,       ///< Other nodes get a permit only after the attempt's executor.
+  kWinnerRecord,             ///< An ended attempt gets one only if it is on record as the winner.
   kScopeRenewal,             ///< A holder registers again after an epoch has ended.
   kScopeCancellationRecord,  ///< A home answers a late registration with its cancellation.
   kScopeArrivalCheck,        ///< A process that arrives in a cancelled scope is killed.
@@ -163,6 +164,9 @@ enum class Safeguard : uint8_t {
   // Checkpoints of jobs.
   kCheckpointEffectCheck,     ///< None is taken after the first outside effect.
   kCheckpointProcessCheck,    ///< Nor while the job has a process or task that it would lose.
+  kSilentParticipantCheck,    ///< Nor while a node that may have one does not answer.
+  kTerminationDestinations,   ///< Each node that is asked names those that it has sent a process.
+  kTerminationSecondRound,    ///< All of them are asked twice.
   kCheckpointReferenceCheck,  ///< Nor while the job reaches an object that it would lose.
   kCheckpointMergeWait,       ///< The parts of a sum are copied only between two merges.
   kCheckpointVersion,         ///< One of another wire version is not used.

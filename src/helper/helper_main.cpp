@@ -28,6 +28,8 @@ void configure_process() {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   // A sanitizer would report a library's crash as a failure of this executable.
   for (const int number : {SIGSEGV, SIGBUS, SIGFPE}) std::signal(number, SIG_DFL);
+  // A shutdown signals every process of the machine, and the node's drain still needs this one.
+  std::signal(SIGTERM, SIG_IGN);
   std::signal(SIGTTOU, SIG_IGN);  // The process group is not the terminal's.
   ::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
 }

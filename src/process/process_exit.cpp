@@ -235,6 +235,10 @@ bool is_unobserved(const Process& process) {
 void exit_process(Worker& worker, ExitKind kind, Value value) {
   if (worker.get_heap().registers.tape != nullptr) [[unlikely]]
     value = worker.get_machine().end_gradient(value);
+  // A stopping node kills the processes in long calls. Their peers must see only the node's exit.
+  if (worker.get_runtime().are_long_calls_cancelled.load(std::memory_order_relaxed) &&
+      worker.try_suspend_killed_process())
+    return;
   if (kind != ExitKind::kReturned && try_recover_process(worker, remove_carrier(value)))
     return worker.detach_process(worker.get_process(), true);
   Runtime& runtime = worker.get_runtime();

@@ -3,6 +3,7 @@
 #include <span>
 #include <utility>
 
+#include "cluster/frame_codec.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -84,9 +85,10 @@ Payload JobCheckpoint::encode() const {
   writer.write_bytes(log_writers);
   writer.write_varint(earlier_progress.total);
   writer.write_varint(earlier_progress.completed);
-  writer.write_byte(had_remote_process);
+  writer.write_byte(has_lost_process);
   writer.write_varint(task_count);
   append_payload(payload, finished_tasks.get_encoding());
+  for (const GlobalId pid : remote_processes) write_field(writer, pid);
   return payload;
 }
 
@@ -98,9 +100,10 @@ JobCheckpoint JobCheckpoint::decode(const Payload& payload) {
       .is_log_closed = reader.read_byte() != 0,
       .log_writers = Bytes(reader.read_bytes()),
       .earlier_progress = {.total = reader.read_varint(), .completed = reader.read_varint()},
-      .had_remote_process = reader.read_byte() != 0,
+      .has_lost_process = reader.read_byte() != 0,
       .task_count = reader.read_varint()};
   checkpoint.finished_tasks = FinishedTaskList(reader.read_payload(), checkpoint.task_count);
+  checkpoint.remote_processes = TrailingList<GlobalId>::read(reader);
   return checkpoint;
 }
 

@@ -33,10 +33,12 @@ struct JobCheckpoint {
   /// Says which writes are in `log`, so that the unfinished tasks do not repeat theirs.
   Bytes log_writers;
   TaskCounts earlier_progress;  ///< When the map started.
-  /// The job has had processes on other nodes, and the main process may wait for a lost one.
-  bool had_remote_process = false;
+  /// A node with a process of the job has failed, so the main process may wait for that process.
+  bool has_lost_process = false;
   uint64_t task_count = 0;
   FinishedTaskList finished_tasks;
+  /// The ended processes of the job to which a signal of the main process is no outside effect.
+  std::vector<GlobalId> remote_processes;
 
   Payload encode() const;
   /// Throws DecodeError.

@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "base/bound_handle.h"
-#include "base/completion_barrier.h"
 #include "cluster/jobs/job_references.h"
-#include "cluster/jobs/job_requests.h"
 #include "cluster/safeguards.h"
 #include "cluster/timing.h"
 
@@ -41,7 +39,6 @@ void JobCheckpointer::start_attempts() {
 void JobCheckpointer::restore_checkpoint(const JobCheckpoint& checkpoint) {
   run_.log.restore_text(checkpoint.log, checkpoint.is_log_closed);
   run_.progress = checkpoint.earlier_progress;
-  has_had_remote_process_ = checkpoint.had_remote_process;
   restored_map_.emplace(checkpoint.task_count, checkpoint.finished_tasks);
 }
 
@@ -139,58 +136,53 @@ void JobCheckpointer::copy_results() {
     if (is_copied.back()) results.append_result(index, task.result);
   }
   if (!reserve_memory(results.get_encoding().bytes.size())) return;
-  if (is_copied.size() == map->tasks.size()) return check_other_processes();
+  if (is_copied.size() == map->tasks.size()) return check_other_processes(*map);
   // A delay of zero would continue in the same hold of the node's lock.
   timer_ = services_.endpoint.start_timer(Duration(1), [this] { copy_results(); });
 }
 
-void JobCheckpointer::check_other_processes() {
-  has_had_remote_process_ |= dispatcher_.has_undecided_attempts(get_job_attempt());
-  attempt_->has_asked_servers = has_had_remote_process_;
-  if (!has_had_remote_process_ || !is_enabled(Safeguard::kCheckpointProcessCheck))
-    return capture_process();
-
-  std::vector<NodeId> servers;
-  for (const Member* server : services_.servers.list_reachable_servers())
-    servers.push_back(server->id);
-  const auto arrive = make_completion_barrier(servers.size(), [this] { capture_process(); });
-  const auto handle_reply =
-      bind_to_attempt([=, this](const std::optional<ListJobTasksRequest::Reply>& tasks) {
-        if (!tasks) return end_attempt("a server that may have its processes does not answer");
-        if (!std::ranges::all_of(*tasks, [this](GlobalId task) { return is_task_repeated(task); }))
-          return end_attempt(std::string(kOtherProcessObstacle));
-        arrive();
-      });
-  const ListJobTasksRequest request{get_job_attempt().task};
-  for (const NodeId server : servers)
-    services_.requests.send_request(server, request, handle_reply);
+void JobCheckpointer::check_other_processes(const TaskGroup& map) {
+  const auto handle_status = [this, count = remote_process_count_](TerminationStatus status) {
+    if (status == TerminationStatus::kActive)
+      return end_attempt(std::string(kOtherProcessObstacle));
+    if (status == TerminationStatus::kUnknown)
+      return end_attempt("a server that may have its processes does not answer");
+    terminated_process_count_ = count;
+    capture_process();
+  };
+  dispatcher_.detect_terminations(list_outstanding_attempts(map), bind_to_attempt(handle_status));
 }
 
-// The processes of any other finished task are being killed, or are exiting.
-bool JobCheckpointer::is_task_repeated(GlobalId task) const {
-  const TaskGroupPtr map = attempt_->map.lock();
-  if (!map) return true;  // The next step notices that.
-  if (task.node != services_.endpoint.get_node_id() || task == get_job_attempt().task) return false;
-  const uint64_t index = task.serial - map->first_serial;
-  const std::vector<bool>& is_copied = attempt_->is_result_copied;
-  return (index < is_copied.size() && !is_copied[index]) || !dispatcher_.is_task_undecided(task);
+std::vector<AttemptId> JobCheckpointer::list_outstanding_attempts(const TaskGroup& map) const {
+  if (!is_enabled(Safeguard::kCheckpointProcessCheck)) return {};
+  std::vector<AttemptId> ids = dispatcher_.list_undecided_attempts(get_job_attempt());
+  std::erase_if(ids, [&](const AttemptId& id) {
+    const uint64_t index = id.task.serial - map.first_serial;
+    return index < attempt_->is_result_copied.size() && !attempt_->is_result_copied[index];
+  });
+  if (terminated_process_count_ != remote_process_count_) ids.push_back(get_job_attempt());
+  return ids;
 }
 
 void JobCheckpointer::capture_process() {
   if (attempt_->map_number != map_count_ || !find_running_map()) return repeat_attempt();
-  services_.host.capture_job_process(get_job_attempt(),
-                                     bind_to_attempt([this] { run_.log.collect_text(); }),
-                                     bind_to_attempt([this](const CapturedJobProcess& process) {
-                                       handle_captured_process(process);
-                                     }));
+  services_.host.capture_job_process(
+      get_job_attempt(), {.has_memory =
+                              [weak_self = weak_from_this()](size_t byte_count) {
+                                const auto self = weak_self.lock();
+                                return self && self->has_memory(byte_count);
+                              },
+                          .collect_log = bind_to_attempt([this] { run_.log.collect_text(); }),
+                          .on_done = bind_to_attempt([this](const CapturedJobProcess& process) {
+                            handle_captured_process(process);
+                          })});
 }
 
 void JobCheckpointer::handle_captured_process(const CapturedJobProcess& captured) {
   if (!captured.obstacle.empty()) return end_attempt(captured.obstacle);
   const TaskGroupPtr map = attempt_->map.lock();
-  has_had_remote_process_ |= dispatcher_.has_undecided_attempts(get_job_attempt());
   if (!captured.is_in_map || attempt_->map_number != map_count_ || !map || map->failed_index ||
-      has_had_remote_process_ != attempt_->has_asked_servers)
+      !list_outstanding_attempts(*map).empty())
     return repeat_attempt();
   // A process that has exited since the first check may have started one.
   if (dispatcher_.has_other_group(get_job_attempt(), *map) &&
@@ -202,7 +194,8 @@ void JobCheckpointer::handle_captured_process(const CapturedJobProcess& captured
   checkpoint.log = run_.log.get_text();
   checkpoint.is_log_closed = run_.log.is_closed();
   checkpoint.log_writers = captured.log_writers;
-  checkpoint.had_remote_process = has_had_remote_process_;
+  checkpoint.has_lost_process = run_.has_lost_process;
+  checkpoint.remote_processes = captured.remote_processes;
   if (std::string obstacle = find_reference_obstacle(captured.replaced_objects); !obstacle.empty())
     return end_attempt(std::move(obstacle));
   if (!reserve_memory(compute_memory_size(checkpoint.process) + checkpoint.log.size() +
@@ -234,10 +227,14 @@ std::string JobCheckpointer::find_reference_obstacle(
   return {};
 }
 
+bool JobCheckpointer::has_memory(size_t byte_count) const {
+  return services_.quota.has_room(run_.record.user, kCopyCount * byte_count);
+}
+
 bool JobCheckpointer::reserve_memory(size_t byte_count) {
   attempt_->charge = {};
-  if (!services_.quota.has_room(run_.record.user, kCopyCount * byte_count)) {
-    end_attempt(std::string(kStorageObstaclePrefix) + "its node has too little memory left");
+  if (!has_memory(byte_count)) {
+    end_attempt(std::string(kMemoryObstacle));
     return false;
   }
   attempt_->charge = services_.quota.charge_value(run_.record.user, kCopyCount * byte_count);

@@ -19,13 +19,15 @@ namespace alate {
 ///
 /// An attempt has these steps, and neither the map nor the job waits for any of them:
 /// 1. It copies the results that the map has.
-/// 2. If the job has had processes on other nodes, it asks each server for the remaining ones.
+/// 2. If the job has had processes on other nodes, or finished tasks may have left something
+///    behind, it has a TerminationDetector prove that nothing of those remains.
 /// 3. It copies the main process, if that is still in the same map, and then the log. So the log
 ///    has all output of the copied results, and none that the main process writes after the map.
 /// 4. It encodes and uploads those parts.
 ///
-/// Invariant: when a checkpoint is taken, every process and task of the job other than the main
-/// process is inside a task whose result the checkpoint lacks, and which a resumption repeats.
+/// Invariant: when a checkpoint is taken, every process, task and undelivered signal of the job,
+/// other than the main process, is inside a task whose result the checkpoint lacks, and which a
+/// resumption repeats.
 class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
  public:
   /// What it uses of its run, which must outlive it.
@@ -34,8 +36,9 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
     const TaskGroup& job_group;  ///< Its only task is the main process.
     JobLog& log;
     TaskCounts& progress;
-    std::string& obstacle;     ///< Why the last attempt took no checkpoint, or empty.
-    JobTime& checkpoint_time;  ///< See JobRecord::checkpoint_time.
+    std::string& obstacle;         ///< Why the last attempt took no checkpoint, or empty.
+    JobTime& checkpoint_time;      ///< See JobRecord::checkpoint_time.
+    const bool& has_lost_process;  ///< See JobCheckpoint.
     /// The node-bound objects that JobReferences keeps alive for the next run.
     std::set<GlobalId> thunk_objects;
     /// Must be followed by handle_commit_end().
@@ -52,8 +55,8 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
   void restore_checkpoint(const JobCheckpoint& checkpoint);
   /// Call before a process of the job's own attempt submits the map `group` on this node.
   void attach_map(const TaskGroupPtr& group);
-  /// Call when such a process spawns one on another node.
-  void record_remote_process() { has_had_remote_process_ = true; }
+  /// Call when such a process is spawned on or from another node, or migrates.
+  void record_remote_process() { ++remote_process_count_; }
   void handle_commit_end(bool is_committed);
   /// For each step of a drain. Returns true once an attempt that began during the drain has ended,
   /// or after a timeout.
@@ -67,7 +70,6 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
     uint64_t map_number = 0;
     std::vector<bool> is_result_copied;  ///< By task index, for the tasks visited so far.
     size_t completed_count = 0;          ///< Of the map, at `start_time`.
-    bool has_asked_servers = false;
     std::shared_ptr<JobCheckpoint> checkpoint = std::make_shared<JobCheckpoint>();
     StorageQuota::Charge charge;
   };
@@ -88,12 +90,13 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
   void schedule_attempt(Duration delay);
   void start_attempt();
   void copy_results();
-  void check_other_processes();
-  /// Whether the live processes of `task`, which the main process has started, are no obstacle.
-  bool is_task_repeated(GlobalId task) const;
+  void check_other_processes(const TaskGroup& map);
+  /// The attempts that a resumption would not repeat, unless they are known to have terminated.
+  std::vector<AttemptId> list_outstanding_attempts(const TaskGroup& map) const;
   void capture_process();
   void handle_captured_process(const CapturedJobProcess& captured);
   std::string find_reference_obstacle(const std::vector<GlobalId>& replaced_objects) const;
+  bool has_memory(size_t byte_count) const;
   /// Ends the attempt unless the user has memory for `byte_count` bytes of it.
   bool reserve_memory(size_t byte_count);
   void upload_file(const SharedBytes& file);
@@ -110,7 +113,8 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
   std::weak_ptr<TaskGroup> map_;
   uint64_t map_count_ = 0;
   TaskCounts progress_before_map_;
-  bool has_had_remote_process_ = false;
+  uint64_t remote_process_count_ = 0;
+  uint64_t terminated_process_count_ = 0;  // The former, at the start of the last successful proof.
   std::optional<std::pair<uint64_t, FinishedTaskList>> restored_map_;  // With its task count.
 
   std::optional<Attempt> attempt_;

@@ -69,14 +69,6 @@ struct CheckJobFilesRequest {
   GlobalId job_task;
 };
 
-/// From a runner. The reply is that of JobHost::list_job_tasks(), once the receiver's earlier
-/// frames have been applied.
-struct ListJobTasksRequest {
-  static constexpr std::string_view kMethod = "job.list_tasks";
-  using Reply = std::vector<GlobalId>;
-  GlobalId job_task;
-};
-
 /// A job in a later state has no value, and so no references.
 constexpr JobState get_last_enumerator(JobState /*type*/) { return JobState::kRaised; }
 

@@ -183,8 +183,7 @@ void JobRun::start_thunk(Payload thunk) {
   group->parent = AttemptId{record_.run};  // No task has an attempt numbered zero.
   if (is_enabled(Safeguard::kJobClaim))
     group->request_parent_claim = bind_to_phase([this] { handle_claim_request(); });
-  group->on_process_loss =
-      bind_to_phase([this] { schedule_stall_check(services_.endpoint.get_now()); });
+  group->on_process_loss = bind_to_phase([this] { handle_process_loss(); });
   group->on_done = bind_to_phase([this] { handle_thunk_exit(); });
   group->add_task({}, "");
   dispatcher_.submit_group(group);

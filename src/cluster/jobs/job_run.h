@@ -130,7 +130,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   // In job_run_restart.cpp.
   /// Returns false if `raised` is the outcome of the job.
   bool try_restart_job(const RaisedValue& raised);
-  /// After the loss of a process: starts the job again once its other processes have stalled.
+  /// Starts the job again once its other processes have stalled.
+  void handle_process_loss();
   void schedule_stall_check(Instant last_active_time);
   bool has_down_server() const;
   bool is_node_down(const std::string& node_name) const;
@@ -185,6 +186,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool has_thunk_objects_ = false;
   SharedBytes checkpoint_file_;
   bool has_resumed_ = false;
+  bool has_lost_process_ = false;
   bool discards_checkpoint_ = false;
   std::string checkpoint_obstacle_;
   JobTime checkpoint_time_{};

@@ -32,7 +32,7 @@ void JobRun::restore_checkpoint(const JobCheckpoint& checkpoint) {
   has_resumed_ = true;
   checkpoint_file_ = nullptr;
   checkpointer_->restore_checkpoint(checkpoint);
-  if (checkpoint.had_remote_process) schedule_stall_check(services_.endpoint.get_now());
+  if (checkpoint.has_lost_process) handle_process_loss();
 }
 
 void JobRun::restart_from_beginning() {
@@ -41,8 +41,9 @@ void JobRun::restart_from_beginning() {
 }
 
 void JobRun::start_checkpointer(const Payload& thunk) {
-  JobCheckpointer::Run run{record_,         *group_, log_, *progress_, checkpoint_obstacle_,
-                           checkpoint_time_};
+  JobCheckpointer::Run run{
+      record_,          *group_,          log_, *progress_, checkpoint_obstacle_,
+      checkpoint_time_, has_lost_process_};
   for (const BoundReference& reference : list_references(thunk))
     run.thunk_objects.insert(get_handle(reference).get_id());
   has_thunk_objects_ = !run.thunk_objects.empty();

@@ -98,6 +98,10 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   return true;
 }
 
+void JobRun::handle_process_loss() {
+  if (!std::exchange(has_lost_process_, true)) schedule_stall_check(services_.endpoint.get_now());
+}
+
 void JobRun::schedule_stall_check(Instant last_active_time) {
   const auto is_overdue = [=, this] {
     return services_.endpoint.get_now() - last_active_time >=

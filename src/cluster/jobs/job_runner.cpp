@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "cluster/membership/frame_barrier.h"
 
 namespace alate {
 
@@ -25,11 +24,6 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
   });
   requests.register_method<CheckJobFilesRequest>([this](const auto& request, auto respond) {
     services_.host.check_job_files(request.job_task, respond);
-  });
-  requests.register_method<ListJobTasksRequest>([this](const auto& request, auto respond) {
-    call_when_frames_are_applied(services_.endpoint, services_.membership, [=, this] {
-      respond(services_.host.list_job_tasks(request.job_task));
-    });
   });
 }
 

@@ -27,6 +27,8 @@ struct RaisedValue {
 };
 
 inline constexpr std::string_view kOtherProcessObstacle = "it has another process";
+inline constexpr std::string_view kMemoryObstacle =
+    "its checkpoint cannot be stored: its node has too little memory left";
 
 /// The main process of a job, for a JobCheckpoint.
 struct CapturedJobProcess {
@@ -36,6 +38,7 @@ struct CapturedJobProcess {
   /// The node-bound objects of the run itself, for which a resumed run has its own.
   std::vector<GlobalId> replaced_objects;
   Bytes log_writers;
+  std::vector<GlobalId> remote_processes;  ///< See JobCheckpoint.
 };
 
 using JobUsers = std::map<std::string, std::string>;  ///< By the name of the job.
@@ -44,7 +47,13 @@ using FileCheckCallback = std::function<void(const std::string& message)>;
 /// What jobs need from the layers that know values and processes.
 class JobHost {
  public:
-  using CaptureCallback = std::function<void(const CapturedJobProcess&)>;
+  struct CaptureCallbacks {
+    /// Whether the job's user has memory for a checkpoint of a process of `byte_count` bytes.
+    std::function<bool(size_t byte_count)> has_memory;
+    /// Runs just before `on_done`, at an instant for which `log_writers` is exact.
+    std::function<void()> collect_log;
+    std::function<void(const CapturedJobProcess&)> on_done;
+  };
 
   virtual ~JobHost() = default;
 
@@ -74,13 +83,8 @@ class JobHost {
 
   /// Not zero. Nodes with the same version can resume each other's checkpoints.
   virtual uint64_t get_checkpoint_version() = 0;
-  /// Copies the first process of `job_attempt`. Just before `on_done`, which may run during the
-  /// call, it calls `collect_log` at an instant for which `log_writers` is exact.
-  virtual void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
-                                   CaptureCallback on_done) = 0;
-  /// For each live process here of the run with the task `job_task`, other than its main process:
-  /// the outermost task below `job_task` that encloses it, or else `job_task`.
-  virtual std::vector<GlobalId> list_job_tasks(GlobalId job_task) = 0;
+  /// Copies the first process of `job_attempt`. The callbacks may run during the call.
+  virtual void capture_job_process(const AttemptId& job_attempt, CaptureCallbacks callbacks) = 0;
   /// The message of a failure is an obstacle. `on_done` runs like a timer callback.
   virtual void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
                                  std::vector<GlobalId> replaced_objects,

@@ -69,6 +69,17 @@ size_t RetainedSignals::count_unsettled_signals(const std::function<bool(SignalK
   return signal_count;
 }
 
+std::set<GlobalId> RetainedSignals::list_unsettled_targets() {
+  context_.host.drain_outboxes();
+  std::set<GlobalId> targets;
+  for (const NodeId peer : context_.endpoint.list_peers_with_retained_frames()) {
+    for_each_unacknowledged_signal(
+        peer, [&](const RoutedSignal& signal) { targets.insert(signal.target); });
+  }
+  for (const auto& [pid, hold] : context_.holds.get_holds()) targets.insert(pid);
+  return targets;
+}
+
 void RetainedSignals::call_when_settled(GlobalId sender, std::function<void()> callback) {
   context_.host.drain_outboxes();  // These have signals from before the pause.
   settling_senders_[sender] = std::move(callback);

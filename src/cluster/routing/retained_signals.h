@@ -21,6 +21,9 @@ class RetainedSignals {
   bool may_have_signals_in_flight(GlobalId pid, NodeId node);
   /// Also asks for the acknowledgements that are outstanding.
   size_t count_unsettled_signals(const std::function<bool(SignalKind)>& is_counted);
+  /// The targets of the signals that are unacknowledged, held or bounced, after draining the
+  /// outboxes.
+  std::set<GlobalId> list_unsettled_targets();
   /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced, and none for
   /// it is held here. It ignores the answers that the node sends for `sender` from now on.
   void call_when_settled(GlobalId sender, std::function<void()> callback);

@@ -26,6 +26,7 @@ class SignalService final : public Service {
   RouteResolver& get_resolver() { return resolver_; }
   HoldTable& get_hold_table() { return holds_; }
   RetainedSignals& get_retained_signals() { return retained_; }
+  const UndeliveredMessages& get_undelivered_messages() const { return context_.undelivered; }
   LossReporter& get_loss_reporter() { return reporter_; }
   const LossTable& get_loss_table() const { return context_.losses; }
   const SendGate& get_gate() const { return context_.gate; }

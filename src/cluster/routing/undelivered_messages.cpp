@@ -124,6 +124,14 @@ void UndeliveredMessages::abandon_client_backlogs() {
   }
 }
 
+std::set<GlobalId> UndeliveredMessages::list_targets() const {
+  std::set<GlobalId> targets;
+  for (const auto& [node, destination] : destinations_) {
+    for (const auto& [pair, backlog] : destination.backlogs) targets.insert(pair.second);
+  }
+  return targets;
+}
+
 size_t UndeliveredMessages::count_reachable_backlogs() const {
   size_t backlog_count = 0;
   for (const auto& [node, destination] : destinations_) {

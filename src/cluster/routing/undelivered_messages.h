@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -62,6 +63,7 @@ class UndeliveredMessages {
   void abandon_backlogs_for(NodeId node, GlobalId target);
   /// Gives up the backlogs for the clients that are unreachable.
   void abandon_client_backlogs();
+  std::set<GlobalId> list_targets() const;
   /// The backlogs that await only a receipt.
   size_t count_reachable_backlogs() const;
 

@@ -84,6 +84,17 @@ bool RangeRunner::is_unfinished(const AttemptId& id) const {
   return range && RunningRange::is_pending(range->get_slot(id.task.serial));
 }
 
+AttemptSet RangeRunner::prevent_starts(const AttemptSet& ids) {
+  AttemptSet unstarted_ids(ids.get_caller(), ids.get_number());
+  for (const auto& part : ranges_.select_parts(ids)) {
+    part.ids.visit_ids([&](const AttemptId& id) {
+      if (part.value->try_kill_unstarted_attempt(part.value->get_slot(id.task.serial)))
+        unstarted_ids.add_serial(id.task.serial);
+    });
+  }
+  return unstarted_ids;
+}
+
 AttemptMap<RunningRange>::Parts RangeRunner::cancel_attempts(const AttemptSet& ids) {
   auto parts = ranges_.select_parts(ids);
   for (const auto& part : parts) {

@@ -61,6 +61,8 @@ class RangeRunner {
   /// Returns nothing unless the runner has the attempt, and it has not finished.
   std::optional<TrackedAttempt> track_attempt(const AttemptId& id);
   bool is_unfinished(const AttemptId& id) const;
+  /// Returns those of `ids` that have not started, and now never do. cancel_attempts() must follow.
+  AttemptSet prevent_starts(const AttemptSet& ids);
   /// Kills those of `ids` that the runner has, and returns them by range.
   AttemptMap<RunningRange>::Parts cancel_attempts(const AttemptSet& ids);
   /// A range may be listed several times.

@@ -63,10 +63,10 @@ bool RunningRange::attach_processes(Slot& slot,
   return true;
 }
 
-bool RunningRange::try_remove_attempt(Slot& slot, Flag flag) {
+bool RunningRange::try_remove_attempt(Slot& slot, Flag flag, uint8_t excluded_flags) {
   uint8_t flags = slot.flags;
   do {
-    if ((flags & kRemovalFlags) != 0) return false;
+    if ((flags & excluded_flags) != 0) return false;
   } while (!slot.flags.compare_exchange_weak(flags, flags | flag));
   --pending_count_;
   return true;
@@ -126,6 +126,16 @@ void RunningRange::kill_attempt(Slot& slot) {
     slot.flags |= kKilled;
   }
   if ((slot.flags & kStarted) != 0) return std::exchange(slot.processes, {})->kill_processes();
+  release_input(slot);
+}
+
+bool RunningRange::try_kill_unstarted_attempt(Slot& slot) {
+  if (!try_remove_attempt(slot, kKilled, kRemovalFlags | kStarted)) return false;
+  release_input(slot);
+  return true;
+}
+
+void RunningRange::release_input(Slot& slot) {
   slot.payload = {};
   slot.dataset_value.reset();
 }

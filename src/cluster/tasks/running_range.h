@@ -76,6 +76,8 @@ class RunningRange {
   static void permit_effects(Slot& slot);
   static void release_processes(Slot& slot);
   void kill_attempt(Slot& slot);
+  /// Returns false, and does nothing, if the attempt has started or has left the range.
+  bool try_kill_unstarted_attempt(Slot& slot);
   /// Nothing if the attempt has not started, and Instant::max() if it has finished or was killed.
   static std::optional<Instant> find_start_time(const Slot& slot);
   static bool is_pending(const Slot& slot) { return (slot.flags & kRemovalFlags) == 0; }
@@ -102,7 +104,9 @@ class RunningRange {
     kRemovalFlags = kFinished | kTracked | kKilled,
   };
 
-  bool try_remove_attempt(Slot& slot, Flag flag);
+  /// Sets `flag`, unless one of `excluded_flags` is set.
+  bool try_remove_attempt(Slot& slot, Flag flag, uint8_t excluded_flags = kRemovalFlags);
+  static void release_input(Slot& slot);
 
   std::vector<Slot> slots_;
   // Written for each attempt, so kept off the cache lines that are only read.

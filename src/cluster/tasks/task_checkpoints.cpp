@@ -26,14 +26,31 @@ bool TaskDispatcher::has_other_group(const AttemptId& parent, const TaskGroup& g
   return serials.size() > serials.count(group.first_serial);
 }
 
-bool TaskDispatcher::has_undecided_attempts(const AttemptId& parent) const {
+std::vector<AttemptId> TaskDispatcher::list_undecided_attempts(const AttemptId& parent) const {
   const auto entry = dependents_.find(parent);
-  return entry != dependents_.end() && !entry->second.undecided_attempts.empty();
+  if (entry == dependents_.end()) return {};
+  return {entry->second.undecided_attempts.begin(), entry->second.undecided_attempts.end()};
 }
 
-bool TaskDispatcher::is_task_undecided(GlobalId task) const {
-  const auto entry = undecided_attempts_.lower_bound({task, 0});
-  return entry != undecided_attempts_.end() && entry->first.task == task;
+void TaskDispatcher::detect_terminations(const std::vector<AttemptId>& ids,
+                                         std::function<void(TerminationStatus)> on_done) {
+  std::vector<TerminationDetector::Attempt> attempts;
+  for (const AttemptId& id : ids) {
+    if (const auto entry = undecided_attempts_.find(id); entry != undecided_attempts_.end()) {
+      attempts.push_back({id, entry->second.nodes, /*is_finished=*/true});
+      continue;
+    }
+    const TaskAttempt* attempt = find_attempt(id).attempt;
+    if (attempt == nullptr || !attempt->is_direct()) return on_done(TerminationStatus::kActive);
+    attempts.push_back({id, {attempt->joined_nodes.begin(), attempt->joined_nodes.end()}});
+    attempts.back().nodes.insert(attempt->node);
+  }
+  const auto forget_attempts = [this, on_done = std::move(on_done)](TerminationStatus status,
+                                                                    const auto& terminated_ids) {
+    for (const AttemptId& id : terminated_ids) decide_attempt(id, false);
+    on_done(status);
+  };
+  TerminationDetector::detect_terminations(services_, attempts, forget_attempts);
 }
 
 }  // namespace alate

@@ -5,12 +5,6 @@
 #include "cluster/tasks/task_dispatcher.h"
 
 namespace alate {
-namespace {
-
-// A node repeats its join of an undecided attempt for at most kAbandonmentTimeout.
-constexpr std::chrono::hours kAttemptCancellationLifetime{1};
-
-}  // namespace
 
 void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is_permitted) {
   const AttemptLocation location = find_attempt(id);
@@ -33,21 +27,38 @@ void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is
   location.group->has_had_claim |= is_permitted;
 }
 
-void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_claim) {
+void TaskDispatcher::handle_late_join(NodeId source, const AttemptId& id, DispatcherFrame type) {
+  const auto send = [&](ExecutorFrame decision) {
+    send_attempt_frame(services_.endpoint, source, decision, id);
+  };
+  if (const auto undecided = undecided_attempts_.find(id); undecided != undecided_attempts_.end()) {
+    undecided->second.nodes.insert(source);
+    if (type == DispatcherFrame::kClaim) std::function(undecided->second.request_parent_claim)();
+  } else if (winning_attempts_.has_attempt(id) || !is_enabled(Safeguard::kAttemptOwnership)) {
+    send(ExecutorFrame::kPermit);
+  } else if (is_cancelled(id)) {
+    send(ExecutorFrame::kCancelPermitted);
+  } else if (type != DispatcherFrame::kPermittedJoin) {
+    send(is_enabled(Safeguard::kWinnerRecord) ? ExecutorFrame::kCancel : ExecutorFrame::kPermit);
+  }
+}
+
+bool TaskDispatcher::is_cancelled(const AttemptId& id) const {
+  if (cancelled_attempts_.has_attempt(id)) return true;
+  const auto [group, index, attempt] = find_attempt(id);
+  return group && group->is_done && !group->tasks[index].live_attempts.empty();
+}
+
+bool TaskDispatcher::may_attempt_continue(const AttemptId& id) const {
+  const bool is_job_run = id.number == 0;
+  return is_job_run || find_attempt(id).attempt != nullptr || undecided_attempts_.contains(id) ||
+         winning_attempts_.has_attempt(id);
+}
+
+void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, DispatcherFrame type) {
   Endpoint& endpoint = services_.endpoint;
   const AttemptLocation location = find_attempt(id);
-  if (location.attempt == nullptr) {
-    const auto undecided = undecided_attempts_.find(id);
-    if (undecided == undecided_attempts_.end()) {
-      const bool must_cancel = is_cancelled(id) && is_enabled(Safeguard::kAttemptOwnership);
-      return send_attempt_frame(
-          endpoint, source, must_cancel ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kPermit,
-          id);
-    }
-    undecided->second.nodes.insert(source);
-    if (is_claim) std::function(undecided->second.request_parent_claim)();
-    return;
-  }
+  if (location.attempt == nullptr) return handle_late_join(source, id, type);
 
   std::vector<NodeId>& joined_nodes = location.attempt->joined_nodes;
   if (source != location.attempt->node && std::ranges::count(joined_nodes, source) == 0) {
@@ -57,7 +68,7 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   }
   TaskGroup& group = *location.group;
   Task& task = group.tasks[location.index];
-  if (!task.is_claimed && is_claim) {
+  if (!task.is_claimed && type == DispatcherFrame::kClaim) {
     const TaskAttempt& claimant = is_enabled(Safeguard::kClaimCancellation)
                                       ? cancel_other_attempts(location)
                                       : *location.attempt;
@@ -125,7 +136,7 @@ void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAt
   relay_.remove_attempt(id);
   const bool is_claimed = group.tasks[index].is_claimed;
   send_decision(id, attempt, is_claimed ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kCancel);
-  record_cancellation(id);
+  cancelled_attempts_.add_attempt(id, services_.endpoint.get_now());
 }
 
 void TaskDispatcher::release_peers(const AttemptId& id, const TaskAttempt& attempt) {
@@ -133,16 +144,6 @@ void TaskDispatcher::release_peers(const AttemptId& id, const TaskAttempt& attem
   for (const NodeId node : attempt.joined_nodes) {
     services_.endpoint.unwatch_peer(node);
     attempts_by_peer_.remove_key(node, id);
-  }
-}
-
-void TaskDispatcher::record_cancellation(const AttemptId& id) {
-  const Instant now = services_.endpoint.get_now();
-  cancelled_attempts_.insert(id);
-  cancellation_times_.emplace_back(now, id);
-  while (now - cancellation_times_.front().first > kAttemptCancellationLifetime) {
-    cancelled_attempts_.erase(cancellation_times_.front().second);
-    cancellation_times_.pop_front();
   }
 }
 
@@ -157,32 +158,38 @@ TaskAttempt& TaskDispatcher::cancel_other_attempts(const AttemptLocation& locati
 
 void TaskDispatcher::permit_survivors(const TaskGroup& group, const AttemptId& id,
                                       std::set<NodeId> nodes) {
-  if (group.request_parent_claim && !nodes.empty()) {
-    dependents_[*group.parent].undecided_attempts.push_back(id);
+  if (nodes.empty()) return;
+  if (group.request_parent_claim) {
+    dependents_[*group.parent].undecided_attempts.insert(id);
     undecided_attempts_.emplace(
         id, UndecidedAttempt{*group.parent, group.request_parent_claim, std::move(nodes)});
     return;
   }
+  winning_attempts_.add_attempt(id, services_.endpoint.get_now());
   for (const NodeId node : nodes) {
     send_attempt_frame(services_.endpoint, node, ExecutorFrame::kPermit, id);
   }
+}
+
+void TaskDispatcher::decide_attempt(const AttemptId& id, bool is_permitted) {
+  const auto undecided = undecided_attempts_.extract(id);
+  if (undecided.empty()) return;
+  const auto entry = dependents_.find(undecided.mapped().parent);
+  entry->second.undecided_attempts.erase(id);
+  if (entry->second.group_serials.empty() && entry->second.undecided_attempts.empty())
+    dependents_.erase(entry);
+  Endpoint& endpoint = services_.endpoint;
+  (is_permitted ? winning_attempts_ : cancelled_attempts_).add_attempt(id, endpoint.get_now());
+  const ExecutorFrame decision = is_permitted ? ExecutorFrame::kPermit : ExecutorFrame::kCancel;
+  for (const NodeId node : undecided.mapped().nodes)
+    send_attempt_frame(endpoint, node, decision, id);
 }
 
 void TaskDispatcher::apply_parent_decision(const AttemptId& parent, bool is_permitted) {
   const auto entry = dependents_.find(parent);
   if (entry == dependents_.end()) return;
   const Dependents dependents = entry->second;
-  entry->second.undecided_attempts.clear();
-  if (dependents.group_serials.empty()) dependents_.erase(entry);
-
-  const ExecutorFrame decision = is_permitted ? ExecutorFrame::kPermit : ExecutorFrame::kCancel;
-  for (const AttemptId& id : dependents.undecided_attempts) {
-    if (!is_permitted) record_cancellation(id);
-    const auto undecided = undecided_attempts_.extract(id);
-    for (const NodeId node : undecided.mapped().nodes) {
-      send_attempt_frame(services_.endpoint, node, decision, id);
-    }
-  }
+  for (const AttemptId& id : dependents.undecided_attempts) decide_attempt(id, is_permitted);
   for (const uint64_t serial : dependents.group_serials) {
     const auto found = groups_.find(serial);
     if (found == groups_.end()) continue;

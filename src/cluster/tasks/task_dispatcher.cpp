@@ -271,12 +271,6 @@ TaskDispatcher::AttemptLocation TaskDispatcher::find_attempt(const AttemptId& id
   return {group, index, attempt == attempts.end() || group->is_done ? nullptr : &*attempt};
 }
 
-bool TaskDispatcher::is_cancelled(const AttemptId& id) const {
-  if (cancelled_attempts_.contains(id)) return true;
-  const auto [group, index, attempt] = find_attempt(id);
-  return group && group->is_done && !group->tasks[index].live_attempts.empty();
-}
-
 AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
                                          const TaskAttempt& attempt) const {
   return {{services_.endpoint.get_node_id(), group.first_serial + index}, attempt.number};
@@ -284,11 +278,11 @@ AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
 
 void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kPermitted);
+  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kPermittedJoin);
   if (type == DispatcherFrame::kResults) return handle_results(source, reader);
   const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
-  if (type <= DispatcherFrame::kClaim)
-    return handle_join(source, id, type == DispatcherFrame::kClaim);
+  if (type <= DispatcherFrame::kClaim || type == DispatcherFrame::kPermittedJoin)
+    return handle_join(source, id, type);
   if (type == DispatcherFrame::kPermitted) return handle_permit_confirmation(source, id);
   update_job_presence(source, id.task.serial, type == DispatcherFrame::kPresent);
 }

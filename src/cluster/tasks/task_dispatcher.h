@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -9,8 +7,10 @@
 
 #include "cluster/cluster_services.h"
 #include "cluster/peer_index.h"
+#include "cluster/tasks/recent_attempts.h"
 #include "cluster/tasks/task_hedger.h"
 #include "cluster/tasks/task_relay.h"
+#include "cluster/tasks/termination_detector.h"
 
 namespace alate {
 
@@ -27,8 +27,8 @@ struct DispatcherCounters {
 /// attempt of each may cause outside effects. A TaskRelay takes the attempts to their executors.
 ///
 /// Invariants:
-/// 1. An attempt is permitted only if it is its task's only live attempt, or its result was taken,
-///    and only after the group's parent is permitted.
+/// 1. An attempt is permitted only if it is its task's only live attempt, or is on record as the
+///    one whose result was taken, and only after the group's parent is permitted.
 /// 2. A claimed task gets another attempt only if it is idempotent and its node has failed.
 /// 3. An exclusive attempt is its task's only live attempt until its node fails.
 /// 4. A client does not fail a claimed or pinned task for an epoch that ended while it slept.
@@ -62,15 +62,19 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   static void restore_results(TaskGroup& group, std::vector<FinishedTask> finished_tasks);
   /// Whether `parent` has an unfinished group other than `group`.
   bool has_other_group(const AttemptId& parent, const TaskGroup& group) const;
-  /// Whether a finished task of `parent`, or `task`, may have left processes behind, which wait for
-  /// the decision on the parent.
-  bool has_undecided_attempts(const AttemptId& parent) const;
-  bool is_task_undecided(GlobalId task) const;
+  /// The finished attempts of the tasks of `parent` that may have left processes or tasks behind,
+  /// which wait for the decision on the parent.
+  std::vector<AttemptId> list_undecided_attempts(const AttemptId& parent) const;
+  /// Each of `ids` is live or undecided. Forgets the undecided ones that have terminated, and then
+  /// calls `on_done`, possibly during this call.
+  void detect_terminations(const std::vector<AttemptId>& ids,
+                           std::function<void(TerminationStatus)> on_done);
 
   /// Cancels the other attempts of the task of `id`, and stops hedging it. Returns the attempt that
   /// the task belongs to, unless that is known to be exclusive too.
   std::optional<AttemptId> make_exclusive(const AttemptId& id, Exclusivity reason);
-  bool is_cancelled(const AttemptId& id) const;
+  /// Whether `id` is live, or is on record as the attempt whose result was taken.
+  bool may_attempt_continue(const AttemptId& id) const;
 
   /// The progress of the groups with several tasks that have run for at least `min_age`.
   TaskCounts count_map_progress(Duration min_age) const;
@@ -95,7 +99,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   };
   struct Dependents {
     std::set<uint64_t> group_serials;
-    std::vector<AttemptId> undecided_attempts;
+    std::set<AttemptId> undecided_attempts;
   };
 
   void supply_attempts(uint64_t group_serial) override;
@@ -149,15 +153,18 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void finish_group(const TaskGroupPtr& group);
 
   // In task_claims.cpp.
-  void handle_join(NodeId source, const AttemptId& id, bool is_claim);
+  void handle_join(NodeId source, const AttemptId& id, DispatcherFrame type);
+  void handle_late_join(NodeId source, const AttemptId& id, DispatcherFrame type);
+  bool is_cancelled(const AttemptId& id) const;
   void handle_permit_confirmation(NodeId source, const AttemptId& id);
   void send_permits(const AttemptId& id, const TaskAttempt& attempt);
   void send_decision(const AttemptId& id, const TaskAttempt& attempt, ExecutorFrame decision);
   void cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt);
   void release_peers(const AttemptId& id, const TaskAttempt& attempt);
-  void record_cancellation(const AttemptId& id);
   TaskAttempt& cancel_other_attempts(const AttemptLocation& location);
   void permit_survivors(const TaskGroup& group, const AttemptId& id, std::set<NodeId> nodes);
+  /// Permits or cancels what the undecided attempt `id` has left behind.
+  void decide_attempt(const AttemptId& id, bool is_permitted);
 
   // In task_sums.cpp.
   void handle_partial_sum(AttemptReport report);
@@ -177,8 +184,9 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
-  boost::unordered_flat_set<AttemptId> cancelled_attempts_;
-  std::deque<std::pair<Instant, AttemptId>> cancellation_times_;
+  /// Those whose results were taken, and whose remaining processes are permitted.
+  RecentAttempts winning_attempts_;
+  RecentAttempts cancelled_attempts_;
   DispatcherCounters counters_;
 };
 

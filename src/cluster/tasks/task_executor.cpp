@@ -33,10 +33,7 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
               std::max(services.membership.get_self().thread_count, 1U)),
       stealer_(services_, host, runner_, datasets,
                {[this] { return get_attempt_count(); },
-                [this](const AttemptSet& ids, NodeId thief) {
-                  cancel_relayed_attempts(ids);
-                  relay_.report_attempts({ids, ResultKind::kStolen, thief});
-                }}) {
+                std::bind_front(&TaskExecutor::give_up_unstarted_attempts, this)}) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
   relay.set_executor(*this);
   relay.get_congestion().set_dataset_test([&datasets] { return datasets.lacks_values(); });
@@ -46,6 +43,8 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
   services.requests.register_method(
       Bytes(kExclusiveRunMethod),
       std::bind_front(&TaskExecutor::handle_exclusive_run_request, this));
+  services.requests.register_method<DescribeAttemptsRequest>(
+      std::bind_front(&TaskExecutor::handle_description_request, this));
   services.transfer.add_ready_listener([this](NodeId node) {
     if (unsent_results_.contains(node)) flush_results(node);
   });
@@ -146,6 +145,13 @@ void TaskExecutor::cancel_relayed_attempts(const AttemptSet& ids) {
         (!entry->second.is_direct || !is_enabled(Safeguard::kDirectAttemptSurvival)))
       cancel_attempt(id);
   });
+}
+
+void TaskExecutor::give_up_unstarted_attempts(const AttemptSet& ids, NodeId thief) {
+  const AttemptSet unstarted_ids = runner_.prevent_starts(ids);
+  if (unstarted_ids.is_empty()) return;
+  cancel_relayed_attempts(unstarted_ids);
+  relay_.report_attempts({unstarted_ids, ResultKind::kStolen, thief});
 }
 
 void TaskExecutor::count_ended_attempts(AttemptBatch& batch, size_t count) {
@@ -262,7 +268,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, AttemptResult result) {
       relay_.get_sum_merger().call_when_merged(self, [retained = std::move(charge)] {});
   } else {
     unsent_results_[id.task.node].push_back(
-        {id, kind, awaits_decision, std::move(value), std::move(charge),
+        {id, kind, awaits_decision || attempt->has_dependents, std::move(value), std::move(charge),
          attempt->is_permitted || awaits_decision, !attempt->is_direct,
          batch->account->get_service()->is_interactive(), is_large_summand, phases});
     if (kind != ResultKind::kReturned || batch->is_coalesced) {
@@ -279,15 +285,22 @@ void TaskExecutor::record_migrated_loss(const AttemptId& id) {
   if (Attempt* attempt = find_attempt(id)) attempt->has_migrated_loss = true;
 }
 
-void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
+void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes,
+                                NodeId destination) {
   track_attempt(id, std::move(processes));
-  attempts_.at(id).has_dependents = true;
+  Attempt& attempt = attempts_.at(id);
+  attempt.has_dependents = true;
+  ++attempt.event_count;
+  if (destination != kNoNode) attempt.destinations.insert(destination);
   make_direct(id);
 }
 
 void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
-  if (find_attempt(id) != nullptr) return;
-  attempts_[id].processes = std::move(processes);
+  if (Attempt* attempt = find_attempt(id)) {
+    if (!attempt->batch) ++attempt->event_count;
+    return;
+  }
+  attempts_[id] = {.processes = std::move(processes), .event_count = 1};
   watch_caller(id.task.node);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }
@@ -295,7 +308,7 @@ void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptPro
 void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
   permit_attempt(id);
   if (services_.endpoint.is_unreachable(id.task.node)) return;
-  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
+  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kPermittedJoin, id);
 }
 
 void TaskExecutor::request_claim(const AttemptId& id) {
@@ -334,7 +347,7 @@ void TaskExecutor::handle_exclusive_run_request(ReplyAddress address, ByteView r
   if (const auto parent = dispatcher_.make_exclusive(id, reason)) {
     return request_exclusive_run(*parent, reason, send_reply);
   }
-  send_reply(!dispatcher_.is_cancelled(id));
+  send_reply(dispatcher_.may_attempt_continue(id));
 }
 
 void TaskExecutor::mark_exclusive(const AttemptId& id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <deque>
 #include <map>
 #include <memory>
@@ -40,8 +41,10 @@ class TaskExecutor final : public Service,
   void record_migrated_loss(const AttemptId& id);
   /// Call when an attempt that is not yet permitted starts a task here.
   void track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
-  /// Call when such an attempt starts a remote process, or when one of its processes arrives here.
-  void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
+  /// Call when a process of such an attempt arrives here, or is spawned on or migrates to another
+  /// node, the `destination`.
+  void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes,
+                    NodeId destination = kNoNode);
   /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
   void request_claim(const AttemptId& id);
   /// Asks the callers of `id` and of its ancestors to cancel all other attempts, and to start none
@@ -81,6 +84,9 @@ class TaskExecutor final : public Service,
     bool has_dependents = false;
     bool has_migrated_loss = false;
     std::shared_ptr<ScanWindows::Lease> dataset_lease;
+    // See AttemptActivity.
+    uint64_t event_count = 0;
+    boost::container::flat_set<NodeId> destinations;
   };
   struct Result {
     AttemptId id;
@@ -131,6 +137,13 @@ class TaskExecutor final : public Service,
   void flush_results_later();
   void send_results(NodeId caller);
   void handle_exclusive_run_request(ReplyAddress address, ByteView request);
+  void give_up_unstarted_attempts(const AttemptSet& ids, NodeId thief);
+
+  // In task_activity.cpp.
+  void handle_description_request(const DescribeAttemptsRequest& request,
+                                  Responder<DescribeAttemptsRequest> respond);
+  bool has_first_process(const AttemptId& id) const;
+  DescribeAttemptsRequest::Reply describe_attempts(const std::vector<AttemptId>& ids);
 
   // In task_resumption.cpp.
   bool may_be_client(NodeId peer) const;

@@ -36,6 +36,8 @@ enum class DispatcherFrame : uint8_t {
   kPresent,  ///< The sender has live processes of the attempt of a job.
   kAbsent,   ///< They have all exited or migrated.
   kPermitted,  ///< Answers kConfirmPermit.
+  /// The sender has permitted processes of the attempt, and needs kCancelPermitted if that is lost.
+  kPermittedJoin,
 };
 
 enum class ResultKind : uint8_t {

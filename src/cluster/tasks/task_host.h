@@ -33,6 +33,9 @@ class TaskHost {
                                                      size_t byte_count) = 0;
   /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
   virtual void kill_untracked_attempt(const AttemptId& id) = 0;
+  /// For each of `ids`, which are not permitted: its number of processes on this node, plus one if
+  /// one of its signals has yet to be delivered from here, or one of its processes to arrive.
+  virtual std::vector<size_t> count_activities(const std::vector<AttemptId>& ids) = 0;
   /// The least service of the accounts that are not batch work, and have a task or computation that
   /// waits for a worker. Duration::max() if there is none.
   virtual Duration find_backlog_service() = 0;

@@ -32,7 +32,7 @@ class WorkStealer {
   /// What it needs of its TaskExecutor.
   struct Callbacks {
     std::function<size_t()> count_attempts;
-    /// Cancels attempts that the RangeRunner has, and reports that `thief` should get their tasks.
+    /// Cancels those that have still not started, and reports that `thief` should get their tasks.
     std::function<void(const AttemptSet&, NodeId thief)> give_up_attempts;
   };
 

@@ -171,13 +171,8 @@ void JobComponent::check_job_files(GlobalId job_task, FileCheckCallback on_done)
 
 uint64_t JobComponent::get_checkpoint_version() { return kWireVersion; }
 
-void JobComponent::capture_job_process(const AttemptId& job_attempt,
-                                       std::function<void()> collect_log, CaptureCallback on_done) {
-  alate::capture_job_process(job_attempt, std::move(collect_log), std::move(on_done));
-}
-
-std::vector<GlobalId> JobComponent::list_job_tasks(GlobalId job_task) {
-  return alate::list_job_tasks(job_task);
+void JobComponent::capture_job_process(const AttemptId& job_attempt, CaptureCallbacks callbacks) {
+  alate::capture_job_process(job_attempt, std::move(callbacks));
 }
 
 void JobComponent::encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,

@@ -36,9 +36,7 @@ class JobComponent final : private JobHost, private TaskComponent::JobListener {
   bool can_start_job(const std::string& user) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
   uint64_t get_checkpoint_version() override;
-  void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
-                           CaptureCallback on_done) override;
-  std::vector<GlobalId> list_job_tasks(GlobalId job_task) override;
+  void capture_job_process(const AttemptId& job_attempt, CaptureCallbacks callbacks) override;
   void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
                          std::vector<GlobalId> replaced_objects,
                          StorageHost::EncodeCallback on_done) override;

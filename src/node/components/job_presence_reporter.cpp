@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/tasks/task_frames.h"
+#include "node/components/signal_component.h"
 
 namespace alate {
 namespace {
@@ -36,10 +37,14 @@ bool JobPresenceReporter::has_recent_arrival(std::string_view job) const {
 }
 
 void JobPresenceReporter::report_departures() {
-  for (auto& [job_task, presence] : presences_) {
-    std::erase_if(presence.owners,
-                  [](const OwnerPtr& owner) { return owner->get_process_count() == 0; });
-  }
+  std::optional<std::set<GlobalId>> pending_targets;
+  const auto has_departed = [&](const OwnerPtr& owner) {
+    if (owner->get_process_count() > 0) return false;
+    if (!pending_targets)
+      pending_targets = get_node().get_component<SignalComponent>().list_pending_targets();
+    return !owner->has_any_remote_process(*pending_targets);
+  };
+  for (auto& [job_task, presence] : presences_) std::erase_if(presence.owners, has_departed);
   std::erase_if(presences_, [this](const auto& entry) {
     if (endpoint_.has_exited(entry.first.node)) return true;
     if (!entry.second.owners.empty() || is_recent(entry.second)) return false;

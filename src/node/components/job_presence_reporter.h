@@ -8,8 +8,9 @@
 
 namespace alate {
 
-/// Tells the node of a job while this node has processes of that job, so that the job is affected
-/// by the failure of this node only during that time. Every method needs the NodeLock.
+/// Tells the node of a job while this node has processes of that job or their undelivered signals,
+/// so that the job is affected by the failure of this node only during that time. Every method
+/// needs the NodeLock.
 class JobPresenceReporter {
  public:
   explicit JobPresenceReporter(Endpoint& endpoint) : endpoint_(endpoint) {}

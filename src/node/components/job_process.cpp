@@ -1,7 +1,5 @@
 #include "node/components/job_process.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "bytecode/named_procedure.h"
 #include "codec/wire/wire.h"
@@ -29,14 +27,30 @@ bool is_waiting_in_map(Machine& machine) {
          BoundObject::matches(machine.get_process_local(get_job_map_key()));
 }
 
+using MemoryTest = decltype(JobHost::CaptureCallbacks::has_memory);
+
+/// Whether the encoding of the running process fits, as far as the size of its heap tells.
+bool has_memory_for_encoding(Machine& machine, const MemoryTest& has_memory) {
+  const auto fits = [&] {
+    const NodeLock lock;
+    return has_memory(machine.get_heap().get_size());
+  };
+  if (fits()) return true;
+  machine.collect(CollectionKind::kMajor);
+  return fits();
+}
+
 /// Sets all fields but `log_writers`.
-CapturedJobProcess capture_running_process(Machine& machine) {
+CapturedJobProcess capture_running_process(Machine& machine, const MemoryTest& has_memory) {
   if (!is_waiting_in_map(machine)) return {};
   if (get_current_owner().get_process_count() > 1)
     return {.obstacle = std::string(kOtherProcessObstacle)};
   if (const std::string_view obstacle = find_checkpoint_obstacle(); !obstacle.empty())
     return {.obstacle = "its main process " + std::string(obstacle)};
-  CapturedJobProcess captured{.is_in_map = true};
+  if (!has_memory_for_encoding(machine, has_memory))
+    return {.obstacle = std::string(kMemoryObstacle)};
+  CapturedJobProcess captured{.is_in_map = true,
+                              .remote_processes = get_current_owner().list_remote_processes()};
   for (const Value key : {get_job_map_key(), get_job_log_key()})
     captured.replaced_objects.push_back(
         BoundObject::from_value(machine.get_process_local(key)).get_id());
@@ -51,12 +65,6 @@ CapturedJobProcess capture_running_process(Machine& machine) {
     return {.obstacle = "its main process cannot be encoded: " + error.message};
   }
   return captured;
-}
-
-/// The task of the job's main process that encloses a process of `owner`, or else the job's own.
-GlobalId get_top_level_task(const OwnerId& owner) {
-  if (owner.enclosing_scopes.size() > 1) return owner.enclosing_scopes[1].get_task();
-  return owner.is_task() ? owner.task : owner.get_job_task();
 }
 
 JobRun* find_run(const OwnerId& owner) {
@@ -82,6 +90,8 @@ void import_checkpoint(Machine& machine, const JobCheckpoint& checkpoint) {
   }
   cancel_request();
   import_checkpoint_state(state);
+  for (const GlobalId pid : checkpoint.remote_processes)
+    get_current_owner().add_remote_process(pid);
   machine.set_process_local(get_job_map_key(), kTrue);
   const NodeLock lock;
   if (JobRun* run = find_run(owner)) run->restore_checkpoint(checkpoint);
@@ -99,8 +109,7 @@ Value get_job_map_key() {
   return key;
 }
 
-void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
-                         JobHost::CaptureCallback on_done) {
+void capture_job_process(const AttemptId& job_attempt, JobHost::CaptureCallbacks callbacks) {
   Value main_pid = kFalse;
   for (const OwnerPtr& owner :
        get_runtime().owners.list_attempt_owners(job_attempt.task, job_attempt.number)) {
@@ -109,31 +118,18 @@ void capture_job_process(const AttemptId& job_attempt, std::function<void()> col
       if (process && process->is_root()) main_pid = pid;
     });
   }
-  if (main_pid.is_false()) return on_done({});
-  get_scheduler().run_on_process(main_pid, [collect_log = std::move(collect_log),
-                                            on_done = std::move(on_done)](Machine* machine) {
+  if (main_pid.is_false()) return callbacks.on_done({});
+  get_scheduler().run_on_process(main_pid, [callbacks = std::move(callbacks)](Machine* machine) {
     // The process has exited, which ends the run. This thread may have the NodeLock.
     if (machine == nullptr) return;
-    CapturedJobProcess captured = capture_running_process(*machine);
+    CapturedJobProcess captured = capture_running_process(*machine, callbacks.has_memory);
     const NodeLock lock;
     if (captured.is_in_map) {
-      captured.log_writers =
-          get_log_port(machine->get_process_local(get_job_log_key())).save_writers(collect_log);
+      captured.log_writers = get_log_port(machine->get_process_local(get_job_log_key()))
+                                 .save_writers(callbacks.collect_log);
     }
-    on_done(captured);
+    callbacks.on_done(captured);
   });
-}
-
-std::vector<GlobalId> list_job_tasks(GlobalId job_task) {
-  std::set<GlobalId> tasks;
-  for (const OwnerPtr& owner : get_runtime().owners.list_owners()) {
-    const OwnerId& id = owner->get_id();
-    if (id.get_job_task() != job_task || owner->is_killed()) continue;
-    const bool has_main_process = id.task == job_task && job_task.node == get_local_node_id();
-    if (owner->get_process_count() > (has_main_process ? 1 : 0))
-      tasks.insert(get_top_level_task(id));
-  }
-  return {tasks.begin(), tasks.end()};
 }
 
 Payload make_resumption_procedure() {

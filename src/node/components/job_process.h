@@ -15,9 +15,7 @@ Value get_job_log_key();
 Value get_job_map_key();
 
 // These implement the methods of JobHost that have their names, and need the NodeLock.
-void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
-                         JobHost::CaptureCallback on_done);
-std::vector<GlobalId> list_job_tasks(GlobalId job_task);
+void capture_job_process(const AttemptId& job_attempt, JobHost::CaptureCallbacks callbacks);
 Payload make_resumption_procedure();
 
 /// Replaces the running process, which must then suspend, with that of its run's checkpoint.

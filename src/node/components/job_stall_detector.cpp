@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/membership/frame_barrier.h"
+#include "node/components/signal_component.h"
 #include "node/components/task_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
@@ -52,8 +53,11 @@ WaitsReply describe_local_waits(ByteView job) {
   Runtime& runtime = get_runtime();
   std::vector<JobWait> waits;
   bool is_idle = !get_task_component().get_job_presence().has_recent_arrival(job);
+  SignalService& signals = get_node().get_component<SignalComponent>().get_signal_service();
+  const std::set<GlobalId> targets = signals.get_retained_signals().list_unsettled_targets();
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
     if (owner->get_id().job != job) continue;
+    is_idle &= !owner->has_any_remote_process(targets);
     owner->visit_pids([&](Value pid) {
       const LockedProcess process = runtime.processes.find_process(pid);
       is_idle &= process && describe_process(*process, waits);

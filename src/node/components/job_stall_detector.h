@@ -34,7 +34,8 @@ struct DescribeJobWaitsRequest {
 /// 1. Each of its processes waits without a timeout for a message or a task, and has not run since
 ///    the previous check.
 /// 2. Each unfinished task has such a process, and each link or monitor refers to one.
-/// 3. The node's earlier frames have been applied.
+/// 3. The node's earlier frames have been applied, and none of the job's signals waits for a
+///    transfer.
 class JobStallDetector {
  public:
   explicit JobStallDetector(Node& node);

@@ -79,6 +79,7 @@ void MigrationComponent::pause_process(GlobalId pid) {
 }
 
 void MigrationComponent::snapshot_process(GlobalId pid) {
+  get_task_component().record_departure(make_pid(pid));
   Bytes registrations;
   ByteWriter writer(registrations);
   groups_.write_groups(writer, pid);
@@ -138,6 +139,7 @@ void MigrationComponent::resume_process(GlobalId pid) {
 
 void MigrationComponent::remove_process(GlobalId pid, Route route) {
   release_snapshot(pid);
+  get_task_component().record_departure(make_pid(pid), route.node);
   groups_.record_departure({pid, route});
   names_.record_departure(pid);
   remove_migrated_process(make_pid(pid));

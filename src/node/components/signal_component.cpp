@@ -93,6 +93,12 @@ SignalComponent::SignalComponent(Node& node)
   });
 }
 
+std::set<GlobalId> SignalComponent::list_pending_targets() {
+  std::set<GlobalId> targets = signal_service_.get_retained_signals().list_unsettled_targets();
+  targets.merge(signal_service_.get_undelivered_messages().list_targets());
+  return targets;
+}
+
 void SignalComponent::finish_sends() {
   constexpr std::chrono::milliseconds kKillDelay{100};
   LossReporter& reporter = signal_service_.get_loss_reporter();
@@ -231,10 +237,9 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   Bytes& buffer = get_encoding_buffer();
   ByteWriter writer(buffer);
   writer.write_bytes(encode_owner(owner));
-  if (owner.is_task()) {
-    writer.write_fixed(peek_child_lineage());
-    writer.write_byte(get_current_owner().may_cause_effects());
-  }
+  if (owner.is_task()) writer.write_fixed(peek_child_lineage());
+  const size_t permit_offset = buffer.size();
+  if (owner.is_task()) writer.write_byte(0);
   Heap& heap = Worker::get_current().get_heap();
   const Dependencies dependencies = encode_value(heap, start, buffer, kSpawnOptions);
   spawn_history.record_spawn(heap, parent, start, buffer.size());
@@ -247,6 +252,8 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
     signal.ref = get_global_id(watch->ref);
   }
   const std::lock_guard lock(event_loop_);
+  // Under the lock, so that the executor records each process that leaves without the permit.
+  if (owner.is_task() && get_current_owner().may_cause_effects()) buffer[permit_offset] = 1;
   const NodeId requested_node = node_.find_node(get_symbol_name(node_name));
   check_spawn_placement(node_.get_membership().find_member(requested_node), owner);
   const NodeId destination =
@@ -259,7 +266,8 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
     signal_service_.get_loss_reporter().record_own_process(signal.target);
   if (owner.is_task()) {
     take_child_lineage();
-    get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);
+    get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target,
+                                            signal.target.node);
   }
   return {SendStatus::kSent, make_pid(signal.target)};
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "cluster/routing/signal_service.h"
@@ -24,6 +25,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void set_exit_listener(std::function<void(GlobalId)> listener) {
     exit_listener_ = std::move(listener);
   }
+  /// The targets of the signals that have yet to be delivered from this node, if only after an
+  /// outage. Needs the NodeLock.
+  std::set<GlobalId> list_pending_targets();
   /// For a client that exits, since a `send` returns before its message has arrived. Blocks until
   /// each message is applied, refused or lost, and reports the last two. Not for a worker thread.
   void finish_sends();

@@ -9,7 +9,9 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/components/fence_component.h"
+#include "node/components/migration_component.h"
 #include "node/components/scope_component.h"
+#include "node/components/signal_component.h"
 #include "node/components/transfer_component.h"
 #include "node/profiling/trace_component.h"
 #include "node/proxy/proxy_component.h"
@@ -243,10 +245,39 @@ void TaskComponent::add_permitted_process(const OwnerPtr& owner) {
   executor_.report_permitted_arrival(get_attempt_id(owner->get_id()));
 }
 
-void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid) {
+void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid, NodeId destination) {
   if (!owner->may_cause_effects()) owner->add_remote_process(pid);
   if (!owner->get_id().job.empty()) job_listener_->handle_remote_job_process(owner->get_id());
-  join_attempt(owner);
+  join_attempt(owner, destination);
+}
+
+void TaskComponent::record_departure(Value pid, NodeId destination) {
+  OwnerPtr owner;
+  if (const LockedProcess process = get_runtime().processes.find_process(pid))
+    owner = process->owner->shared_from_this();
+  if (owner && !owner->may_cause_effects())
+    add_remote_process(owner, get_global_id(pid), destination);
+}
+
+// Without the permit, a process can signal on other nodes only the remote processes of its owner.
+std::vector<size_t> TaskComponent::count_activities(const std::vector<AttemptId>& ids) {
+  const bool expects_arrival =
+      get_node().get_component<MigrationComponent>().get_migration().get_prepared_count() > 0;
+  std::vector<size_t> counts(ids.size(), expects_arrival ? 1 : 0);
+  std::vector<std::pair<size_t, OwnerPtr>> indexed_owners;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    for (OwnerPtr& owner :
+         get_runtime().owners.list_attempt_owners(ids[index].task, ids[index].number)) {
+      counts[index] += owner->get_process_count();
+      indexed_owners.emplace_back(index, std::move(owner));
+    }
+  }
+  // After the processes, because one may send a signal and exit meanwhile.
+  const std::set<GlobalId> targets =
+      get_node().get_component<SignalComponent>().list_pending_targets();
+  for (const auto& [index, owner] : indexed_owners)
+    counts[index] += owner->has_any_remote_process(targets) ? 1 : 0;
+  return counts;
 }
 
 bool TaskComponent::may_abandon_process(Value pid) const {
@@ -255,9 +286,10 @@ bool TaskComponent::may_abandon_process(Value pid) const {
          executor_.may_abandon_attempt(get_attempt_id(process->owner->get_id()));
 }
 
-void TaskComponent::join_attempt(const OwnerPtr& owner) {
+void TaskComponent::join_attempt(const OwnerPtr& owner, NodeId destination) {
   if (owner->may_cause_effects() || owner->is_killed()) return;
-  executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner));
+  executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner),
+                         destination);
 }
 
 std::unique_ptr<BatchAccount> TaskComponent::open_account(const AttemptBatch& batch,

@@ -49,12 +49,16 @@ class TaskComponent final : private TaskHost {
   bool may_abandon_process(Value pid) const;
   /// Calls `send`, which asks the caller of the attempt of `owner` for something, now or soon.
   void send_attempt_request(const OwnerId& owner, std::function<void()> send);
-  /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
-  void add_remote_process(const OwnerPtr& owner, GlobalId pid);
+  /// Call on both nodes of a remote spawn or a migration inside a task, with the process on the
+  /// other node or the one that migrates. The node that sends a process gives its `destination`.
+  void add_remote_process(const OwnerPtr& owner, GlobalId pid, NodeId destination = kNoNode);
+  /// Call before the snapshot of the local process `pid`, and with its `destination` at the commit.
+  void record_departure(Value pid, NodeId destination = kNoNode);
 
  private:
   std::unique_ptr<BatchAccount> open_account(const AttemptBatch& batch, size_t byte_count) override;
   void kill_untracked_attempt(const AttemptId& id) override;
+  std::vector<size_t> count_activities(const std::vector<AttemptId>& ids) override;
   Duration find_backlog_service() override;
   size_t get_core_count() const override { return core_count_; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
@@ -68,7 +72,7 @@ class TaskComponent final : private TaskHost {
     return std::chrono::system_clock::now().time_since_epoch();
   }
 
-  void join_attempt(const OwnerPtr& owner);
+  void join_attempt(const OwnerPtr& owner, NodeId destination = kNoNode);
   /// Starts `attempt` once its share has room, or refuses it after a timeout.
   void wait_for_memory(const std::shared_ptr<StartedAttempt>& attempt, const OwnerPtr& owner);
   /// Needs no NodeLock.

@@ -1,5 +1,6 @@
 #include "process/accounting/owner.h"
 
+#include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <mutex>
 #include <utility>
@@ -96,6 +97,19 @@ void Owner::remove_process(Process& process) {
   last_reference = unlink_process(process);
   if (get_process_count() == 1) --account_->live_owner_count;
   process_count_.store(get_process_count() - 1, std::memory_order_relaxed);
+}
+
+bool Owner::has_any_remote_process(const std::set<GlobalId>& pids) {
+  const std::lock_guard guard(lock_);
+  const bool has_fewer = remote_processes_.size() < pids.size();
+  const std::set<GlobalId>& larger_set = has_fewer ? pids : remote_processes_;
+  return std::ranges::any_of(has_fewer ? remote_processes_ : pids,
+                             [&](GlobalId pid) { return larger_set.contains(pid); });
+}
+
+std::vector<GlobalId> Owner::list_remote_processes() {
+  const std::lock_guard guard(lock_);
+  return {remote_processes_.begin(), remote_processes_.end()};
 }
 
 void Owner::visit_pids(const std::function<void(Value)>& visit) {

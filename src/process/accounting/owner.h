@@ -94,6 +94,8 @@ class Owner : public std::enable_shared_from_this<Owner> {
     const std::lock_guard guard(lock_);
     return remote_processes_.contains(pid);
   }
+  bool has_any_remote_process(const std::set<GlobalId>& pids);
+  std::vector<GlobalId> list_remote_processes();
 
   /// Of a task's first process, whose claim guards it.
   std::optional<MapThrottle::Member> throttle_member;

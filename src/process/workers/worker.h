@@ -58,6 +58,8 @@ class Worker final : public MachineHost, public CallLimits {
   void switch_account();
   /// Ends the activation and releases the claim.
   void detach_process(Process& process, bool is_preempted);
+  /// If the process must exit, ends the activation and leaves it waiting, without its frames.
+  bool try_suspend_killed_process();
 
   /// ProcessTable::find_likely_record, without the lookup for a reply to the last handoff.
   Process* find_likely_record(Value pid) {

@@ -241,6 +241,17 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   runtime_.release_claim(process, is_computing ? RunClass::kPreempted : RunClass::kWoken);
 }
 
+bool Worker::try_suspend_killed_process() {
+  if (const std::lock_guard guard(process_->lock); !process_->flags.must_exit) return false;
+  machine_.start(kFalse);
+  machine_.detach(process_->mailbox.has_young_root(get_heap()));
+  const std::lock_guard guard(process_->lock);
+  process_->has_interrupt.store(true, std::memory_order_relaxed);
+  process_->flags.is_ready = false;
+  runtime_.release_claim(*process_);
+  return true;
+}
+
 bool Worker::should_yield() {
   check_quotas();
   // Every writer of a cell would wait for a preempted update, so it passes one safepoint.

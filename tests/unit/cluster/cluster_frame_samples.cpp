@@ -18,6 +18,7 @@
 #include "cluster/storage/files/file_requests.h"
 #include "cluster/tasks/congestion_monitor.h"
 #include "cluster/tasks/relay_frames.h"
+#include "cluster/tasks/termination_detector.h"
 #include "cluster/tasks/work_stealer.h"
 #include "cluster/transfer/transfer_frames.h"
 
@@ -387,7 +388,7 @@ void add_job_samples(FrameSamples& samples) {
   samples.add_request(ListUnrepeatableJobsRequest(), {{.name = "name", .user = "user"}});
   samples.add_request(JobFileNoticeRequest{.job_task = kPid, .job_name = "name"});
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
-  samples.add_request(ListJobTasksRequest{kPid}, {kPid});
+  samples.add_request(DescribeAttemptsRequest{{{kPid, 1}}}, {{true, kSerial, {kNode}}});
   samples.add_request(StealTasksRequest{.max_count = 2, .cached_files = {{}}}, true);
   add_payload_request(
       samples, HoldJobReferencesRequest{.state = JobState::kRaised, .job_name = "name"}, true);
@@ -443,7 +444,7 @@ void add_task_samples(FrameSamples& samples) {
 
   for (const auto type :
        {DispatcherFrame::kJoin, DispatcherFrame::kClaim, DispatcherFrame::kPresent,
-        DispatcherFrame::kAbsent, DispatcherFrame::kPermitted})
+        DispatcherFrame::kAbsent, DispatcherFrame::kPermitted, DispatcherFrame::kPermittedJoin})
     samples.add_frame(ServiceId::kTaskDispatcher, type, id);
   const PhaseTimes phases{Duration(1), Duration(-2), Duration(3), Duration(4), Duration(5)};
   TaskTimes times;

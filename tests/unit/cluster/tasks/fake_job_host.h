@@ -12,7 +12,8 @@ namespace alate {
 /// Stores only the bytes of a payload. It pads half of them, so that they are not inline.
 class FakeJobHost final : public JobHost {
  public:
-  explicit FakeJobHost(Endpoint& endpoint) : endpoint_(endpoint) {}
+  FakeJobHost(Endpoint& endpoint, std::map<AttemptId, size_t>& process_counts)
+      : endpoint_(endpoint), process_counts_(process_counts) {}
 
   static Bytes encode_bytes(const Bytes& bytes) {
     Bytes content;
@@ -41,19 +42,21 @@ class FakeJobHost final : public JobHost {
   void check_job_files(GlobalId /*job_task*/, FileCheckCallback on_done) override { on_done(""); }
 
   uint64_t get_checkpoint_version() override { return checkpoint_version; }
-  void capture_job_process(const AttemptId& job_attempt, std::function<void()> collect_log,
-                           CaptureCallback on_done) override {
+  void capture_job_process(const AttemptId& job_attempt, CaptureCallbacks callbacks) override {
     endpoint_.start_timer(std::chrono::microseconds(100), [=, this] {
       const auto state = process_states.find(job_attempt.task);
-      if (state == process_states.end()) return on_done({});
-      collect_log();
-      on_done({.is_in_map = true, .state = {state->second, {.references = process_references}}});
+      if (state == process_states.end()) return callbacks.on_done({});
+      if (process_counts_[job_attempt] > 1)
+        return callbacks.on_done({.obstacle = std::string(kOtherProcessObstacle)});
+      callbacks.collect_log();
+      callbacks.on_done(
+          {.is_in_map = true, .state = {state->second, {.references = process_references}}});
     });
   }
-  std::vector<GlobalId> list_job_tasks(GlobalId /*job_task*/) override { return live_job_tasks; }
   void encode_checkpoint(std::shared_ptr<const JobCheckpoint> checkpoint,
                          std::vector<GlobalId> /*replaced_objects*/,
                          StorageHost::EncodeCallback on_done) override {
+    if (on_checkpoint) on_checkpoint(*checkpoint);
     endpoint_.start_timer(checkpoint_encoding_time,
                           [=] { on_done(share_bytes(encode_bytes(checkpoint->encode().bytes))); });
   }
@@ -66,10 +69,12 @@ class FakeJobHost final : public JobHost {
   /// Of each main process that waits in a map, by its task.
   std::map<GlobalId, Bytes> process_states;
   std::vector<BoundReference> process_references;  ///< What each of those reaches.
-  std::vector<GlobalId> live_job_tasks;
+  /// Runs at the instant of each checkpoint. May be null.
+  std::function<void(const JobCheckpoint&)> on_checkpoint;
 
  private:
   Endpoint& endpoint_;
+  std::map<AttemptId, size_t>& process_counts_;
 };
 
 }  // namespace alate

@@ -15,6 +15,90 @@ constexpr char kName[] = "batch";
 /// Its 100 tasks finish evenly over a minute.
 constexpr TaskScript kLongMap{.nested_count = 100, .map_count = 1, .map_task_time = 60s};
 
+struct InertProcesses final : AttemptProcesses {
+  void permit_effects() override {}
+  void kill_processes() override {}
+};
+
+/// Chains of processes of a job's own attempt, which spawn each other and start tasks that leave
+/// children behind. A spawn is in transit for some time, and is delivered only to a running node.
+class ModelWorkers {
+ public:
+  ModelWorkers(TaskCluster& cluster, JobRun& run)
+      : cluster_(cluster), network_(cluster.network), run_(run), id_{run.get_job_task(), 1} {}
+
+  /// Call on the node of the job's main process, or of a worker.
+  void spawn_worker(TaskNode& parent, uint64_t hop_count) {
+    TaskNode& child = draw_server(parent);
+    join_attempt(parent, child.get_id());
+    ++parent.pending_spawn_counts[id_];
+    deliver_spawn(parent, child, hop_count);
+  }
+
+  /// The oracle: the workers, their tasks and all that those have started.
+  size_t count_outstanding() const {
+    size_t count = task_count_;
+    for (const TaskNode* server : cluster_.servers) {
+      for (const auto* counts : {&server->process_counts, &server->pending_spawn_counts}) {
+        for (const auto& [id, process_count] : *counts)
+          count += id == id_ || started_tasks_.contains(id.task) ? process_count : 0;
+      }
+    }
+    return count - 1;  // The main process.
+  }
+
+ private:
+  /// Most are shorter than a round of the detector.
+  Duration draw_time() { return network_.draw_duration({}, network_.draw_boolean(0.9) ? 2ms : 1s); }
+  TaskNode& draw_server(const TaskNode& excluded) {
+    TaskNode* server = network_.draw_element(cluster_.servers);
+    return server != &excluded ? *server : draw_server(excluded);
+  }
+  void join_attempt(TaskNode& node, NodeId destination) {
+    node.executor.join_attempt(id_, std::make_unique<InertProcesses>(), destination);
+    if (node.get_id() == id_.task.node) run_.find_checkpointer()->record_remote_process();
+  }
+
+  void deliver_spawn(TaskNode& parent, TaskNode& child, uint64_t hop_count) {
+    parent.node.endpoint.start_timer(draw_time(), [this, &parent, &child, hop_count] {
+      if (!child.node.is_running()) return deliver_spawn(parent, child, hop_count);
+      --parent.pending_spawn_counts[id_];
+      ++child.process_counts[id_];
+      network_.run_on_node(child.node, [&] {
+        join_attempt(child, kNoNode);
+        child.node.endpoint.start_timer(draw_time(), [this, &child, hop_count] {
+          if (hop_count > 0) spawn_worker(child, hop_count - 1);
+          if (hop_count == 0 && network_.draw_boolean(0.5)) start_task(child);
+          --child.process_counts[id_];
+        });
+      });
+    });
+  }
+
+  void start_task(TaskNode& caller) {
+    const auto group = std::make_shared<TaskGroup>();
+    group->procedure = TaskScript{.time_before_effect = network_.draw_duration({}, 3s),
+                                  .child_node = draw_server(caller).get_id()}
+                           .encode();
+    group->pinned_node = caller.get_id();
+    group->parent = id_;
+    group->request_parent_claim = [] {};
+    group->on_done = [this] { --task_count_; };
+    group->add_task({}, "");
+    ++task_count_;
+    caller.executor.track_attempt(id_, std::make_unique<InertProcesses>());
+    caller.dispatcher.submit_group(group);
+    started_tasks_.insert({caller.get_id(), group->first_serial});
+  }
+
+  TaskCluster& cluster_;
+  SimulatedNetwork& network_;
+  JobRun& run_;
+  const AttemptId id_;
+  size_t task_count_ = 0;  // Of the unfinished ones.
+  std::set<GlobalId> started_tasks_;
+};
+
 class JobCheckpoints : public testing::Test {
  protected:
   void submit_job(TaskScript script, bool is_idempotent = false) {
@@ -174,9 +258,71 @@ TEST_F(JobCheckpoints, EndWithTheFirstEffect) {
 TEST_F(JobCheckpoints, WaitForAnotherProcess) {
   submit_job(kLongMap);
   get_run().find_checkpointer()->record_remote_process();
-  cluster_.servers.back()->job_host.live_job_tasks = {get_run().get_job_task()};
+  const AttemptId id{get_run().get_job_task(), 1};
+  TaskNode& server = *cluster_.servers[&get_runner() == cluster_.servers[0] ? 1 : 0];
+  get_runner().executor.join_attempt(id, std::make_unique<InertProcesses>(), server.get_id());
+  server.process_counts[id] = 1;
   expect_no_checkpoint(kOtherProcessObstacle);
-  cluster_.servers.back()->job_host.live_job_tasks.clear();
+  server.process_counts[id] = 0;
+  expect_new_checkpoint();
+}
+
+// Each seed spawns workers from the main process at random times, and pauses and slows servers.
+TEST(JobCheckpointModel, OmitsNoProcessTaskOrSpawn) {
+  for (uint64_t seed = 1; seed <= 40 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Timing timing = kDefaultTiming;
+    timing.job_checkpoint_interval = 100ms;
+    TaskCluster cluster(5, 0, seed, timing);
+    SimulatedNetwork& network = cluster.network;
+    const TaskScript script{
+        .job_number = 1, .nested_count = 4, .map_count = 1000, .map_task_time = 1s};
+    ASSERT_FALSE(cluster.wait_for_result<std::optional<Failure>>([&](const auto& on_done) {
+      cluster.client->jobs.get_client().submit_job({.name = kName}, script.encode(), on_done);
+    }));
+    network.run_for(1s);
+    const auto find_run = [](TaskNode* server) {
+      return server->jobs.get_runner().find_executing_run(kName);
+    };
+    TaskNode& runner = **std::ranges::find_if(cluster.servers, find_run);
+    ModelWorkers workers(cluster, *find_run(&runner));
+    size_t checkpoint_count = 0;
+    runner.job_host.on_checkpoint = [&](const JobCheckpoint& /*checkpoint*/) {
+      ++checkpoint_count;
+      EXPECT_EQ(workers.count_outstanding(), 0);
+    };
+    for (int round = 0; round < 12; ++round) {
+      network.run_on_node(runner.node,
+                          [&] { workers.spawn_worker(runner, network.draw_integer(60)); });
+      network.run_for(network.draw_duration({}, 1s));
+      TaskNode& server = *network.draw_element(cluster.servers);
+      if (&server != &runner && network.draw_boolean(0.3)) {
+        network.pause_node(server.node);
+        network.run_for(network.draw_duration(1s, 9s));
+        network.resume_node(server.node);
+      }
+      const size_t earlier_count = checkpoint_count;
+      for (int step = 0; step < 600 && checkpoint_count == earlier_count; ++step) {
+        const NodeId slow_node = network.draw_element(cluster.servers)->get_id();
+        network.stall_link(runner.get_id(), slow_node, network.draw_duration({}, 200ms));
+        network.run_for(200ms);
+      }
+      ASSERT_GT(checkpoint_count, earlier_count) << "the end of the workers was never detected";
+    }
+  }
+}
+
+TEST_F(JobCheckpoints, ContinueAfterTheExitOfAWorkersNode) {
+  submit_job(kLongMap);
+  TaskNode& server = *cluster_.servers[&get_runner() == cluster_.servers[0] ? 1 : 0];
+  get_run().find_checkpointer()->record_remote_process();
+  get_runner().executor.join_attempt({get_run().get_job_task(), 1},
+                                     std::make_unique<InertProcesses>(), server.get_id());
+  network_.pause_node(server.node);
+  expect_no_checkpoint("a server that may have its processes does not answer");
+  network_.resume_node(server.node);
+  network_.stop_node(server.node);
+  network_.run_for(10s);
   expect_new_checkpoint();
 }
 

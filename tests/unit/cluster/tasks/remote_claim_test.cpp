@@ -55,5 +55,38 @@ TEST_F(RemoteClaimTest, ThatPrecedesTheAdoptionFailsNoAbandonedTask) {
   expect_one_effect_each(group);
 }
 
+// The caller has no record of the attempt, as after the expiry of its cancellation.
+TEST_F(RemoteClaimTest, OfAnAttemptThatHasNotWonIsRefused) {
+  struct Processes final : AttemptProcesses {
+    explicit Processes(std::string& text) : decision(text) {}
+    void permit_effects() override { decision = "permitted"; }
+    void kill_processes() override { decision = "killed"; }
+    std::string& decision;
+  };
+  const TaskGroupPtr group = submit_parents(100ms, {});
+  expect_one_effect_each(group);
+  TaskNode& server = *cluster_.servers[1];
+  std::string decision;
+  const AttemptId id{{cluster_.client->get_id(), group->first_serial},
+                     group->tasks[0].attempt_count + 1};
+  server.executor.join_attempt(id, std::make_unique<Processes>(decision));
+  server.executor.request_claim(id);
+  cluster_.network.run_for(1s);
+  EXPECT_EQ(decision, "killed");
+}
+
+// The child's node reaches the caller only a minute after the result.
+TEST_F(RemoteClaimTest, OfAWinnerIsGrantedLate) {
+  cluster_.servers[0]->node.membership.set_draining(true);
+  cluster_.network.run_for(2s);
+  cluster_.network.block_link(cluster_.servers[0]->get_id(), cluster_.client->get_id());
+  const TaskGroupPtr group = submit_parents(100ms, {});
+  expect_success(cluster_, group);
+  cluster_.network.run_for(1min);
+  EXPECT_TRUE(cluster_.effect_counts.empty());
+  cluster_.network.heal_partitions();
+  expect_one_effect_each(group);
+}
+
 }  // namespace
 }  // namespace alate

@@ -118,6 +118,7 @@ bool TaskNode::start_attempt(StartedAttempt attempt) {
   attempt.dataset_value.reset();
   attempts_.emplace(process.get(), std::move(attempt));
   ++started_count;
+  ++process_counts[process->id];
   max_running_count = std::max(max_running_count, ++running_count);
   node.endpoint.start_timer(start_delay,
                             [=, this] { attempts_.at(process.get()).report_running(); });
@@ -130,6 +131,13 @@ bool TaskNode::start_attempt(StartedAttempt attempt) {
   node.endpoint.start_timer(start_delay + run_time + extra_time,
                             [=, this] { run_process(process); });
   return true;
+}
+
+std::vector<size_t> TaskNode::count_activities(const std::vector<AttemptId>& ids) {
+  std::vector<size_t> counts;
+  counts.reserve(ids.size());
+  for (const AttemptId& id : ids) counts.push_back(process_counts[id] + pending_spawn_counts[id]);
+  return counts;
 }
 
 void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
@@ -170,12 +178,13 @@ void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
 
 void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {
   const AttemptId id = process->id;
-  join_attempt(process);
+  join_attempt(process, process->script.child_node);
+  ++pending_spawn_counts[id];
   node.requests.send_request(
       process->script.child_node, "spawn_child",
       encode_fields(id.task, id.number, process->script, process->is_permitted) +
           process->argument.bytes,
-      [](auto) {});
+      [this, id](auto) { --pending_spawn_counts[id]; });
   finish_process(process, ResultKind::kReturned);
 }
 
@@ -187,14 +196,15 @@ void TaskNode::handle_spawn(ReplyAddress address, ByteView request) {
               .is_permitted = reader.read_byte() != 0,
               .is_child = true});
   child->argument.bytes = reader.get_remaining();
+  ++process_counts[child->id];
   join_attempt(child);
   node.endpoint.start_timer(child->script.time_before_effect, [=, this] { run_process(child); });
   node.requests.send_reply(address, {});
 }
 
-void TaskNode::join_attempt(const std::shared_ptr<Process>& process) {
+void TaskNode::join_attempt(const std::shared_ptr<Process>& process, NodeId destination) {
   if (process->is_permitted) return;
-  executor.join_attempt(process->id, std::make_unique<ProcessHandle>(*this, process));
+  executor.join_attempt(process->id, std::make_unique<ProcessHandle>(*this, process), destination);
 }
 
 void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
@@ -256,9 +266,13 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
 }
 
 void TaskNode::finish_process(const std::shared_ptr<Process>& process, ResultKind kind) {
-  if (process->is_child) return;
+  if (process->is_child) {
+    --process_counts[process->id];
+    return;
+  }
   node.endpoint.start_timer(process->script.time_after_effect, [=, this] {
     --running_count;
+    if (--process_counts[process->id] == 0) process_counts.erase(process->id);
     attempts_.extract(process.get())
         .mapped()
         .report_result({process->is_killed ? ResultKind::kKilled : kind, process->argument}, false);

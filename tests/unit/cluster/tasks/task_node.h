@@ -78,7 +78,10 @@ class TaskNode final : private TaskHost {
   ScopeService scopes{node.endpoint, std::bind_front(&TaskNode::kill_member, this)};
   TaskDispatcher dispatcher{services, relay, scopes.get_home(), *this};
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
-  FakeJobHost job_host{node.endpoint};
+  /// The live processes on this node, and the spawns that it has yet to deliver.
+  std::map<AttemptId, size_t> process_counts;
+  std::map<AttemptId, size_t> pending_spawn_counts;
+  FakeJobHost job_host{node.endpoint, process_counts};
   JobProtocol jobs{services, storage, dispatcher, job_host};
   FakeServiceHost service_host{node.endpoint};
   ServiceProtocol service_protocol{node.endpoint, node.membership, node.requests, catalog,
@@ -128,6 +131,7 @@ class TaskNode final : private TaskHost {
     return read_clock().time_since_epoch() + wall_clock_offset;
   }
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
+  std::vector<size_t> count_activities(const std::vector<AttemptId>& ids) override;
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
   Duration find_backlog_service() override {
     return is_fully_loaded ? Duration() : Duration::max();
@@ -139,7 +143,7 @@ class TaskNode final : private TaskHost {
   void read_dataset(const std::shared_ptr<Process>& process);
   void spawn_child(const std::shared_ptr<Process>& process);
   void handle_spawn(ReplyAddress address, ByteView request);
-  void join_attempt(const std::shared_ptr<Process>& process);
+  void join_attempt(const std::shared_ptr<Process>& process, NodeId destination = kNoNode);
   void cause_effect(const std::shared_ptr<Process>& process);
   void run_nested_task(const std::shared_ptr<Process>& process);
   void run_maps(const std::shared_ptr<Process>& process);
