@@ -129,10 +129,11 @@ void EventLoop::poll_events(Duration timeout) {
   // Timers run after the poll, so that an echo that is already here prevents a timeout.
   if (now >= deadline_.load(std::memory_order_relaxed)) {
     const NodeLock lock;
-    const Duration suspended_duration = read_suspended_duration();
-    if (suspended_duration - std::exchange(suspended_duration_, suspended_duration) >
-        kFailureTimeout / 2)
-      endpoint_.handle_suspension();
+    const Duration previous_duration =
+        std::exchange(suspended_duration_, read_suspended_duration());
+    if (const Duration duration = suspended_duration_ - previous_duration;
+        duration > kFailureTimeout / 2)
+      endpoint_.handle_suspension(duration);
     endpoint_.handle_timeout();
   }
   flush_after_poll(now);

@@ -42,6 +42,9 @@ class ProcessServices final : private SignalHost,
     return !broken_links_.contains({watch.sender, watch.target});
   }
   NodeId find_client(GlobalId) override { return kNoNode; }
+  std::set<NodeId> list_hosted_clients() override { return {}; }
+  std::vector<GlobalId> list_exported_processes() override { return {}; }
+  void report_unraised_loss(GlobalId, GlobalId, NodeId) override {}
   void wake_sender(GlobalId) override {}
   void report_loss(GlobalId, GlobalId, NodeId) override {}
   void set_direct_delivery(GlobalId, bool) override {}

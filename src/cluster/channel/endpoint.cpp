@@ -31,6 +31,14 @@
 #include "cluster/channel/channel.h"
 
 namespace alate {
+namespace {
+
+bool is_needed_for_catalog(ServiceId service) {
+  return service == ServiceId::kCatalog || service == ServiceId::kMembership ||
+         service == ServiceId::kAddresses;
+}
+
+}  // namespace
 
 Endpoint::Endpoint(const EndpointOptions& options, PacketSink& sink)
     : options_(options), sink_(sink), now_(options.start_time), random_state_(options.random_seed) {
@@ -79,6 +87,7 @@ void Endpoint::mark_dirty(Channel& channel) {
 
 void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payload, Lane lane,
                           ByteView payload_suffix) {
+  if (is_output_held() && is_needed_for_catalog(service)) lane = Lane::kBulk;
   Channel& channel = get_channel(destination);
   append_frame(channel, service, payload, lane, payload_suffix);
   channel.get_lane(lane).needs_connection = true;
@@ -97,6 +106,13 @@ void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payloa
   } else if (!std::exchange(channel.is_batched, true)) {
     batched_channels_.push_back(&channel);
   }
+}
+
+void Endpoint::set_output_deadline(Instant deadline) {
+  const bool was_held = is_output_held();
+  output_deadline_ = deadline;
+  if (!was_held) return;
+  for (const NodeId peer : list_peers_with_retained_frames()) mark_dirty(get_channel(peer));
 }
 
 void Endpoint::release_batch() {

@@ -38,6 +38,8 @@ inline constexpr std::chrono::milliseconds kFailureTimeout{3500};
 inline constexpr std::chrono::minutes kAbandonmentTimeout{5};
 /// Messages and results wait longer, since the peer needs time to reconnect and ask for them.
 inline constexpr std::chrono::minutes kRedeliveryTimeout{6};
+/// A client that returns within this time is told what it has missed.
+inline constexpr std::chrono::hours kNoticeRetention{24};
 
 /// Carries packets between endpoints. It may lose, duplicate, delay or reorder them.
 class PacketSink {
@@ -163,6 +165,10 @@ class Endpoint {
   bool has_recently_silent_peer() const;
   /// Whether this node resumed from a long stall or a suspension less than `duration` ago.
   bool has_resumed_within(Duration duration) const;
+  /// The total duration of those stalls and suspensions.
+  Duration get_sleep_duration() const { return stalled_duration_ + suspended_duration_; }
+  /// As get_now(), on a clock that continues while the machine is suspended.
+  Instant get_boot_time() const { return now_ + suspended_duration_; }
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
@@ -185,6 +191,10 @@ class Endpoint {
   void for_each_service(const std::function<void(Service&)>& visit);
   /// Sets a membership frame that precedes the first frame of every epoch with every peer.
   void set_greeting(Bytes greeting) { greeting_ = std::move(greeting); }
+  /// Once get_boot_time() passes `deadline`, the normal lanes keep their frames until a later call.
+  /// Heartbeats continue, and the frames that lead to the catalog take the bulk lane.
+  void set_output_deadline(Instant deadline);
+  bool is_output_held() const { return get_boot_time() > output_deadline_; }
   /// While gossip reports `peer` as down, its channel times out after a shorter silence.
   void set_reported_down(NodeId peer, bool is_reported_down);
   /// Sends one heartbeat. If it is not answered, nothing follows.
@@ -217,8 +227,11 @@ class Endpoint {
 
   /// Sets the time that later calls use. An earlier time than the current one is ignored.
   void advance_time(Instant now) { now_ = std::max(now_, now); }
-  /// The machine was suspended, which advance_time() does not show.
-  void handle_suspension() { resume_time_ = now_; }
+  /// The machine was suspended for `duration`, which advance_time() does not show.
+  void handle_suspension(Duration duration) {
+    resume_time_ = now_;
+    suspended_duration_ += duration;
+  }
   void handle_packet(NodeId source, ByteView packet);
   /// Applies and answers only the heartbeat in `packet`. Returns whether handle_packet() must
   /// follow later.
@@ -298,6 +311,9 @@ class Endpoint {
   Instant now_;
   Instant next_tick_ = Instant::max();
   Instant resume_time_ = Instant::min();  // The first tick after the last long stall.
+  Duration stalled_duration_{};
+  Duration suspended_duration_{};
+  Instant output_deadline_ = Instant::max();
   uint64_t tick_count_ = 0;
   size_t overdue_peer_count_ = 0;  // At the last tick, without the silent peers.
   uint64_t random_state_;

@@ -245,7 +245,8 @@ PacketPath Endpoint::select_path(const Channel& channel, Lane lane_id) const {
 
 void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
   LaneState& lane = channel.get_lane(lane_id);
-  while (lane.needs_packet || lane.output.has_sendable_bytes()) {
+  const bool is_held = lane_id == Lane::kNormal && is_output_held();
+  while (lane.needs_packet || (!is_held && lane.output.has_sendable_bytes())) {
     const PacketPath path = select_path(channel, lane_id);
     const bool is_datagram = path == PacketPath::kDatagram;
     PacketHeader header{.flags = std::exchange(lane.pending_flags, 0),
@@ -257,8 +258,9 @@ void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
                                                    : lane.output.get_sent_offset(),
                         .received_offset = lane.received_offset,
                         .partial_size = lane.partial_frame.size()};
-    const ByteView body =
-        is_datagram ? lane.output.take_datagram_body() : lane.output.take_packet_body();
+    ByteView body;
+    if (!is_held)
+      body = is_datagram ? lane.output.take_datagram_body() : lane.output.take_packet_body();
     const uint64_t end_offset = header.body_offset + body.size();
     lane.needs_packet = lane.needs_connection = false;
     if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk | PacketHeader::kIsUrgent;

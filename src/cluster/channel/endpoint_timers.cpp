@@ -40,6 +40,7 @@ constexpr auto kDatagramProbeInterval = 2s;
 constexpr size_t kMaxRepetitionsPerTick = 32;
 constexpr size_t kMaxRepetitionPeriod = 3;
 constexpr auto kIdleSweepInterval = 30s;
+constexpr auto kSilentPeerRetention = kNoticeRetention + 1min;
 // A shorter stall does not by itself make a peer end an epoch.
 constexpr Duration kLongStallDuration = kFailureTimeout / 2;
 
@@ -184,7 +185,10 @@ bool Endpoint::has_resumed_within(Duration duration) const {
 }
 
 void Endpoint::handle_tick() {
-  if (now_ - next_tick_ > kLongStallDuration) resume_time_ = now_;
+  if (now_ - next_tick_ > kLongStallDuration) {
+    resume_time_ = now_;
+    stalled_duration_ += now_ - next_tick_;
+  }
   // While this node did not run it sent no heartbeats, so that time is no evidence against a peer.
   const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
   next_tick_ = Instant::max();
@@ -309,8 +313,8 @@ void Endpoint::probe_silent_peers() {
 void Endpoint::compact_idle_channels() {
   last_channel_ = nullptr;
   release_batch();
-  reachability_version_ +=
-      erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
+  reachability_version_ += erase_if(
+      silent_peers_, [&](const auto& entry) { return now_ - entry.second > kSilentPeerRetention; });
   erase_if(channels_, [&](const auto& entry) {
     Channel& channel = *entry.second;
     if (channel.is_dirty || has_partial_frame(channel)) return false;

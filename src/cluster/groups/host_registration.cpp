@@ -15,6 +15,9 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kVerificationDelay = 200ms;
 /// For a catalog that answers the QuorumMonitor, but commits nothing.
 constexpr size_t kMaxAttemptCount = 5;
+constexpr Duration kLeaseCheckInterval = 500ms;
+/// If the catalog fails for this long while servers answer, it can serve no lookup or deletion.
+constexpr Duration kCatalogOutageTimeout = 2 * kCatalogTimeout;
 
 }  // namespace
 
@@ -81,6 +84,32 @@ void HostRegistration::schedule_renewal(Duration delay) {
   });
 }
 
+void HostRegistration::extend_lease(Instant boot_time) {
+  Endpoint& endpoint = context_.endpoint;
+  endpoint.cancel_timer(lease_timer_);
+  if (recorded_groups_.empty() && !is_restoring_keys_)
+    return endpoint.set_output_deadline(Instant::max());
+  endpoint.set_output_deadline(boot_time + kAbandonmentTimeout);
+  lease_timer_ = endpoint.start_timer(kLeaseCheckInterval, [this] { check_lease(); });
+}
+
+void HostRegistration::check_lease() {
+  Endpoint& endpoint = context_.endpoint;
+  const Instant now = endpoint.get_now();
+  lease_timer_ = endpoint.start_timer(kLeaseCheckInterval, [this] { check_lease(); });
+  if (!has_failed_ && !endpoint.is_output_held()) return;
+  const auto has_answered = [&](const Member* server) {
+    return endpoint.has_answered_since(server->id, now - kFailureTimeout);
+  };
+  if (endpoint.has_resumed_within(kFailureTimeout) ||
+      std::ranges::none_of(context_.membership.get_servers(), has_answered))
+    wait_start_time_ = now;
+  if (has_failed_ && now - wait_start_time_ > kCatalogOutageTimeout)
+    extend_lease(endpoint.get_boot_time());
+  is_renewal_due_ = true;
+  send_transaction();
+}
+
 void HostRegistration::close() {
   is_closed_ = true;
   for (const auto& [group, count] : reservation_counts_) deletion_queue_.push_back(group);
@@ -89,7 +118,7 @@ void HostRegistration::close() {
 }
 
 HostRegistration::Batch HostRegistration::take_batch() {
-  Batch batch{.last_waiter_id = last_waiter_id_};
+  Batch batch{.last_waiter_id = last_waiter_id_, .boot_time = context_.endpoint.get_boot_time()};
   const auto has_space = [&batch] {
     return batch.added_groups.size() + batch.deleted_groups.size() < kMaxGroupsPerTransaction;
   };
@@ -147,7 +176,12 @@ void HostRegistration::handle_commit(const Batch& batch, Revision revision) {
   revision_ = revision;
   committed_transaction_number_ = transaction_count_;
   recorded_groups_.insert(batch.added_groups.begin(), batch.added_groups.end());
-  if (context_.membership.get_self().is_client) schedule_renewal(kHostRenewalInterval);
+  has_failed_ = false;
+  is_restoring_keys_ &= !addition_queue_.empty();
+  if (context_.membership.get_self().is_client) {
+    schedule_renewal(kHostRenewalInterval);
+    if (!is_restoring_keys_) extend_lease(batch.boot_time);
+  }
   while (!waiters_.empty()) {
     const auto& [id, waiter] = *waiters_.begin();
     if (id > batch.last_waiter_id || !has_keys(waiter.groups)) return;
@@ -161,12 +195,14 @@ void HostRegistration::handle_conflict(const CatalogEntry& host_entry) {
   const std::optional<HostRecord> record = HostRecord::decode(host_entry.value);
   // Only this node has written the record, with a transaction whose outcome was unknown.
   if (record && record->transaction_number >= committed_transaction_number_) return;
+  is_restoring_keys_ = true;
   // The keys that are no longer reserved are in `released_groups_` or `deletion_queue_`.
   std::ranges::copy(std::exchange(recorded_groups_, {}), std::back_inserter(addition_queue_));
 }
 
 void HostRegistration::handle_failure(const CatalogFailure& failure) {
   ++failure_count_;
+  if (!std::exchange(has_failed_, true)) wait_start_time_ = context_.endpoint.get_now();
   const bool is_full = failure.kind == CatalogFailure::Kind::kNoSpace;
   while (!waiters_.empty()) {
     const Waiter& waiter = waiters_.begin()->second;

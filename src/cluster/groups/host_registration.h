@@ -29,6 +29,8 @@ using ReservationResult = std::variant<GroupReservation, Failure>;
 /// 2. A conflict reveals whether another node has deleted keys. All are then written again.
 /// 3. Other nodes delete the keys of a client whose record is old, so on a client every call of
 ///    reserve_groups() waits for a transaction.
+/// 4. A client whose keys may have been deleted holds its output until they exist again. So no
+///    lookup that follows an action of one of its processes omits its members.
 class HostRegistration {
  public:
   using Callback = std::function<void(ReservationResult)>;
@@ -63,12 +65,17 @@ class HostRegistration {
     std::set<GroupId> added_groups;
     std::set<GroupId> deleted_groups;
     uint64_t last_waiter_id = 0;
+    Instant boot_time;  ///< When it was sent.
   };
 
   GroupReservation make_reservation(const std::vector<GroupId>& groups);
   void release_group(GroupId group);
   bool has_keys(const std::vector<GroupId>& groups) const;
   void schedule_renewal(Duration delay);
+
+  /// The keys of this client existed at `boot_time`, or no node could delete them then.
+  void extend_lease(Instant boot_time);
+  void check_lease();
 
   Batch take_batch();
   void send_transaction();
@@ -89,6 +96,10 @@ class HostRegistration {
   uint64_t committed_transaction_number_ = 0;
   size_t failure_count_ = 0;
   TimerId renewal_timer_;
+  TimerId lease_timer_;
+  Instant wait_start_time_;  // Since then, transactions have failed although servers answer.
+  bool has_failed_ = false;  // Since the last commit.
+  bool is_restoring_keys_ = false;
   bool is_renewal_due_ = false;
   bool is_busy_ = false;  // A transaction is in flight, or its retry is scheduled.
   bool is_deleting_ = false;

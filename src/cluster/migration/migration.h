@@ -11,6 +11,7 @@
 
 #include "base/payload.h"
 #include "cluster/migration/decision_sender.h"
+#include "cluster/migration/eviction_pacer.h"
 #include "cluster/migration/migration_pins.h"
 #include "cluster/migration/migration_state.h"
 #include "cluster/peer_index.h"
@@ -64,8 +65,12 @@ class Migration final : public Service, private RouteListener {
             SignalHost& signal_host, MigrationHost& host);
 
   /// Moves the local process `pid` with nobody to answer, unless it is migrating already or
-  /// has just been refused for its size.
+  /// the EvictionPacer makes it wait.
   void evict_process(GlobalId pid, NodeId destination);
+  void clear_refusals() { pacer_.clear_refusals(); }
+  /// The host asks this before it encodes about `byte_count` bytes of `pid`. If the result is
+  /// false, it answers with an empty snapshot.
+  bool admit_encoding(GlobalId pid, size_t byte_count);
 
   // Answers from the host, during its call or later.
   void handle_pause(GlobalId pid, PauseOutcome outcome);
@@ -102,6 +107,7 @@ class Migration final : public Service, private RouteListener {
     Payload snapshot;
     std::vector<RoutedSignal> watches;
     Instant state_send_time;
+    std::optional<EvictionPacer::Attempt> eviction;  ///< If the first request is one.
 
     NodeId get_destination() const { return requests.front().destination; }
   };
@@ -121,6 +127,7 @@ class Migration final : public Service, private RouteListener {
 
   // migration_source.cpp
   void add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests);
+  void finish_eviction(const Departure& departure, EvictionPacer::Outcome outcome);
   void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure);
   void take_snapshot(GlobalId pid);
   MigrationState::Watch export_watch(const RoutedSignal& watch);
@@ -157,7 +164,7 @@ class Migration final : public Service, private RouteListener {
   std::map<GlobalId, PreparedState> prepared_states_;
   /// For each local process with a nonzero version, the other nodes that keep its route.
   boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;
-  std::set<GlobalId> recently_refused_pids_;
+  EvictionPacer pacer_;
   std::set<NodeId> failed_destinations_;
   uint64_t arrival_count_ = 0;
   bool has_committed_departure_ = false;

@@ -9,8 +9,6 @@
 namespace alate {
 namespace {
 
-/// Each attempt pauses the process and sends its whole heap.
-constexpr std::chrono::seconds kEvictionRetryDelay{1};
 constexpr std::chrono::milliseconds kMinReportedTransitDuration{250};
 
 }  // namespace
@@ -30,8 +28,20 @@ Migration::Migration(Endpoint& endpoint, Membership& membership, SignalService& 
 }
 
 void Migration::evict_process(GlobalId pid, NodeId destination) {
-  if (!departures_.contains(pid) && !recently_refused_pids_.contains(pid))
-    add_requests(pid, {{destination}});
+  if (departures_.contains(pid) || destination == self_ || membership_.is_down(destination)) return;
+  const auto attempt = pacer_.start_attempt(pid, destination, endpoint_.get_now());
+  if (!attempt) return;
+  departures_[pid] = {.requests = {{destination}}, .eviction = attempt};
+  host_.pause_process(pid);
+}
+
+bool Migration::admit_encoding(GlobalId pid, size_t byte_count) {
+  auto& eviction = departures_.at(pid).eviction;
+  return !eviction || pacer_.admit_encoding(*eviction, byte_count, endpoint_.get_now());
+}
+
+void Migration::finish_eviction(const Departure& departure, EvictionPacer::Outcome outcome) {
+  if (departure.eviction) pacer_.finish_attempt(*departure.eviction, outcome, endpoint_.get_now());
 }
 
 void Migration::handle_migration_request(const RoutedSignal& request, NodeId destination) {
@@ -71,6 +81,7 @@ void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
         pid, [this, pid] { pins_.call_when_unpinned(pid, [this, pid] { take_snapshot(pid); }); });
   }
   const auto departure = departures_.extract(pid);
+  finish_eviction(departure.mapped(), EvictionPacer::Outcome::kFailed);
   const bool exists = outcome != PauseOutcome::kNoProcess;
   for (const MigrationRequest& request : departure.mapped().requests) {
     answer_request(pid, request, exists ? SignalFailure::kNone : SignalFailure::kNoProcess);
@@ -153,17 +164,13 @@ void Migration::handle_vote(NodeId destination, const Location& location, Signal
       location.route.version != signal_service_.get_route(location.pid).version + 1) {
     return;
   }
-  if (refusal == SignalFailure::kMemoryLimit) {
-    recently_refused_pids_.insert(location.pid);
-    endpoint_.start_timer(kEvictionRetryDelay,
-                          [this, location] { recently_refused_pids_.erase(location.pid); });
-  }
   if (refusal != SignalFailure::kNone) return abort_departure(location.pid, refusal);
   commit_departure(location.pid, {destination, location.route.version});
 }
 
 void Migration::commit_departure(GlobalId pid, Route route) {
   const auto departure = departures_.extract(pid);
+  finish_eviction(departure.mapped(), EvictionPacer::Outcome::kMoved);
   endpoint_.unwatch_peer(route.node);
   outbound_pids_.remove_key(route.node, pid);
   if (is_enabled(Safeguard::kFinalCommit)) {
@@ -176,7 +183,7 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   has_committed_departure_ = true;
   former_nodes_.erase(pid);
   signal_service_.get_registry().remove_resident(pid, /*has_exited=*/false);
-  signal_service_.get_loss_reporter().remove_sender(pid);
+  signal_service_.get_loss_reporter().remove_departed_sender(pid);
   send_watcher_routes(pid, departure.mapped());
   decisions_.send_decision(route.node, {pid, route});
   send_watch_ages(pid, departure.mapped());
@@ -250,6 +257,9 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
 
 void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   Departure departure = std::move(departures_.extract(pid).mapped());
+  finish_eviction(departure, failure == SignalFailure::kMemoryLimit
+                                 ? EvictionPacer::Outcome::kTooLarge
+                                 : EvictionPacer::Outcome::kFailed);
   if (failure != SignalFailure::kNone && membership_.get_self().is_draining)
     failed_destinations_.insert(departure.get_destination());
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;

@@ -99,8 +99,9 @@ void BacklogReplicas::schedule_check(ReplicaKey key) {
     const bool is_lost =
         endpoint_.has_exited(node) ||
         (membership_.is_down(node) &&
-         endpoint_.has_answered_since(client, endpoint_.get_now() - 2 * kCheckInterval));
-    if (!is_lost && !notices.empty() && !endpoint_.is_abandoned(client)) return schedule_check(key);
+         (endpoint_.is_abandoned(client) ||
+          endpoint_.has_answered_since(client, endpoint_.get_now() - 2 * kCheckInterval)));
+    if (!is_lost && !notices.empty() && !endpoint_.has_exited(client)) return schedule_check(key);
     for (const auto& [target, notice] : notices) missed_.add_notice(client, notice);
     endpoint_.unwatch_peer(client);
     replicas_.erase(key);

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cluster/membership/reconnection.h"
 #include "cluster/routing/hold_table.h"
+#include "cluster/routing/hosting_tracker.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
 #include "cluster/routing/routing_frames.h"
@@ -103,6 +104,7 @@ void LossReporter::report_watch_failures(std::span<RoutedSignal> watches, NodeId
 }
 
 void LossReporter::remove_unreported_losses(GlobalId sender, NodeId node) {
+  context_.hosting.record_report(sender, node);
   for (auto loss = unreported_losses_.lower_bound({sender, {}});
        loss != unreported_losses_.end() && loss->first.sender == sender;)
     loss = loss->second == node ? unreported_losses_.erase(loss) : std::next(loss);
@@ -135,7 +137,8 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
   // A request needs no mark, because its sender is told by its failure or its timeout.
   if (!is_message(signal.kind) || starts_watch(signal.kind) || !is_enabled(Safeguard::kLossMark))
     return;
-  const bool follows_gap = context_.losses.find_mark(signal.sender, signal.target) != nullptr &&
+  const LossMark* mark = context_.losses.find_mark(signal.sender, signal.target);
+  const bool follows_gap = mark != nullptr && !mark->is_redelivered &&
                            !context_.undelivered.has_backlog(node, {signal.sender, signal.target});
   const bool is_kept = is_redeliverable && !follows_gap &&
                        (signal.kind == SignalKind::kMessage || may_defer_loss(signal, node)) &&
@@ -147,7 +150,8 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
         {SignalKind::kDemonitor, signal.sender, signal.target, {context_.self, 0}}, node);
   is_kept ? context_.undelivered.add_message(node, lost, is_deferred)
           : context_.missed.record_failure(node, lost);
-  if (is_deferred && is_client_node(context_.membership, node))
+  if (is_kept && !signal.is_loss_silent && !context_.membership.get_self().is_client &&
+      is_client_node(context_.membership, node))
     context_.replicas.record_message(node, lost);
   add_loss_mark(signal.sender, signal.target,
                 {.node = node,
@@ -191,6 +195,7 @@ void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages
       mark->is_redelivered = true;
     }
   }
+  if (!is_deliverable && !context_.host.has_process(sender)) report_exited_sender(sender);
   context_.sender.wake_blocked_senders(node);
 }
 
@@ -269,6 +274,14 @@ void LossReporter::clear_loss_mark(GlobalId sender, GlobalId target) {
   context_.resolver.update_direct_delivery(target);
 }
 
+void LossReporter::remove_departed_sender(GlobalId pid) {
+  if (!context_.membership.get_self().is_client) {
+    for (const auto& [target, mark] : context_.losses.get_losses(pid).marks)
+      unreported_losses_.erase({pid, target});
+  }
+  remove_sender(pid);
+}
+
 void LossReporter::remove_sender(GlobalId pid) {
   const SenderLosses losses = context_.losses.take_losses(pid);
   for (const auto& [target, mark] : losses.marks) context_.resolver.update_direct_delivery(target);
@@ -280,6 +293,25 @@ void LossReporter::handle_sender_exit(GlobalId pid) {
       context_.host.report_unraised_refusal(pid, target, mark.sender_client);
   }
   remove_sender(pid);
+  report_exited_sender(pid);
+}
+
+void LossReporter::report_exited_sender(GlobalId pid) {
+  if (context_.membership.get_self().is_client) return;  // It reports them when it exits.
+  for (auto entry = unreported_losses_.lower_bound({pid, {}});
+       entry != unreported_losses_.end() && entry->first.sender == pid;) {
+    const auto [loss, node] = *entry++;
+    if (context_.undelivered.has_backlog(node, {pid, loss.target})) continue;
+    unreported_losses_.erase(loss);
+    context_.host.report_unraised_loss(pid, loss.target, node);
+  }
+}
+
+void LossReporter::record_unreported_loss(GlobalId sender, GlobalId target, const LossMark& mark) {
+  // A server tells a target on a client instead, through MissedMessages.
+  if (!mark.is_silent && !mark.is_redelivered && mark.node != kNoNode &&
+      (context_.membership.get_self().is_client || !is_client_node(context_.membership, mark.node)))
+    unreported_losses_[{sender, target}] = mark.node;
 }
 
 void LossReporter::remove_exited_senders() {
@@ -289,6 +321,9 @@ void LossReporter::remove_exited_senders() {
 }
 
 void LossReporter::fail_message_after_gap(const LostSignal& message, NodeId node) {
+  const auto& [signal, payload] = static_cast<const HeldSignal&>(message);
+  if (context_.losses.find_mark(signal.sender, signal.target)->is_redelivered)
+    return context_.sender.route_signal(signal, payload.bytes, payload.dependencies);
   mark_loss(message, node);
   if (!starts_watch(message.signal.kind)) return;
   fail_watch(message.signal, context_.routes.get_route(message.signal.target).node,
@@ -299,6 +334,7 @@ void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
   for (auto [target, mark] : losses.marks) {
     mark.sender_client = context_.host.find_client(pid);
     context_.losses.add_mark(pid, target, mark);  // The process's own state has the pending report.
+    if (!context_.membership.get_self().is_client) record_unreported_loss(pid, target, mark);
     context_.resolver.update_direct_delivery(target);
   }
   for (const EpochFence& fence : losses.fences) {
@@ -394,8 +430,7 @@ void LossReporter::abandon_unsent_signals(const std::vector<LostSignal>& signals
 void LossReporter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {
   if (!is_enabled(Safeguard::kExitedSenderMark) && !context_.host.has_process(sender)) return;
   const bool must_report = context_.losses.add_mark(sender, target, mark);
-  if (!mark.is_silent && mark.node != kNoNode && context_.membership.get_self().is_client)
-    unreported_losses_[{sender, target}] = mark.node;
+  record_unreported_loss(sender, target, mark);
   if (!context_.host.has_process(sender)) {
     exited_senders_.push_back(sender);
     context_.endpoint.request_flush(ServiceId::kSignals);

@@ -43,13 +43,14 @@ class LossReporter {
   void report_watch_failure(const RoutedSignal& watch, NodeId node, SignalFailure failure);
   /// `sender` has been told of the loss from SignalHost::report_loss().
   void clear_loss_mark(GlobalId sender, GlobalId target);
-  /// Forgets the losses of a process that has exited or left.
-  void remove_sender(GlobalId pid);
-  /// As remove_sender(), and reports the refusals that `pid` has not been told of.
+  /// Forgets the losses of a process that has taken them to another node.
+  void remove_departed_sender(GlobalId pid);
+  /// Forgets the losses of `pid`, and reports those that it has not been told of.
   void handle_sender_exit(GlobalId pid);
   /// The outboxes have been drained.
   void remove_exited_senders();
-  /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too.
+  /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too,
+  /// unless the backlog has been sent again.
   void fail_message_after_gap(const LostSignal& message, NodeId node);
   /// Installs the losses of a process that has arrived.
   void restore_losses(GlobalId pid, const SenderLosses& losses);
@@ -85,6 +86,10 @@ class LossReporter {
   std::vector<LostSignal> mark_losses(const std::vector<LostSignal>& lost, NodeId node);
   void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
   void add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark);
+  void record_unreported_loss(GlobalId sender, GlobalId target, const LossMark& mark);
+  void remove_sender(GlobalId pid);
+  /// On a server: reports each loss of the exited process `pid` that no backlog can repair.
+  void report_exited_sender(GlobalId pid);
   bool is_own_process(GlobalId pid) const;
 
   RoutingContext& context_;

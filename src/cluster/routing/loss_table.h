@@ -19,7 +19,7 @@ struct LossMark {
   bool has_told_target = false;
   NodeId sender_client = kNoNode;    ///< See RoutedSignal::sender_client.
   bool is_backlog_complete = false;  ///< Every message that may be lost has joined a backlog.
-  bool is_redelivered = false;  ///< That backlog has been sent again, so an answer reveals no gap.
+  bool is_redelivered = false;       ///< That backlog has been sent again, so no gap is left.
 };
 
 /// Epoch `epoch` between `source` and `peer` has ended at `source`, but `peer` may not know it and

@@ -50,10 +50,15 @@ void MissedMessages::forward_notice(NodeId node, Notice notice) {
 }
 
 void MissedMessages::add_notice(NodeId node, const Notice& notice) {
-  if (endpoint_.is_abandoned(node)) return;
+  if (has_expired(node)) return;
   const auto [notices, is_new] = notices_.try_emplace(node);
   if (is_new) schedule_check(node, /*was_reachable=*/false);
   merge_notice(notices->second, notice);
+}
+
+bool MissedMessages::has_expired(NodeId node) const {
+  if (!is_client_node(membership_, node)) return endpoint_.is_abandoned(node);
+  return endpoint_.has_exited(node) || endpoint_.get_unreachable_duration(node) >= kNoticeRetention;
 }
 
 void MissedMessages::merge_notice(NoticesByTarget& notices, const Notice& notice) {
@@ -74,7 +79,7 @@ void MissedMessages::remove_notice(NodeId node, const RoutedSignal& message) {
 void MissedMessages::schedule_check(NodeId node, bool was_reachable) {
   endpoint_.start_timer(kCheckInterval, [this, node, was_reachable] {
     const bool is_reachable = !membership_.is_down(node);
-    if (endpoint_.is_abandoned(node) || notices_.at(node).empty()) {
+    if (has_expired(node) || notices_.at(node).empty()) {
       notices_.erase(node);
     } else if (is_reachable && was_reachable) {
       send_notices(node, node);

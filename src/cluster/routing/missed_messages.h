@@ -52,6 +52,7 @@ class MissedMessages {
   size_t hand_over_notices();
 
  private:
+  bool has_expired(NodeId node) const;
   void remove_notice(NodeId node, const RoutedSignal& message);
   void schedule_check(NodeId node, bool was_reachable);
   /// Sends the notices for `node` to `recipient`, which is `node` or a server that takes them over.

@@ -14,6 +14,7 @@
 namespace alate {
 
 class HoldTable;
+class HostingTracker;
 class LossReporter;
 class RetainedSignals;
 class RouteResolver;
@@ -36,6 +37,7 @@ struct RoutingContext {
   RetainedSignals& retained;
   LossReporter& reporter;
   SignalRetries& retries;
+  HostingTracker& hosting;
 
   SendGate gate{};
   RouteTable routes{gate};

@@ -117,6 +117,34 @@ struct HandOverMissedMessagesRequest {
   TrailingList<MissedMessages::Notice> notices;
 };
 
+/// From a server to a client.
+struct SetHostingRequest {
+  static constexpr std::string_view kMethod = "hosting.set";
+  using Reply = EmptyReply;
+  bool is_hosting = false;
+};
+
+struct CheckHostingReply {
+  bool is_hosting = false;
+  bool has_unsent_signals = false;  ///< For the client. Any others precede this reply.
+};
+/// From a client that has slept, to a server that ran its processes.
+struct CheckHostingRequest {
+  static constexpr std::string_view kMethod = "hosting.check";
+  using Reply = CheckHostingReply;
+};
+
+struct ServerStateReply {
+  bool is_down = false;
+  bool is_drained = false;
+};
+/// From a client, whose own record of `server` may be from before its sleep.
+struct ServerStateRequest {
+  static constexpr std::string_view kMethod = "hosting.server_state";
+  using Reply = ServerStateReply;
+  NodeId server = kNoNode;
+};
+
 struct UpdateBacklogReplicaRequest {
   static constexpr std::string_view kMethod = "backlog_replicas.update";
   using Reply = EmptyReply;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -42,6 +44,10 @@ class SignalHost {
   virtual bool has_process(GlobalId pid) = 0;
   /// The client on whose behalf the local process `pid` runs, or kNoNode.
   virtual NodeId find_client(GlobalId pid) = 0;
+  /// The clients that may have a process on this node.
+  virtual std::set<NodeId> list_hosted_clients() = 0;
+  /// On a client: its own local processes that a process on another node may send to.
+  virtual std::vector<GlobalId> list_exported_processes() = 0;
   /// Whether the sender of `watch` is a local process that still holds it.
   virtual bool is_watch_held(const RoutedSignal& watch) = 0;
   /// `sender` got SendResult::kBlocked, and should try again.
@@ -53,6 +59,8 @@ class SignalHost {
   /// `client` is that of `sender`, or kNoNode.
   virtual void report_unraised_refusal(GlobalId /*sender*/, GlobalId /*target*/,
                                        NodeId /*client*/) {}
+  /// `sender` has exited without learning that its message to `target` on `node` may be lost.
+  virtual void report_unraised_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
   /// Whether local senders may bypass the signal_service for the local process `pid`.
   virtual void set_direct_delivery(GlobalId pid, bool is_enabled) = 0;
 

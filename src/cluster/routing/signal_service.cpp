@@ -45,6 +45,7 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .retained = retained_,
                .reporter = reporter_,
                .retries = retries_,
+               .hosting = hosting_,
                .watches{endpoint, requests,
                         [this](GlobalId pid, NodeId node) {
                           return resolver_.is_frozen(pid) &&
@@ -119,7 +120,9 @@ void SignalService::report_missed_message(const MissedMessages::Notice& notice) 
   const GlobalId pid = notice.target;
   if (const NodeId node = get_route(pid).node; node != context_.self || resolver_.is_frozen(pid)) {
     context_.missed.forward_notice(node, notice);
-  } else if (context_.host.has_process(pid)) {
+  } else if (context_.host.has_process(pid) &&
+             !hosting_.has_reported_end(pid, notice.sender_node)) {
+    hosting_.record_report(pid, notice.sender_node);
     context_.host.report_loss(pid, notice.sender, notice.sender_node);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/routing/hold_table.h"
+#include "cluster/routing/hosting_tracker.h"
 #include "cluster/routing/loss_reporter.h"
 #include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
@@ -28,6 +29,7 @@ class SignalService final : public Service {
   RetainedSignals& get_retained_signals() { return retained_; }
   const UndeliveredMessages& get_undelivered_messages() const { return context_.undelivered; }
   LossReporter& get_loss_reporter() { return reporter_; }
+  HostingTracker& get_hosting_tracker() { return hosting_; }
   const LossTable& get_loss_table() const { return context_.losses; }
   const SendGate& get_gate() const { return context_.gate; }
   WatchTable& get_watches() { return context_.watches; }
@@ -78,6 +80,7 @@ class SignalService final : public Service {
   RetainedSignals retained_{context_};
   LossReporter reporter_{context_};
   SignalRetries retries_{context_};
+  HostingTracker hosting_{context_};
 };
 
 }  // namespace alate

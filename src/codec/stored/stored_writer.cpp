@@ -20,6 +20,7 @@
 #include "heap/condition.h"
 #include "math/random_generator.h"
 #include "objects/bound_object.h"
+#include "value/exported_pids.h"
 #include "value/generated_symbol.h"
 #include "value/identity.h"
 #include "value/mutator_scope.h"
@@ -272,6 +273,7 @@ class StoredWriter {
       writer_.write_varint(value.get_character());
     } else if (value.is_pid() || value.is_ref()) {
       writer_.write_fixed(value.is_pid() ? StoredReference::kPid : StoredReference::kRef);
+      record_pid_export(value);
       write_global_id(get_global_id(value));
     } else {
       writer_.write_byte(find_stored_index(kStoredConstants, value));

@@ -7,6 +7,7 @@
 #include "codec/wire/object_validation.h"
 #include "codec/wire/wire_format.h"
 #include "codec/zigzag.h"
+#include "value/exported_pids.h"
 #include "value/generated_symbol.h"
 #include "value/identity.h"
 #include "value/object.h"
@@ -66,6 +67,7 @@ inline Value read_immediate(ByteReader& reader, Token token) {
 
 template <typename Writer>
 void write_pid_or_ref(Writer& writer, Value value) {
+  record_pid_export(value);
   const GlobalId id = get_global_id(value);
   write_token(writer, value.is_pid() ? Token::kPid : Token::kRef);
   writer.write_fixed(id.node);

@@ -90,6 +90,7 @@ void DrainComponent::set_draining(bool is_draining) {
     node_.get_membership().set_draining(is_draining);
     unvisited_processes_.clear();
     daemon_count_ = 0;
+    node_.get_component<MigrationComponent>().get_migration().clear_refusals();
     node_.get_component<NameComponent>().end_drain();
     last_progress_time_ = node_.get_endpoint().get_now();
   } else if (!status_.is_final()) {

@@ -7,6 +7,7 @@
 #include "node/components/catalog_component.h"
 #include "node/components/signal_component.h"
 #include "process/workers/worker.h"
+#include "value/exported_pids.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -62,6 +63,7 @@ bool GroupComponent::has_charge(const std::string& name, GlobalId pid) const {
 }
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid, CompletionCallback on_done) {
+  record_pid_export(make_pid(pid));
   const bool is_new = add_charge(name, pid);
   const GroupId group = compute_group_id(name);
   groups_.get_registration().reserve_groups(

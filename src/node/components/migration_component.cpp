@@ -87,22 +87,26 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
   get_node().get_component<ProxyComponent>().get_console_relay().write_backlog_positions(writer,
                                                                                          pid);
   const bool is_draining = get_node().get_membership().get_self().is_draining;
-  alate::snapshot_process(
-      make_pid(pid), [this, pid, registrations, is_draining](const ProcessSnapshot& snapshot) {
-        // After an abort the process has a route to withdraw when it exits.
-        Worker::get_current().get_process().flags.has_used_transport = true;
-        if (!admit_snapshot(pid, snapshot.memory_size + snapshot.overlay_size)) return;
-        flush_recent_writes();
-        OwnerId owner = snapshot.owner;
-        if (is_draining) startup_.mark_eviction(owner);
-        std::optional<Payload> payload = try_encode_snapshot(snapshot, owner, registrations);
-        const NodeLock lock;
-        std::vector<RoutedSignal> watches;
-        for (const Signal& watch : list_watches(make_pid(pid))) {
-          watches.push_back(convert_to_routed_signal(watch));
-        }
-        migration_.handle_snapshot(pid, std::move(payload), std::move(watches));
-      });
+  alate::snapshot_process(make_pid(pid),
+                          [this, pid, registrations, is_draining](const ProcessSnapshot& snapshot) {
+                            // After an abort the process has a route to withdraw when it exits.
+                            Worker::get_current().get_process().flags.has_used_transport = true;
+                            const size_t byte_count = snapshot.memory_size + snapshot.overlay_size;
+                            if (!admit_snapshot(pid, byte_count)) return;
+                            std::optional<Payload> payload;
+                            if (admit_encoding(pid, byte_count)) {
+                              flush_recent_writes();
+                              OwnerId owner = snapshot.owner;
+                              if (is_draining) startup_.mark_eviction(owner);
+                              payload = try_encode_snapshot(snapshot, owner, registrations);
+                            }
+                            const NodeLock lock;
+                            std::vector<RoutedSignal> watches;
+                            for (const Signal& watch : list_watches(make_pid(pid))) {
+                              watches.push_back(convert_to_routed_signal(watch));
+                            }
+                            migration_.handle_snapshot(pid, std::move(payload), std::move(watches));
+                          });
 }
 
 bool MigrationComponent::admit_snapshot(GlobalId pid, size_t byte_count) {
@@ -111,6 +115,11 @@ bool MigrationComponent::admit_snapshot(GlobalId pid, size_t byte_count) {
   if (snapshot_sizes_.contains(pid) || try_reserve_snapshot(pid, byte_count)) return true;
   waiting_snapshots_.emplace_back(pid, byte_count);
   return false;
+}
+
+bool MigrationComponent::admit_encoding(GlobalId pid, size_t byte_count) {
+  const NodeLock lock;
+  return migration_.admit_encoding(pid, byte_count);
 }
 
 bool MigrationComponent::try_reserve_snapshot(GlobalId pid, size_t byte_count) {
@@ -189,6 +198,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
     get_task_component().add_permitted_process(owner);
   }
   get_task_component().get_job_presence().report_arrival(owner);
+  get_node().get_component<SignalComponent>().record_unwatched_process(owner->get_id());
   alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
   get_node().get_component<ProxyComponent>().get_console_relay().restore_backlog_positions(
       registrations, pid);

@@ -33,6 +33,7 @@ class MigrationComponent final : private MigrationHost {
 
   /// Returns false if the snapshot must wait for memory. snapshot_process() is then called again.
   bool admit_snapshot(GlobalId pid, size_t byte_count);
+  bool admit_encoding(GlobalId pid, size_t byte_count);
   bool try_reserve_snapshot(GlobalId pid, size_t byte_count);
   void release_snapshot(GlobalId pid);
 

@@ -26,6 +26,7 @@
 #include "process/migration.h"
 #include "process/symbols.h"
 #include "process/workers/worker.h"
+#include "value/exported_pids.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
@@ -70,6 +71,12 @@ std::string_view get_signal_name(SignalKind kind) {
   return kind == SignalKind::kReply ? "reply" : "message";
 }
 
+std::string describe_loss(const LossReporter::UnreportedLoss& loss, const std::string& node_name) {
+  return fmt::format("a {} from {} to {} may have been lost, because node {} was unreachable",
+                     get_signal_name(loss.kind), format_value(make_pid(loss.sender)),
+                     format_value(make_pid(loss.target)), node_name);
+}
+
 Answer make_whereis_answer(std::optional<GlobalId> pid) {
   if (!pid) return {.failure = SignalFailure::kNodeDownNotApplied};
   return {.message = make_message(pid->node == kNoNode ? kFalse : make_pid(*pid))};
@@ -84,11 +91,13 @@ SignalComponent::SignalComponent(Node& node)
       transfer_(node.get_component<TransferComponent>().get_transfer()),
       signal_service_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
   scheduler_.set_transport(this);
+  if (node.get_membership().get_self().is_client) enable_pid_export_tracking();
   event_loop_.get_outboxes().set_service(signal_service_);
   transfer_.add_ready_listener(
       [this](NodeId peer) { signal_service_.get_hold_table().handle_dependencies_ready(peer); });
   node.get_requests().register_method<WhereisRequest>([this](const auto& request, auto respond) {
     const Value pid = scheduler_.find_name(intern_symbol(request.name));
+    record_pid_export(pid);
     respond(pid.is_pid() ? get_global_id(pid) : GlobalId());
   });
 }
@@ -116,12 +125,8 @@ void SignalComponent::finish_sends() {
   if (!wait_until(is_finished, kKillDelay) && !wait_until(kill_and_check, kAbandonmentTimeout))
     report_lost_output("messages were still in transit 5 minutes after the end of the program");
   const NodeLock lock;
-  for (const auto& [loss, node] : losses) {
-    report_lost_output(
-        fmt::format("a {} from {} to {} may have been lost, because node {} was unreachable",
-                    get_signal_name(loss.kind), format_value(make_pid(loss.sender)),
-                    format_value(make_pid(loss.target)), node_.get_node_name(node)));
-  }
+  for (const auto& [loss, node] : losses)
+    report_lost_output(describe_loss(loss, node_.get_node_name(node)));
   for (const Scheduler::ListedProcess& process : scheduler_.list_processes())
     reporter.handle_sender_exit(get_global_id(process.pid));
   signal_service_.withdraw_monitors();
@@ -319,8 +324,9 @@ void SignalComponent::clear_loss_mark(Value sender, Value target) {
 }
 
 void SignalComponent::handle_process_exit(Value pid) {
-  event_loop_.post_callback([this, pid] {
+  event_loop_.post_callback([this, pid, client = get_current_owner().get_id().client] {
     const GlobalId id = get_global_id(pid);
+    recent_exits_.add_exit(id, client);
     signal_service_.get_loss_reporter().handle_sender_exit(id);
     exit_listener_(id);
   });
@@ -404,6 +410,8 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
     get_task_component().add_remote_process(options.owner, signal.sender);
     get_task_component().get_job_presence().report_arrival(options.owner);
   }
+  record_pid_export(options.pid.value());
+  if (options.watch == nullptr) record_unwatched_process(options.owner->get_id());
   // A link or monitor reports a refusal, so its parent is stopped only if it carries on regardless.
   const bool is_flood = (options.is_refused && options.watch == nullptr) ||
                         options.owner->get_account().get_memory_pressure() >
@@ -416,6 +424,11 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
     send_signal({.kind = SignalKind::kStopFlood, .sender = watch.target, .target = watch.sender},
                 kFalse);
   }
+}
+
+void SignalComponent::record_unwatched_process(const OwnerId& owner) {
+  // The caller of a task is told of its failure.
+  if (!owner.is_task()) signal_service_.get_hosting_tracker().record_process(owner.client);
 }
 
 OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
@@ -447,6 +460,26 @@ NodeId SignalComponent::find_client(GlobalId pid) {
   return process ? process->owner->get_id().client : kNoNode;
 }
 
+std::set<NodeId> SignalComponent::list_hosted_clients() {
+  return get_runtime().owners.list_hosted_clients();
+}
+
+std::vector<GlobalId> SignalComponent::list_exported_processes() {
+  std::vector<GlobalId> pids;
+  visit_own_processes([&](Value pid) {
+    if (is_pid_exported(pid)) pids.push_back(get_global_id(pid));
+  });
+  return pids;
+}
+
+void SignalComponent::visit_own_processes(const std::function<void(Value)>& visit) const {
+  for (const OwnerPtr& owner : get_runtime().owners.list_owners()) {
+    // An idle main process is in scope 0.
+    if (owner->get_id().client == node_.get_id() && owner->get_id().scope != 0)
+      owner->visit_pids(visit);
+  }
+}
+
 bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
   return has_watch(make_pid(watch.sender),
                    starts_link(watch.kind) ? make_pid(watch.target) : make_ref(watch.ref));
@@ -467,6 +500,12 @@ void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, 
                   "exceeds the memory limit of node {}",
                   format_value(make_pid(sender)), format_value(make_pid(target)),
                   node_.get_node_name(target_node)));
+}
+
+void SignalComponent::report_unraised_loss(GlobalId sender, GlobalId target, NodeId node) {
+  get_runtime().log_error({.client = recent_exits_.find_client(sender)}, "message_lost",
+                          "node-down error after the exit of a sender: " +
+                              describe_loss({sender, target}, node_.get_node_name(node)));
 }
 
 void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {

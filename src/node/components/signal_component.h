@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/routing/signal_service.h"
+#include "node/components/recent_exits.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -31,6 +32,10 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   /// For a client that exits, since a `send` returns before its message has arrived. Blocks until
   /// each message is applied, refused or lost, and reports the last two. Not for a worker thread.
   void finish_sends();
+  /// A process that may have no link or monitor has started or arrived here. Needs the NodeLock.
+  void record_unwatched_process(const OwnerId& owner);
+  /// Visits the pids of this client's own local processes, except an idle main process.
+  void visit_own_processes(const std::function<void(Value)>& visit) const;
 
   SendStatus send_signal(const Signal& signal, Value payload) override;
   SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
@@ -59,10 +64,13 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void drain_outboxes() override;
   bool has_process(GlobalId pid) override;
   NodeId find_client(GlobalId pid) override;
+  std::set<NodeId> list_hosted_clients() override;
+  std::vector<GlobalId> list_exported_processes() override;
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) override;
+  void report_unraised_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
@@ -92,6 +100,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   Transfer& transfer_;
   SignalService signal_service_;
   std::function<void(GlobalId)> exit_listener_;
+  RecentExits recent_exits_;
   // Consecutive spawns usually have one owner.
   Bytes last_encoded_owner_;
   std::weak_ptr<Owner> last_owner_;

@@ -202,6 +202,9 @@ void add_routing_samples(FrameSamples& samples) {
                                                       .forward_count = 3}};
   samples.add_request(MissedMessagesRequest{notices});
   samples.add_request(HandOverMissedMessagesRequest{.node = kOtherNode, .notices = notices});
+  samples.add_request(SetHostingRequest{true});
+  samples.add_request(CheckHostingRequest(), {.is_hosting = true, .has_unsent_signals = false});
+  samples.add_request(ServerStateRequest{kNode}, {.is_down = true, .is_drained = false});
   samples.add_request(UpdateBacklogReplicaRequest{.client = kOtherNode, .notices = notices});
 }
 

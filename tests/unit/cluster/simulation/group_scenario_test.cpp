@@ -563,6 +563,40 @@ TEST_F(GroupScenario, JoinOnAClientRestoresRecordsWhoseDeletionItHasNotNoticed) 
   EXPECT_EQ(list_members(first_client_), expected);
 }
 
+TEST_F(GroupScenario, MemberOnAnExpiredClientIsListedOnceItsMessageArrives) {
+  const GlobalId member = create_member(second_client_);
+  const GlobalId receiver = create_process(get_server(1));
+  for (const bool is_paused : {true, false}) {
+    SimulatedNode& client = get_node(second_client_).get_node();
+    network_.isolate_node(second_client_);
+    if (is_paused) network_.pause_node(client);
+    network_.run_for(kClientExpiryTimeout + 30s);
+    ASSERT_EQ(count_keys(make_index_prefix(second_client_)), 0);
+    if (is_paused) network_.resume_node(client);
+    network_.heal_partitions();
+    const uint64_t delivery_count = world_.delivery_count;
+    ASSERT_TRUE(network_.run_until([&] {
+      simulation_.run_process(member, [&](ModelNode& node, ModelProcess& process) {
+        node.send_message(process, SignalKind::kMessage, receiver);
+      });
+      return world_.delivery_count > delivery_count;
+    }));
+    EXPECT_EQ(list_members(get_server(1)), Members{member});
+    simulation_.run_receivers(5s);
+  }
+}
+
+TEST_F(GroupScenario, OutageOfTheCatalogDelaysNoMessageOfAClient) {
+  const GlobalId member = create_member(second_client_);
+  const GlobalId receiver = create_process(get_server(1));
+  quorum_.start_outage(2 * kAbandonmentTimeout);
+  for (uint64_t count = 1; count * 1s < 2 * kAbandonmentTimeout; ++count) {
+    send_message(member, receiver);
+    network_.run_for(1s);
+    ASSERT_EQ(world_.delivery_count, count);
+  }
+}
+
 TEST_F(GroupScenario, OutageOfTheCatalogExpiresNoClient) {
   const Members expected{create_member(second_client_), create_member(get_server(1))};
   fill_cache();

@@ -1,6 +1,7 @@
 #include "unit/cluster/simulation/model_node.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/wire_format.h"
 
@@ -379,11 +380,25 @@ void ModelNode::spawn_process(const RoutedSignal& signal, ByteView bytes,
   accept_payload(bytes, dependencies);
   ModelProcess& process = add_process(signal.target);
   process.accepts_direct_delivery = accepts_direct_delivery;
-  if (starts_watch(signal.kind)) accept_watch(process, signal);
+  if (starts_watch(signal.kind)) return accept_watch(process, signal);
+  signal_service_.get_hosting_tracker().record_process(world_.owning_client);
 }
 
 NodeId ModelNode::find_client(GlobalId pid) {
   return has_process(pid) ? world_.owning_client : kNoNode;
+}
+
+std::set<NodeId> ModelNode::list_hosted_clients() {
+  return processes_.empty() ? std::set<NodeId>() : std::set{world_.owning_client};
+}
+
+std::vector<GlobalId> ModelNode::list_exported_processes() {
+  const auto pids = std::views::keys(processes_);
+  return {pids.begin(), pids.end()};
+}
+
+void ModelNode::report_unraised_loss(GlobalId sender, GlobalId target, NodeId /*node*/) {
+  world_.logged_losses.insert({sender, target});
 }
 
 void ModelNode::wake_sender(GlobalId sender) {
@@ -451,6 +466,8 @@ void ModelNode::snapshot_process(GlobalId pid) {
     for (const auto& [key, watch] : process.watches) watches.push_back(watch.signal);
     for (const auto& [ref, watcher] : process.watchers)
       watches.push_back({kMonitor, watcher.sender, pid, ref});
+    if (!migration_.admit_encoding(pid, 1))
+      return migration_.handle_snapshot(pid, std::nullopt, std::move(watches));
     migration_.handle_snapshot(
         pid, world_.draw_payload(memory_, encode_fields(world_.snapshots.size() - 1)),
         std::move(watches));
@@ -499,6 +516,7 @@ void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
     groups_.get_local_members().add_member(kModelGroup, pid);
   }
   add_process(pid) = process;
+  signal_service_.get_hosting_tracker().record_process(world_.owning_client);
 }
 
 }  // namespace alate

@@ -83,6 +83,7 @@ struct ModelWorld {
   std::map<GlobalId, std::set<NodeId>> transit_nodes;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::map<History::ProcessPair, Instant> loss_report_times;
+  std::set<History::ProcessPair> logged_losses;  ///< Reported after the exit of the sender.
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
   double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.
@@ -153,9 +154,12 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void finish_all_deliveries() override;
   void drain_outboxes() override;
   bool has_process(GlobalId pid) override { return processes_.contains(pid); }
+  std::set<NodeId> list_hosted_clients() override;
+  std::vector<GlobalId> list_exported_processes() override;
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
+  void report_unraised_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
