@@ -129,7 +129,7 @@
                        (replay-samples samples)))
                   (else
                    (let ((c (%avoid-bounds (%choose-root-argument phase a b d e fa fb fd fe) a b)))
-                     (if (and (< a c b) (< step-count 60))
+                     (if (and (< a c b) (< step-count 9000))
                          (let ((fc (evaluate-function c)))
                            (if (%plain-float? fc)
                                (loop phase (+ step-count 1) a b c (if (= phase 3) e d) fa fb fc

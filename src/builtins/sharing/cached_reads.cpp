@@ -40,15 +40,34 @@ Value use_cached_read(CallContext& call, CachedRead& read, int64_t read_count) {
                               : content;
 }
 
-/// A compiled loop leaves the iteration to the scalar tier after kSignal, and ignores any request.
-Value read_cell_for_batch(CallContext& call, Value cell) {
+/// Returns null if a compiled loop must leave the read to the scalar tier.
+CachedRead* obtain_batch_read(CallContext& call, Value cell) {
   CachedRead* read = is_shared_cell(cell)
                          ? Speculation::obtain_cached_read(BoundObject::from_value(cell))
                          : nullptr;
   if (read == nullptr || read->state.content == kUnbound ||
       (read->state.content.is_pointer() && may_switch_for_read(call.get_heap())))
-    return kSignal;
-  return use_cached_read(call, *read, kReadsPerBatch);
+    return nullptr;
+  return read;
+}
+
+/// A compiled loop leaves the iteration to the scalar tier after kSignal, and ignores any request.
+Value read_cell_for_batch(CallContext& call, Value cell) {
+  CachedRead* read = obtain_batch_read(call, cell);
+  return read == nullptr ? kSignal : use_cached_read(call, *read, kReadsPerBatch);
+}
+
+bool is_cached_cell_read(CallContext& call, Value cell) {
+  const CachedRead* read = obtain_batch_read(call, cell);
+  return read != nullptr && read->log != nullptr;
+}
+
+/// No iteration may reach the read, so this only repeats one that the process has made.
+Value preload_cell_for_batch(CallContext& call, Value cell) {
+  CachedRead* read = obtain_batch_read(call, cell);
+  if (read == nullptr) return kSignal;
+  return read->log != nullptr ? use_cached_read(call, *read, kReadsPerBatch)
+                              : apply_message_views(call, cell, read->state.content);
 }
 
 Value end_process(CallContext& call, Value value, bool has_failed) {
@@ -59,6 +78,10 @@ Value end_process(CallContext& call, Value value, bool has_failed) {
 constexpr Builtin kCachedReadBuiltins[] = {
     {"(%read-cached-cell cell)", "Reads a shared cell for one batch of a compiled loop.",
      invoke_builtin<read_cell_for_batch>, BuiltinEffect::kObserves},
+    {"(%preload-cached-cell cell)", "As %read-cached-cell, but it logs no first read.",
+     invoke_builtin<preload_cell_for_batch>, BuiltinEffect::kObserves},
+    {"(%cached-cell-read? cell)", "Whether the process has read its cached content of `cell`.",
+     invoke_builtin<is_cached_cell_read>, BuiltinEffect::kObserves},
     {"(%end-process value failed?)", "Ends the process, which has returned or raised `value`.",
      invoke_builtin<end_process>},
 };

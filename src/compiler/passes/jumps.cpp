@@ -70,7 +70,8 @@ void convert_let(const ExpressionBuilder& builder, Expression& binding) {
   for (size_t index = binding.variables.size(); index-- > 0;) {
     Variable* variable = binding.variables[index];
     Expression* lambda = binding.operands[index];
-    if (!lambda->is_lambda()) continue;
+    // An assigned variable may get a cell, even if each `set!` was in dead code.
+    if (!lambda->is_lambda() || variable->is_assigned) continue;
     TailCalls calls({&variable, 1}, {&lambda, 1});
     calls.search_expression(*binding.get_body());
     if (!calls.are_all_references()) continue;

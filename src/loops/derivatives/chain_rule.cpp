@@ -183,7 +183,7 @@ void check_power_domain(Graph& graph, NodeId power, NodeId base, NodeId exponent
         graph.add_not(test_magnitude(graph, number, std::numeric_limits<double>::min())));
   };
   const NodeId has_limit_at_zero =
-      graph.add_and(graph.add_node(kFloatEqual, base, Graph::kFalseNode),
+      graph.add_and(graph.add_node(kEqual, base, Graph::kFalseNode),
                     graph.add_node(kFloatLessEqual, Graph::kFalseNode, exponent));
   graph.add_check(
       graph.add_or(graph.add_and(test_normal(power), test_normal(base)), has_limit_at_zero));

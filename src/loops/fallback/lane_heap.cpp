@@ -75,7 +75,6 @@ NodeId LaneHeap::add_call(simd::Callback callback, NodeId a, NodeId b, NodeId c)
   return call;
 }
 
-/// An operand that keeps the lanes from sharing one call.
 NodeId LaneHeap::get_iteration_number() {
   if (iteration_number_ != kNoNode) return iteration_number_;
   const PredicateId predicate = std::exchange(graph_.current, Graph::kEachIteration);

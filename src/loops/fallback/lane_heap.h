@@ -69,6 +69,8 @@ class LaneHeap {
   /// Adds a kLoad or kCall that reads objects of `types` through its operands.
   NodeId add_read(const simd::Instruction& instruction, ObjectTypeSet types);
 
+  /// From 0 in each batch. As an operand, it keeps the lanes from sharing one call.
+  NodeId get_iteration_number();
   /// Whether `id` may be an object that its lane has allocated.
   bool may_be_owned(NodeId id);
   bool is_used() const { return is_used_; }
@@ -120,7 +122,6 @@ class LaneHeap {
                   NodeId c = Graph::kFalseNode);
   NodeId add_allocation(simd::Callback callback, NodeId a, NodeId b);
   NodeId link_words(std::span<const NodeId> words, NodeId next = Graph::kFalseNode);
-  NodeId get_iteration_number();
   NodeId describe_batch();
   NodeId test_owned(NodeId object);
   void store_word(NodeId object, ObjectType type, NodeId index, NodeId word);

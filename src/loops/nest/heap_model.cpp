@@ -233,6 +233,18 @@ NodeId HeapModel::add_draw(State& state, const Term& generator, simd::Callback d
   return word;
 }
 
+void HeapModel::add_rare_branch(State& state, NodeId condition,
+                                const std::function<void()>& add_body) {
+  add_conditional(
+      graph_, condition, 0,
+      [&] {
+        add_body();
+        return Graph::kFalseNode;
+      },
+      [] { return Graph::kFalseNode; });
+  state.predicate = graph_.current;
+}
+
 NodeId HeapModel::make_float(NodeId number) {
   return add_conditional(
       graph_, test_immediate(graph_, number), 1, [&] { return encode_float(graph_, number); },

@@ -26,6 +26,9 @@ class HeapModel final : public ObjectModel {
   NodeId add_reading_call(const simd::Instruction& call) override {
     return has_opaque_stores ? graph_.add_pinned_node(call) : graph_.add_node(call);
   }
+  void add_rare_branch(State& state, NodeId condition,
+                       const std::function<void()>& add_body) override;
+  NodeId test_certain_iteration() override { return Graph::kTrueNode; }
   Term allocate_object(State& state, const void* origin, ObjectType type,
                        State::Fields fields) override {
     return make_object(state, {.type = type, .origin = origin}, std::move(fields));

@@ -72,7 +72,7 @@ Term InstructionTranslator::load_environment_slot(const State& state, size_t slo
 }
 
 Term InstructionTranslator::load_global(const Profile::Site& site, Instruction instruction,
-                                        const State& state) {
+                                        State& state) {
   Term content = load_environment_slot(
       state, EnvironmentRef::kFirstGlobalSlot + instruction.get_c(), site.types);
   if (site.reads_cell) return model_.load_cell(state, content, ObjectType::kVariable, site);
@@ -151,7 +151,7 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
         return model_.get_iteration_field(state, *field);
       return load_dynamic_register(c, site.types);
     case Opcode::kIsEq:
-      // A batch logs its reads of shared cells before its first iteration.
+      // A batch logs one read of a shared cell for many iterations.
       if (profile_.reads_shared_cell && operands[0] == operands[1] && operands[0].is_tagged() &&
           graph_[operands[0].get_node()].opcode == Operation::kCall)
         throw Unsupported{"reads a shared cell for a value that it may store in a cell"};

@@ -42,7 +42,7 @@ class InstructionTranslator {
   Term load_dynamic_register(int64_t index, TypeSet types);
   NodeId load_code(const State& state, const Term& closure);
   Term load_environment_slot(const State& state, size_t slot, TypeSet types);
-  Term load_global(const Profile::Site& site, Instruction instruction, const State& state);
+  Term load_global(const Profile::Site& site, Instruction instruction, State& state);
   Term make_closure(const Profile::Scope& scope, Instruction instruction, State& state);
   NodeId test_code(const State& state, const Term& procedure, const Code* code);
 

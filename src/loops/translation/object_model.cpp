@@ -380,7 +380,7 @@ NodeId ObjectModel::load_packed_element(const State& state, const Term& vector, 
   return excess == 0 ? load : graph_.add_with_constant(kShiftRight, load, CHAR_BIT * excess);
 }
 
-Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,
+Term ObjectModel::load_cell(State& state, const Term& cell, ObjectType type,
                             const Profile::Site& site) {
   if (site.reads_shared_cell) {
     if (!cell.is_tagged() || !graph_.is_invariant(cell.get_node()))
@@ -388,13 +388,48 @@ Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType typ
     graph_.add_check(
         test_type(state, cell,
                   type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
-    return add_callback(graph_, callbacks::kCallUnaryBuiltin, site.types, cell.get_node(),
-                        cell.get_node(),
-                        graph_.add_constant(reinterpret_cast<int64_t>(&get_cached_read_builtin())));
+    return read_shared_cell(state, cell.get_node(), site.types);
   }
   const Term content = load_slot(state, cell, type, 0, site.types);
   if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
   return content;
+}
+
+Term ObjectModel::read_shared_cell(State& state, NodeId cell, TypeSet types) {
+  const auto call_once = [&](std::string_view name, TypeSet result_types) {
+    return add_callback(graph_, callbacks::kCallUnaryBuiltin, result_types, cell, cell,
+                        graph_.add_constant(reinterpret_cast<int64_t>(find_builtin(name))));
+  };
+  const auto call_here = [&](std::string_view name) {
+    const NodeId builtin = graph_.add_constant(reinterpret_cast<int64_t>(find_builtin(name)));
+    return graph_.add_pinned_node({kCall,
+                                   {cell, cell, builtin},
+                                   kNoNode,
+                                   reinterpret_cast<int64_t>(callbacks::kCallUnaryBuiltin)});
+  };
+  const Term content = call_once("%preload-cached-cell", types);
+  // A later store depends on the first read, so only an iteration that is certain to run logs that.
+  // Any other leaves it to the interpreter.
+  const NodeId is_read = loops::test_truth(graph_, call_once("%cached-cell-read?", kOtherType));
+  add_rare_branch(state, graph_.add_not(is_read), [&] {
+    add_rare_branch(state, test_certain_iteration(),
+                    [&] { check_different(graph_, call_here("%read-cached-cell"), kSignal); });
+    graph_.add_check(
+        graph_.add_with_constant(kEqual, call_here("%cached-cell-read?"), kTrue.get_bits()));
+  });
+  return content;
+}
+
+NodeId ObjectModel::test_certain_iteration() {
+  return graph_.add_node(kEqual, lanes.get_iteration_number(), Graph::kFalseNode);
+}
+
+void ObjectModel::add_rare_branch(State& /*state*/, NodeId condition,
+                                  const std::function<void()>& add_body) {
+  const Graph::Branch branch = {condition, 0};
+  const PredicateId parent = std::exchange(graph_.current, graph_.split_predicate({&branch, 1}));
+  add_body();
+  graph_.current = parent;
 }
 
 NodeId ObjectModel::test_unshared(NodeId object) {

@@ -225,7 +225,7 @@ class ObjectModel {
                  TypeSet types = kOtherType) {
     return load_field(state, object, type, graph_.add_constant(index), types);
   }
-  Term load_cell(const State& state, const Term& cell, ObjectType type, const Profile::Site& site);
+  Term load_cell(State& state, const Term& cell, ObjectType type, const Profile::Site& site);
   virtual void store_field(State& state, const Term& object, ObjectType type, NodeId index,
                            Term content);
   /// The zero-extended bits of an element of a vector in numeric_vectors.h.
@@ -307,6 +307,11 @@ class ObjectModel {
                ? lanes.add_table_lookup(call)
                : lanes.add_read(call, kAllObjectTypes);
   }
+  /// Calls `add_body` on the path of `condition`, and continues after that. It may not use `state`.
+  virtual void add_rare_branch(State& state, NodeId condition,
+                               const std::function<void()>& add_body);
+  /// Whether no earlier iteration can still end the loop.
+  virtual NodeId test_certain_iteration();
   /// Checks the access, and returns the condition.
   NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
   NodeId test_unshared(NodeId object);
@@ -317,6 +322,7 @@ class ObjectModel {
  private:
   /// Applies `test` to each value that `term` may be.
   NodeId test_choices(const State& state, const Term& term, const auto& test);
+  Term read_shared_cell(State& state, NodeId cell, TypeSet types);
   size_t get_virtual_field(const Term& object, NodeId index) const;
   /// A promotion is checked before the loop, so its address must have been seen to be valid.
   void require_profiled_path() const;

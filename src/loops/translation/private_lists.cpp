@@ -269,6 +269,8 @@ Term PrivateLists::tabulate_list(State& state, NodeId count, const Profile::Site
             graph_.add_constant(count_words(model_.objects[list.index].structure))};
     store_element(state, list, locate_element(view, index), element);
   });
+  // A nest unrolls the loop, and has checked that it has no pass.
+  if (!list.is_virtual()) return make_constant_term(graph_, kNull);
   view.last = locate_element(view, graph_.add_with_constant(kSubtract, count, 1));
   return make_view(state, list, view);
 }

@@ -72,8 +72,9 @@
                    (find-root (lambda (x) (set! arguments (cons x arguments)) (function x))
                               lower upper tolerance))))
       (cons root arguments)))
-  (do ((index 0 (+ index 1))) ((= index 420))
-    (let* ((root (- (rng-uniform! generator) 0.5))
+  (do ((index 0 (+ index 1))) ((= index 490))
+    ;; A root near zero takes hundreds of steps.
+    (let* ((root (* (if (< index 420) 1 1e-150) (- (rng-uniform! generator) 0.5)))
            (lower (- -1 (rng-uniform! generator)))
            (scale (vector-ref #(1.0 -3.0 1e-305 1e300 1e-20) (modulo index 5)))
            (tolerance (if (odd? index) 0.0 1e-6))
