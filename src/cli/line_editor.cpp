@@ -6,8 +6,11 @@
 #include <unistd.h>
 
 #include <clocale>
+#include <filesystem>
 #include <iostream>
+#include <span>
 
+#include "cli/interrupt_handler.h"
 #include "compiler/syntax/reader.h"
 #include "value/utf8.h"
 
@@ -18,6 +21,17 @@ constexpr int kHistorySize = 1000;
 constexpr size_t kIndentWidth = 2;
 constexpr size_t kMaxListedCompletionCount = 120;
 constexpr size_t kDefaultTerminalWidth = 80;
+constexpr size_t kMinDisplayRowCount = 1000;
+/// Between these, the terminal marks the start and the end of pasted text.
+constexpr std::string_view kEnablePasteMarks = "\x1B[?2004h";
+constexpr std::string_view kDisablePasteMarks = "\x1B[?2004l";
+constexpr std::wstring_view kPasteEnd = L"\x1B[201~";
+
+LineEditor& get_owner(EditLine* editor) {
+  LineEditor* owner = nullptr;
+  el_get(editor, EL_CLIENTDATA, &owner);
+  return *owner;
+}
 
 std::u32string get_text_before_cursor(EditLine* editor) {
   return {el_wline(editor)->buffer, el_wline(editor)->cursor};
@@ -32,7 +46,8 @@ unsigned char move_cursor(EditLine* editor, size_t index) {
   return CC_CURSOR;
 }
 
-/// Pasted text has its own indentation, and its tabs are not requests for completion.
+/// For a terminal that does not mark it. Pasted text has its own indentation, and its tabs are not
+/// requests for completion.
 bool is_pasting() {
   int byte_count = 0;
   return ioctl(STDIN_FILENO, FIONREAD, &byte_count) == 0 && byte_count > 0;
@@ -73,9 +88,13 @@ void print_in_columns(const std::vector<std::string>& names) {
 }
 
 std::string get_history_path() {
-  if (const char* path = std::getenv("ALATE_HISTORY_FILE")) return path;
-  const char* home = std::getenv("HOME");
-  return home ? std::string(home) + "/.alate_history" : "";
+  const char* const selected_path = std::getenv("ALATE_HISTORY_FILE");
+  const char* const home = std::getenv("HOME");
+  const std::string path =
+      selected_path ? selected_path : (home ? std::string(home) + "/.alate_history" : "");
+  // libedit sets the mode of the file to 0600, also that of /dev/null.
+  std::error_code ignored;
+  return std::filesystem::is_other(path, ignored) ? "" : path;
 }
 
 }  // namespace
@@ -97,11 +116,13 @@ LineEditor::LineEditor(NameSource list_names)
   el_set(editor_, EL_HIST, ::history, history_);
   el_set(
       editor_, EL_PROMPT, +[](EditLine*) { return kPrompt.data(); });
+  el_wset(editor_, EL_GETCFN, read_character);
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^W", "ed-delete-prev-word", nullptr);
   el_set(editor_, EL_BIND, "\\e[3~", "ed-delete-next-char", nullptr);
   bind_keys<&LineEditor::accept_or_continue_input>(L"accept-form", {L"^M", L"^J"});
   bind_keys<&LineEditor::complete_name>(L"complete-name", {L"^I"});
+  bind_keys<&LineEditor::insert_paste>(L"insert-paste", {L"\\e[200~"});
   bind_keys<&LineEditor::move_to_line_start>(L"line-start", {L"^A"});
   bind_keys<&LineEditor::move_to_line_end>(L"line-end", {L"^E"});
   bind_keys<&LineEditor::move_vertically<-1>>(L"line-up", {L"\\e[A", L"\\eOA"});
@@ -115,24 +136,44 @@ LineEditor::~LineEditor() {
 
 template <LineEditor::KeyAction kAction>
 void LineEditor::bind_keys(const wchar_t* action_name, std::initializer_list<const wchar_t*> keys) {
-  const auto handle_key = +[](EditLine* editor, wint_t /*key*/) {
-    LineEditor* self = nullptr;
-    el_get(editor, EL_CLIENTDATA, &self);
-    return (self->*kAction)();
-  };
+  const auto handle_key =
+      +[](EditLine* editor, wint_t /*key*/) { return (get_owner(editor).*kAction)(); };
   el_wset(editor_, EL_ADDFN, action_name, action_name, handle_key);
   for (const wchar_t* key : keys) el_wset(editor_, EL_BIND, key, action_name, nullptr);
+}
+
+int LineEditor::read_character(EditLine* editor, wchar_t* character) {
+  get_owner(editor).reserve_display_rows();
+  el_wset(editor, EL_GETCFN, EL_BUILTIN_GETCFN);
+  const int result = el_wgetc(editor, character);
+  el_wset(editor, EL_GETCFN, read_character);
+  return result;
+}
+
+/// libedit accesses rows beyond its display buffer if the text is taller than that.
+void LineEditor::reserve_display_rows() {
+  constexpr size_t kMaxCharacterWidth = 10;
+  const std::span text(el_wline(editor_)->buffer, el_wline(editor_)->lastchar);
+  const size_t row_count =
+      std::ranges::count(text, L'\n') + text.size() * kMaxCharacterWidth / column_count_ + 2;
+  if (row_count < display_row_count_) return;
+  display_row_count_ = std::max(2 * row_count, kMinDisplayRowCount);
+  el_set(editor_, EL_SETTC, "li", std::to_string(display_row_count_).c_str(), nullptr);
 }
 
 std::optional<std::string> LineEditor::read_input() {
   move_to_fresh_line();
   el_resize(editor_);
+  column_count_ = get_terminal_width();
+  display_row_count_ = 0;  // el_gets resizes the display buffer to the terminal.
+  const InterruptHandler interrupt_handler;
+  std::cout << kEnablePasteMarks << std::flush;
   int count = 0;
   const char* text = el_gets(editor_, &count);
+  std::cout << kDisablePasteMarks << std::flush;
   if (!text) {
-    const bool is_interrupted = count < 0 && errno == EINTR;
     std::cout << '\n' << std::flush;
-    return is_interrupted ? std::optional<std::string>("") : std::nullopt;
+    return interrupt_handler.take_interrupt() ? std::optional<std::string>("") : std::nullopt;
   }
   std::string input = text;
   const std::string entry = input.substr(0, input.find_last_not_of(" \n") + 1);
@@ -156,6 +197,23 @@ unsigned char LineEditor::accept_or_continue_input() {
   return CC_NORM;
 }
 
+/// A line end at the end of the paste acts as Enter.
+unsigned char LineEditor::insert_paste() {
+  std::wstring text;
+  for (wchar_t character = 0, previous = 0; !text.ends_with(kPasteEnd); previous = character) {
+    if (el_wgetc(editor_, &character) != 1) return CC_EOF;
+    if (character != L'\n' || previous != L'\r') text += character == L'\r' ? L'\n' : character;
+  }
+  text.resize(text.size() - kPasteEnd.size());
+  if (text.ends_with(L'\n')) {
+    text.pop_back();
+    el_wpush(editor_, L"\n");
+  }
+  el_winsertstr(editor_, text.c_str());
+  reserve_display_rows();
+  return CC_REFRESH;
+}
+
 unsigned char LineEditor::complete_name() {
   const std::u32string text = get_text_before_cursor(editor_);
   const std::string prefix = encode_utf8(text.substr(text.find_last_of(U" \n()[]'`,\"") + 1));
@@ -165,7 +223,10 @@ unsigned char LineEditor::complete_name() {
   }
   std::vector<std::string> names = list_names_();
   std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
-  if (names.empty()) return CC_REFRESH_BEEP;
+  if (names.empty()) {
+    el_insertstr(editor_, "\t");  // It may end a part of a paste that has no marks.
+    return CC_REFRESH;
+  }
   std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
   const std::u32string first = decode_utf8(names.front());

@@ -31,10 +31,13 @@ class LineEditor {
  private:
   using KeyAction = unsigned char (LineEditor::*)();
 
+  static int read_character(editline* editor, wchar_t* character);
+  void reserve_display_rows();
   template <KeyAction kAction>
   void bind_keys(const wchar_t* action_name, std::initializer_list<const wchar_t*> keys);
   unsigned char accept_or_continue_input();
   unsigned char complete_name();
+  unsigned char insert_paste();
   unsigned char move_to_line_start();
   unsigned char move_to_line_end();
   template <int kDirection>
@@ -44,6 +47,8 @@ class LineEditor {
   std::string history_path_;
   editline* editor_ = nullptr;
   history* history_;
+  size_t column_count_ = 1;
+  size_t display_row_count_ = 0;
 };
 
 }  // namespace alate

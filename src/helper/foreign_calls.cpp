@@ -38,14 +38,15 @@ void* open_library(const std::string& path) {
   return handle;
 }
 
-void* load_library(const ForeignSignature& signature, ByteView content) {
+void* load_library(const ForeignSignature& signature, ByteView content,
+                   const SystemLibraries& system_libraries) {
   if (!signature.system_library.empty()) {
     if (void* handle = open_library(std::string(signature.system_library))) return handle;
     throw HelperError(::dlerror());
   }
   static std::optional<Library> library;  // A helper serves one library.
   if (library) return library->handle;
-  FileDescriptor file = create_memory_file(protect_conflicting_symbols(content));
+  FileDescriptor file = create_memory_file(protect_own_symbols(content));
   void* const handle = open_library(get_descriptor_path(file));
   if (handle == nullptr) {
     const std::string message = ::dlerror();
@@ -55,6 +56,7 @@ void* load_library(const ForeignSignature& signature, ByteView content) {
                           ? HelperStatus::kFailed
                           : HelperStatus::kLacksDependency);
   }
+  system_libraries.rebind_references(handle);
   library = Library{std::move(file), handle};
   return handle;
 }
@@ -83,9 +85,11 @@ Function& obtain_function(ByteView encoded_signature, ByteView content) {
   if (const auto entry = functions.find(encoded_signature); entry != functions.end())
     return entry->second;
   const auto signature = ForeignSignature::decode(encoded_signature);
-  void* const address =
-      ::dlsym(load_library(signature, content), std::string(signature.symbol).c_str());
-  if (address == nullptr)
+  static const SystemLibraries system_libraries;
+  void* const address = ::dlsym(load_library(signature, content, system_libraries),
+                                std::string(signature.symbol).c_str());
+  if (address == nullptr ||
+      (signature.system_library.empty() && system_libraries.contains(address)))
     throw HelperError("the library has no such symbol; a C++ function needs extern \"C\"");
   auto& [key, function] = *functions.try_emplace(Bytes(encoded_signature)).first;
   function.signature = ForeignSignature::decode(key);

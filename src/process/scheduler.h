@@ -23,8 +23,8 @@ struct SchedulerOptions {
   size_t worker_count = 1;
   /// The limit on all process heaps and mailboxes together. Zero means half of physical memory.
   size_t max_memory_bytes = 0;
-  /// A file that the nodes of one machine map, so that the batch work of each yields to the
-  /// interactive work of all. Empty for a node that does not coordinate.
+  /// A file that names memory of the nodes of one machine, so that the batch work of each yields to
+  /// the interactive work of all. Empty for a node that does not coordinate.
   std::string machine_load_path;
 };
 

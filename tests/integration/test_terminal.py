@@ -1,5 +1,6 @@
 """The REPL on a pseudo-terminal, as a terminal emulator shows it, and under Emacs."""
 
+import os
 import subprocess
 
 import pexpect
@@ -108,3 +109,17 @@ def test_emacs_run_scheme(alate):
                             capture_output=True, text=True, env=alate.environment,
                             timeout=DEFAULT_TIMEOUT)
     assert result.stdout.splitlines()[1:] == ["> > 42", "> "]
+
+
+def test_marked_paste_keeps_its_text_and_its_last_line_end_evaluates(terminal):
+    paste = "(define (add car\tcdr)\r(+ car cdr))\r\n(add 1\t2)\r"
+    terminal.type_keys(f"\x1b[200~{paste}\x1b[201~", "\n3\n>")
+
+
+def test_history_file_that_is_not_regular_keeps_its_mode(alate):
+    path = alate.create_path("history")
+    os.mkfifo(path)
+    path.chmod(0o644)
+    alate.environment["ALATE_HISTORY_FILE"] = str(path)
+    Terminal(alate).type_keys("(+ 1 2)\r", "\n3\n>")
+    assert path.stat().st_mode & 0o777 == 0o644

@@ -20,8 +20,9 @@ constexpr std::string_view kTypeNames[] = {"double", "float", "int32",     "int6
 constexpr size_t kMaxArgumentCount = 127;
 constexpr size_t kBufferAlignment = 64;
 constexpr char kTerminator = '\0';
-/// Follows each vector. As doubles these are NaNs, so a read past the end shows in the result.
-constexpr ByteView kGuardBytes = "\x5A\xC3\x96\x69\x3C\xA5\xF9\xFF\x5A\xC3\x96\x69\x3C\xA5\xF9\xFF";
+/// Follows each vector. As doubles these are signaling NaNs, so a read past the end shows in the
+/// result, and arithmetic in place changes them.
+constexpr ByteView kGuardBytes = "\x5A\xC3\x96\x69\x3C\xA5\xF1\xFF\x5A\xC3\x96\x69\x3C\xA5\xF1\xFF";
 
 ForeignType parse_type(Value name, bool is_result) {
   const auto* const entry =
@@ -258,6 +259,7 @@ Value locate_library(CallContext& call, Value name) {
   HelperCall helper(HelperOperation::kLocateLibrary, [] { return "foreign-procedure"; });
   if (!helper.await_reply([&](HelperChannel& channel) { channel.write_bytes(text); }))
     return call.suspend();
+  helper.discard_helper();  // It has mapped the installed file, which may be overwritten.
   try {
     return helper.get_reply().empty() ? kFalse : call.get_heap().make_string(helper.get_reply());
   } catch (SchemeError& error) {

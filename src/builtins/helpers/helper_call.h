@@ -32,6 +32,8 @@ class HelperCall {
 
   /// For `write_request`, and once await_reply has returned true, as are the rest.
   bool has_library() const { return lease_->has_library(); }
+  /// Ends the helper with this call.
+  void discard_helper() { lease_->is_reusable = false; }
   void mark_library_loaded() { lease_->mark_library_loaded(); }
   HelperStatus get_status() const { return get_channel().get_status(); }
   /// As the helper has left it.

@@ -6,9 +6,7 @@
 
 #include "process/workers/core_tokens.h"
 
-#include <fcntl.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +15,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/shared_memory.h"
 
 namespace alate {
 namespace {
@@ -25,7 +24,7 @@ using std::chrono::milliseconds;
 
 constexpr std::chrono::microseconds kCpuCheckInterval{500};
 constexpr std::chrono::microseconds kHandoverTime{120};
-constexpr size_t kFileBytes = 32768;
+constexpr size_t kTableBytes = 32768;
 
 struct Token {
   uint16_t renewed_at_ms;  // The monotonic clock, which all nodes of a machine share; wraps.
@@ -44,25 +43,19 @@ bool has_expired(Token token, uint16_t now_ms) {
 
 CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
   if (path.empty()) return;
-  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
-  void* memory = MAP_FAILED;
-  if (file >= 0) {
-    if (posix_fallocate(file, 0, kFileBytes) == 0) {
-      memory = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    }
-    close(file);
-  }
-  if (memory == MAP_FAILED) {
+  void* const memory = attach_shared_memory(path, kTableBytes);
+  if (memory == nullptr) {
     log_warning("core_tokens_unavailable", {{"path", path}});
     return;
   }
-  const std::span words(static_cast<std::atomic<uint64_t>*>(memory), kFileBytes / sizeof(uint64_t));
+  const std::span words(static_cast<std::atomic<uint64_t>*>(memory),
+                        kTableBytes / sizeof(uint64_t));
   tokens_ = words.first(std::min(core_count, words.size() / 4));
   memory_slots_ = words.subspan(words.size() / 4);
 }
 
 CoreTokenTable::~CoreTokenTable() {
-  if (!tokens_.empty()) munmap(tokens_.data(), kFileBytes);
+  if (!tokens_.empty()) detach_shared_memory(tokens_.data());
 }
 
 CoreLease::CoreLease(const CoreTokenTable& table)
