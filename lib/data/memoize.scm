@@ -1,10 +1,10 @@
 ;;; Memoization.
 
 ;; Returns a procedure that calls `procedure` once for each list of `equal?` arguments, and then
-;; returns the stored result. Each process has a cache of its own, which is never sent.
+;; returns the stored result. Each process has a cache for each copy of it, which is never sent.
 (define (memoize procedure)
   (%check-procedure 'memoize procedure)
-  (let ((owner (list (make-ref)))
+  (let ((owner (cons (make-ref) procedure))
         (procedure (%make-memo-entry-procedure procedure)))
     (%make-memoized-procedure
      owner
@@ -19,32 +19,41 @@
              stored))))))
 
 ;;; An entry is #(result arguments fingerprint). The arguments are not copied, so the fingerprint
-;;; shows whether they have been modified since the call began. It counts a cell by identity, so an
-;;; entry whose arguments reach cells has a fourth element: a list of #(cells contents fingerprint).
+;;; shows whether they have been modified since the call began. It does not cover their *sources*:
+;;; cells, parameters and top-level data. An entry with sources has a fourth element, a list of
+;;; #(sources contents fingerprint). An entry whose fingerprint is #f is never used.
 (define (%make-memo-entry-procedure procedure)
   (lambda arguments
     (let* ((fingerprint (%compute-fingerprint arguments))
-           (cell-states (%read-cell-states (%list-argument-cells arguments fingerprint)))
+           (source-states (%read-cell-states (%list-argument-cells arguments fingerprint)))
            (result (apply procedure arguments)))
-      (if (null? cell-states)
-          (vector result arguments fingerprint)
-          (vector result arguments fingerprint cell-states)))))
+      (cond ((null? source-states) (vector result arguments fingerprint))
+            (source-states (vector result arguments fingerprint source-states))
+            (else (vector result arguments #f))))))
 
-;;; Returns a state of `cells`, one of the further cells that their contents reach, and so on.
-(define (%read-cell-states cells)
-  (if (null? cells)
-      '()
+(define (%read-memo-source source)
+  (cond ((%memo-cell? source) (%variable-load source))
+        ((%memo-parameter? source) (source))
+        (else source)))
+
+;;; Returns a state of `sources`, one of the further sources that their contents reach, and so on.
+;;; Returns #f if `sources` or one of those lists is #f.
+(define (%read-cell-states sources)
+  (if (pair? sources)
       (let* ((visited (make-hash-table eq?))
-             (visit! (lambda (cell)
-                       (and (not (hash-table-ref/default visited cell #f))
-                            (begin (hash-table-set! visited cell #t) #t)))))
-        (let loop ((cells (filter visit! cells)) (states '()))
-          (if (null? cells)
+             (visit! (lambda (source)
+                       (and (not (hash-table-ref/default visited source #f))
+                            (begin (hash-table-set! visited source #t) #t)))))
+        (let loop ((sources (filter visit! sources)) (states '()))
+          (if (null? sources)
               (reverse states)
-              (let* ((contents (map %variable-load cells))
-                     (fingerprint (%compute-fingerprint contents)))
-                (loop (filter visit! (%list-argument-cells contents fingerprint))
-                      (cons (vector cells contents fingerprint) states))))))))
+              (let* ((contents (map %read-memo-source sources))
+                     (fingerprint (%compute-fingerprint contents))
+                     (further-sources (%list-argument-cells contents fingerprint)))
+                (and further-sources
+                     (loop (filter visit! further-sources)
+                           (cons (vector sources contents fingerprint) states)))))))
+      sources))
 
 (define (%make-memoized-procedure owner ensure-entry)
   (lambda arguments
@@ -58,16 +67,23 @@
 
 (define (%memo-entry-current? entry arguments)
   (and (%fingerprinted-values-current? entry arguments)
-       (or (= (vector-length entry) 3)
-           (every (lambda (state)
-                    (%fingerprinted-values-current? state (map %variable-load (vector-ref state 0))))
-                  (vector-ref entry 3)))))
+       (or (= (vector-length entry) 3) (%source-states-current? (vector-ref entry 3)))))
 
-;;; Whether the list in `state`, an entry or a state of cells, is unmodified and equals `expected`.
-(define (%fingerprinted-values-current? state expected)
+(define (%fingerprinted-values-current? entry arguments)
+  (and (%refresh-memo-state! entry) (equal? (vector-ref entry 1) arguments)))
+
+(define (%source-states-current? states)
+  (every (lambda (state)
+           (and (every (lambda (source content) (%same-content? content (%read-memo-source source)))
+                       (vector-ref state 0) (vector-ref state 1))
+                (%refresh-memo-state! state)))
+         states))
+
+;;; Returns whether the list in `state`, an entry or a state of sources, is unmodified.
+(define (%refresh-memo-state! state)
   (let ((fingerprint (%refresh-fingerprint (vector-ref state 1) (vector-ref state 2))))
     (when fingerprint (vector-set! state 2 fingerprint))
-    (and fingerprint (equal? (vector-ref state 1) expected))))
+    fingerprint))
 
 ;;; Only the first clause is taken. Stored continuations resume in the last, by instruction index.
 (define (%call-memoized owner procedure arguments)

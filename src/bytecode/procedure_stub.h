@@ -44,8 +44,13 @@ inline Value skip_stub(Value value) {
   return target.is_closure() ? target : value;
 }
 
+inline bool is_stamped_environment(Value value) {
+  return EnvironmentRef::matches(value) && !load_slot(value, EnvironmentRef::kStampSlot).is_false();
+}
+
 inline bool is_stamped_closure(Value value) {
-  return value.is_closure() && ClosureRef(value).get_code().is_stamped();
+  return value.is_closure() && ClosureRef(value).get_code().is_stamped() &&
+         is_stamped_environment(ClosureRef(value).get_environment());
 }
 
 }  // namespace alate

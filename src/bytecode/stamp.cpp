@@ -52,8 +52,8 @@ StampRef StampRef::create(const Fields& fields) {
 }
 
 bool StampRef::is_valid_for(Value value, const Code& code) {
-  if (!code.is_stamped()) return value.is_false();
-  if (!is_symbol(value)) return false;
+  if (value.is_false()) return true;
+  if (!code.is_stamped() || !is_symbol(value)) return false;
   const ByteView key = Symbol::from_value(value).get_key();
   const size_t global_count = code.get_definition().global_names.size();
   if (key.size() < kArrayOffset + global_count * sizeof(uint32_t) || key.front() != kKeyPrefix)

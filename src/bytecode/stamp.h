@@ -14,6 +14,7 @@ namespace alate {
 ///
 /// It is an interned symbol whose key has the fields, so every copy of an environment shares it and
 /// no traversal takes it for data. No program can obtain such a symbol. #f stands for no stamp.
+/// A copy that has none, such as a result of `freeze` or of a job, keeps its definitions for good.
 class StampRef : public ValueRef {
  public:
   using ValueRef::ValueRef;

@@ -276,7 +276,14 @@ Value GraphCopy::copy_environment(Value object) {
     if (!policy_.uses_snapshots) EnvironmentRef(object).mark_bindings_sent();
     initialize_slot(resolve_offset(copy, begin_), EnvironmentRef::kBindingsSlot, kFalse);
   }
+  if (removes_stamps_) remove_stamp(copy);
   return copy;
+}
+
+/// `copy` is the offset of any object.
+void GraphCopy::remove_stamp(Value copy) const {
+  if (const Value object = resolve_offset(copy, begin_); EnvironmentRef::matches(object))
+    initialize_slot(object, EnvironmentRef::kStampSlot, kFalse);
 }
 
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
@@ -305,12 +312,14 @@ Value GraphCopy::copy_environment(Value object) {
       (has_type(pointer, ObjectType::kFloat) || has_type(pointer, ObjectType::kBignum));
   // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
   const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
+  const bool must_copy =
+      is_migrated_overlay || (removes_stamps_ && may_reach_stamp(*segment, pointer));
   const bool is_referenced =
       policy_.referenced_kinds.contains(segment->get_kind()) ||
       (policy_.references_captured_data && is_captured(segment->get_kind()) &&
        is_data_object(pointer)) ||
       (reference_filter_ != nullptr && !is_number(pointer) && (*reference_filter_)(*segment));
-  if (!is_referenced || is_small_number || is_migrated_overlay ||
+  if (!is_referenced || is_small_number || must_copy ||
       (copy_filter_ != nullptr && (*copy_filter_)(*segment))) {
     if (pointer.is_closure() && policy_.resolves_promises && is_active_stub(pointer))
       return translate(resolve_stub(pointer));
@@ -318,10 +327,11 @@ Value GraphCopy::copy_environment(Value object) {
     has_copied_literal_ |= segment->get_kind() == SegmentKind::kLiteral && !is_number(pointer);
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
-    if (is_migrated_overlay || !should_reference_part(*segment, pointer)) {
+    if (must_copy || !should_reference_part(*segment, pointer)) {
       const Value copy = append_object(pointer, *pointer.get_address());
       if (policy_.resolves_promises && has_type(pointer, ObjectType::kPromise) && !copy.is_false())
         initialize_slot(resolve_offset(copy, begin_), 0, resolve_promise_state(pointer));
+      if (removes_stamps_) remove_stamp(copy);
       return copies[pointer] = copy;
     }
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&

@@ -128,6 +128,8 @@ class GraphCopy {
   /// For a copy that replaces its heap on this node: closures, environments and private node-bound
   /// values are copied as they are.
   void keep_local_state() { keeps_local_state_ = true; }
+  /// No environment of the copy has a stamp, so each segment that may reach one is copied.
+  void remove_stamps() { removes_stamps_ = true; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
@@ -189,6 +191,7 @@ class GraphCopy {
   Value copy_local_object(Value object);
   Value copy_closure(Value object);
   Value copy_environment(Value object);
+  void remove_stamp(Value copy) const;
   Value keep_object(Value object);
   Value translate_shared_pointer(Value pointer);
   bool should_reference_part(const SegmentInstance& segment, Value pointer);
@@ -202,6 +205,7 @@ class GraphCopy {
   bool refers_to_large_content_ = false;
   bool needs_restart_ = false;
   bool keeps_local_state_ = false;
+  bool removes_stamps_ = false;
   SegmentKindSet referenced_kinds_;
   uint32_t cell_segment_count_ = 0;
   const SegmentInstance* last_cell_segment_ = nullptr;

@@ -8,10 +8,7 @@ namespace {
 
 thread_local std::function<ProcessLocal(Value)> process_local_reader;
 
-ProcessLocal find_promise_copies() {
-  static const Value key = intern_permanent_symbol("%promise-copies");
-  return read_process_local(key);
-}
+ProcessLocal find_promise_copies() { return read_process_local(get_promise_copies_key()); }
 
 Value find_promise_copy(Value state) {
   const auto [heap, copies] = find_promise_copies();
@@ -20,6 +17,11 @@ Value find_promise_copy(Value state) {
 }
 
 }  // namespace
+
+Value get_promise_copies_key() {
+  static const Value key = intern_permanent_symbol("%promise-copies");
+  return key;
+}
 
 void set_process_local_reader(std::function<ProcessLocal(Value key)> reader) {
   process_local_reader = std::move(reader);

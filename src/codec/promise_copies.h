@@ -21,6 +21,9 @@ void set_process_local_reader(std::function<ProcessLocal(Value key)> reader);
 
 ProcessLocal read_process_local(Value key);
 
+/// The key of the process-local table.
+Value get_promise_copies_key();
+
 /// Returns the state of `promise`, which is in a segment, as the running process sees it.
 Value resolve_promise_state(Value promise);
 

@@ -55,8 +55,9 @@ std::atomic<int64_t> link_store_count = 0;
 bool may_reach_stub_or_cell(Value content) {
   if (!is_shared_pointer(content)) return false;
   const NodeObject& owner = find_owner(content);
-  return is_shared_cell(content) || (owner.get_type() == ObjectType::kSegment &&
-                                     static_cast<const Segment&>(owner).may_reach_stub_or_cell());
+  return is_shared_container(content) ||
+         (owner.get_type() == ObjectType::kSegment &&
+          static_cast<const Segment&>(owner).may_reach_stub_or_cell());
 }
 
 }  // namespace

@@ -24,6 +24,11 @@ inline bool is_shared_cell(Value value) {
   return has_type(value, ObjectType::kSharedBox) || has_type(value, ObjectType::kSharedVariable);
 }
 
+/// A shared cell or weak table, whose procedures follow the definitions of their callers.
+inline bool is_shared_container(Value value) {
+  return is_shared_cell(value) || has_type(value, ObjectType::kWeakTable);
+}
+
 struct CellState {
   Value content;
   int64_t version = 0;  ///< The number of writes since the cell was shared.

@@ -269,5 +269,6 @@ def test_replaced_builtin_leaves_equal_procedure_of_another_client(alate):
     second.evaluate("(define foreign (call (whereis 'holder 'n0) 'get))")
     assert second.evaluate("(equal? own foreign)") == "#t"
     assert second.evaluate("(equal? own (dataset-ref 'pricer))") == "#t"
+    second.evaluate("(define local (make-pricer 3))")
     second.evaluate("(define (square x) 0)")
-    assert second.evaluate("(list (own) (foreign))") == "(0 9)", second.get_errors()
+    assert second.evaluate("(list (local) (own) (foreign))") == "(0 9 9)", second.get_errors()

@@ -1,83 +1,111 @@
 #include "builtins/data/memo_redefinitions.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "builtins/sharing/view_transfer.h"
+#include "bytecode/procedure_stub.h"
+#include "bytecode/stamp.h"
+#include "codec/mutable_sources.h"
 #include "codec/segments/segment_instance.h"
-#include "codec/variable_names.h"
-#include "data/hash_table.h"
+#include "codec/segments/stub_insertion.h"
+#include "objects/ephemeron_table.h"
 #include "value/symbol.h"
+
+// A mark is (generation of the own namespace . KnownDefinitions::get_version).
 
 namespace alate {
 namespace {
 
-enum StateSlot : uint8_t {
-  kCount,
-  kBindingNumbers,      ///< A table from a binding to the number of its latest redefinition.
-  kEnvironmentNumbers,  ///< The results of find_latest_redefinition for this kCount, or #f.
+/// Stands for a change in another namespace, whose generations do not compare with those of a mark.
+constexpr int64_t kUnknownGeneration = Value::kMaxFixnum;
+
+/// Finds the latest generation at which a definition that a value reaches has changed.
+class RedefinitionSearch {
+ public:
+  explicit RedefinitionSearch(KnownDefinitions known) : known_(known) {}
+
+  int64_t find_latest_generation(Value root) {
+    for (add_object(root); !pending_.empty();) {
+      const auto [object, is_relinked] = pending_.back();
+      pending_.pop_back();
+      const SegmentInstance* segment = SegmentInstance::find_containing(object);
+      if (!is_in_shared_space(object) ||
+          (segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite)) {
+        visit_own_object(object, is_relinked);
+      } else if (segment != nullptr && segment->get_reach().has_stub) {
+        for (const Value source : list_segment_sources(*segment, object)) {
+          if (is_active_stub(source)) add_object(resolve_stub(source), /*is_relinked=*/true);
+        }
+      }
+    }
+    return generation_;
+  }
+
+ private:
+  void add_object(Value object, bool is_relinked = false) {
+    if (object.is_pointer() && visited_.insert(object).second)
+      pending_.emplace_back(object, is_relinked);
+  }
+
+  void visit_own_object(Value object, bool is_relinked) {
+    for (const Value slot : get_sent_slots(object)) add_object(slot, is_relinked);
+    if (is_relinked && StubRef::matches(object)) generation_ = kUnknownGeneration;
+    if (!EnvironmentRef::matches(object)) return;
+    for (const Value binding : EnvironmentRef(object).get_bindings())
+      generation_ = std::max(generation_, BindingRef(binding).get_change_generation());
+    // A closure whose lambda has been compiled again has a later stamp.
+    const StampRef stamp = StampRef::from_environment(object);
+    if (known_.is_own_namespace(stamp.get_namespace_id())) {
+      generation_ = std::max(generation_, stamp.get_generation());
+    } else if (is_relinked && is_stamped_environment(object)) {
+      generation_ = kUnknownGeneration;
+    }
+  }
+
+  KnownDefinitions known_;
+  boost::unordered_flat_set<Value> visited_;
+  std::vector<std::pair<Value, bool>> pending_;  ///< With whether it is part of a relinked copy.
+  int64_t generation_ = 0;
 };
 
-Value get_state_key() {
-  static const Value key = intern_permanent_symbol("%memo-redefinitions");
-  return key;
-}
-
-int64_t search_environments(Heap& heap, Value state, Value root) {
-  const HashTableRef binding_numbers(load_slot(state, kBindingNumbers));
-  bool has_stub = false;
-  std::vector<Value> bindings;
-  visit_with_variable_names(root, [&](Value object, Value) {
-    if (is_in_shared_space(object)) {
-      const SegmentInstance* segment = SegmentInstance::find_containing(object);
-      has_stub |= segment != nullptr && segment->get_reach().has_stub;
-      if (segment == nullptr || segment->get_kind() != SegmentKind::kCopyOnWrite) return false;
-    }
-    if (EnvironmentRef::matches(object))
-      std::ranges::copy(EnvironmentRef(object).get_bindings(), std::back_inserter(bindings));
-    return true;
-  });
-  if (has_stub) return load_slot(state, kCount).get_fixnum();
-  int64_t latest_number = 0;
-  for (const Value binding : bindings) {
-    if (const Value number = binding_numbers.find_value(heap, binding); number != kAbsent)
-      latest_number = std::max(latest_number, number.get_fixnum());
+/// Returns the result of RedefinitionSearch, which many entries need for one `object`.
+int64_t obtain_latest_generation(CallContext& call, Value object) {
+  // The process-local value is (mark . table from an object to its result).
+  static const Value key = intern_permanent_symbol("%memo-generations");
+  Heap& heap = call.get_heap();
+  Value cache = call.get_process_local(key);
+  if (cache.is_false() || has_any_redefinition(call, get_car(cache))) {
+    cache = heap.make_pair(make_definition_mark(call), EphemeronTable::create(heap));
+    call.set_process_local(key, cache);
   }
-  return latest_number;
+  const EphemeronTable results(get_cdr(cache));
+  if (const Value result = results.find_value(heap, object); result != kAbsent)
+    return result.get_fixnum();
+  const int64_t generation =
+      RedefinitionSearch(obtain_known_definitions(call)).find_latest_generation(object);
+  results.set_value(heap, object, Value::from_fixnum(generation));
+  return generation;
 }
 
 }  // namespace
 
-int64_t obtain_redefinition_count(CallContext& call) {
-  Heap& heap = call.get_heap();
-  const Value state = call.ensure_process_local(get_state_key(), [&] {
-    return heap.make_object(
-        ObjectType::kVector,
-        {Value::from_fixnum(0), HashTableRef::create(heap, KeyEquivalence::kEqv), kFalse});
-  });
-  return load_slot(state, kCount).get_fixnum();
+Value make_definition_mark(CallContext& call) {
+  const std::optional<KnownDefinitions> known = find_known_definitions(call);
+  const std::optional<BindingTable> bindings = known ? known->find_own_bindings() : std::nullopt;
+  return call.get_heap().make_pair(Value::from_fixnum(bindings ? bindings->get_generation() : 0),
+                                   Value::from_fixnum(known ? known->get_version() : 0));
 }
 
-bool records_memo_redefinitions(CallContext& call) {
-  return !call.get_process_local(get_state_key()).is_false();
+bool has_any_redefinition(const CallContext& call, Value mark) {
+  const std::optional<KnownDefinitions> known = find_known_definitions(call);
+  if (!known) return false;
+  const std::optional<BindingTable> bindings = known->find_own_bindings();
+  return known->get_version() != get_cdr(mark).get_fixnum() ||
+         (bindings && bindings->get_change_generation() > get_car(mark).get_fixnum());
 }
 
-void record_memo_redefinition(CallContext& call, std::optional<BindingRef> binding) {
-  Heap& heap = call.get_heap();
-  const Value state = call.get_process_local(get_state_key());
-  const Value number = Value::from_fixnum(load_slot(state, kCount).get_fixnum() + 1);
-  if (binding) HashTableRef(load_slot(state, kBindingNumbers)).store_value(heap, *binding, number);
-  heap.store_slot(state, kCount, number);
-  heap.store_slot(state, kEnvironmentNumbers, kFalse);
-}
-
-int64_t find_latest_redefinition(CallContext& call, Value object) {
-  Heap& heap = call.get_heap();
-  const Value state = call.get_process_local(get_state_key());
-  if (load_slot(state, kEnvironmentNumbers).is_false())
-    heap.store_slot(state, kEnvironmentNumbers, HashTableRef::create(heap, KeyEquivalence::kEqv));
-  const HashTableRef results(load_slot(state, kEnvironmentNumbers));
-  if (const Value number = results.find_value(heap, object); number != kAbsent)
-    return number.get_fixnum();
-  const int64_t number = search_environments(heap, state, object);
-  results.store_value(heap, object, Value::from_fixnum(number));
-  return number;
+bool reaches_redefinition(CallContext& call, Value object, Value mark) {
+  return obtain_latest_generation(call, object) > get_car(mark).get_fixnum();
 }
 
 }  // namespace alate

@@ -1,25 +1,20 @@
 #pragma once
 
-#include "compiler/top_level/binding_table.h"
 #include "vm/call_context.h"
 
-// A procedure follows the definitions of its top-level variables, so a redefinition modifies each
-// stored argument of `memoize` that reaches the variable. A fingerprint counts an environment by
-// identity, so the process numbers its redefinitions to detect this.
+// A procedure follows the definitions of its top-level variables, so a redefinition outdates the
+// results of each memoized procedure that reaches the variable, and each stored argument that does.
 
 namespace alate {
 
-/// Returns the number of the latest redefinition, and makes the process record the later ones.
-int64_t obtain_redefinition_count(CallContext& call);
+/// Returns a value that stands for the definitions that the running process knows now.
+Value make_definition_mark(CallContext& call);
 
-/// Whether the running process has called obtain_redefinition_count.
-bool records_memo_redefinitions(CallContext& call);
-/// Requires records_memo_redefinitions. Without a `binding`, it affects only stubs.
-void record_memo_redefinition(CallContext& call, std::optional<BindingRef> binding);
+/// Whether the process has learned of any redefinition since `mark` was made.
+bool has_any_redefinition(const CallContext& call, Value mark);
 
-/// Returns the number of the latest redefinition of a variable that `object` reaches, or 0.
-/// A stub counts as reaching every variable.
-/// Requires records_memo_redefinitions.
-int64_t find_latest_redefinition(CallContext& call, Value object);
+/// Whether a procedure that `object` reaches, other than through a shared cell, uses a definition
+/// that has changed since `mark` was made.
+bool reaches_redefinition(CallContext& call, Value object, Value mark);
 
 }  // namespace alate

@@ -109,7 +109,7 @@ Value compile_evaluation(CallContext& call) {
     scope.hide_builtins();
   }
   CellAccessLog::set_pins(call, kNull);  // An interrupted call has not removed its own.
-  top_level.get_namespace().restore_failed_exports(call.get_heap(), top_level.get_bindings());
+  top_level.get_namespace().undo_failed_imports(top_level.get_bindings());
   const size_t name_count = scope.get_binding_count();
   if (request->is_program) top_level.get_namespace().mark_program_complete();
   const std::string& call_key = request->python.call_key;

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "builtins/data/memo_redefinitions.h"
+#include "builtins/data/memo_caches.h"
 #include "builtins/ports/client_files.h"
 #include "builtins/sharing/view_transfer.h"
 #include "codec/promise_copies.h"
@@ -131,24 +131,12 @@ Value get_program_form(CallContext& call, Value program, size_t index) {
   return ProcessTopLevel(call).get_program_form(program, index);
 }
 
-/// Whether a procedure behaves the same with either value of a variable, also after later writes.
-bool are_interchangeable(Heap& heap, Value previous, Value current) {
-  return (is_frozen(current) ||
-          (current.is_closure() && ClosureRef(current).get_free_count() == 0)) &&
-         is_equal(heap, previous, current);
-}
-
 Value define_variable(CallContext& call, Value id, size_t index, Value value, bool is_assigned) {
   const ProcessTopLevel top_level(call);
   if (id != top_level.get_id()) return kUnspecified;
   top_level.forget_compiled_calls();
   Heap& heap = call.get_heap();
-  const BindingRef binding = top_level.get_bindings().get_binding(heap, index);
-  binding.ensure_dependents_writable();
-  const Value previous = binding.get_content();
-  if (previous != kUnbound && records_memo_redefinitions(call) &&
-      !are_interchangeable(heap, previous, value))
-    record_memo_redefinition(call, binding);
+  top_level.get_bindings().get_binding(heap, index).ensure_dependents_writable();
   top_level.get_namespace().define_variable(heap, top_level.get_bindings(), index, value,
                                             is_assigned);
   return kUnspecified;
@@ -159,7 +147,7 @@ Value replace_top_level_closures(CallContext& call, Value replacements) {
   const CallLimits::Scope no_limits(nullptr);  // An error would leave some of the slots replaced.
   const UnlimitedAllocation allocation(call.get_heap());
   const Value stale_names = replace_closures(
-      call.get_heap(), top_level.get_bindings(), top_level.get_execution_state().programs,
+      call.get_heap(), top_level.get_bindings(), top_level.get_execution_state().roots,
       replacements, call.get_process_local(get_process_symbols().weak_entries),
       top_level.get_namespace().has_migrated());
   call.set_process_local(get_pending_replacements_key(), kFalse);
@@ -323,7 +311,7 @@ void ProcessTopLevel::log_compilation(const ProgramSource& source,
 
 Value ProcessTopLevel::prune_log(Value log) const {
   const std::set<const Code*> used_codes =
-      list_closure_codes(get_bindings(), get_execution_state().programs);
+      list_closure_codes(get_bindings(), get_execution_state().roots);
   const auto is_used = [&](Value code) {
     return !code.is_false() && contains_any_code(FormCodeRef(code).get_code(), used_codes);
   };
@@ -399,7 +387,10 @@ ExecutionState ProcessTopLevel::get_execution_state() const {
   for (const Value entry : ListElements(load_slot(state_, kPrograms))) {
     if (load_slot(entry, 0) != kAbsent) programs.append_element(load_slot(entry, 1));
   }
-  return {programs.finish_list(), [] {
+  const Value tables = heap_.make_list({call_.get_process_local(get_process_symbols().weak_entries),
+                                        call_.get_process_local(get_memo_caches_key()),
+                                        call_.get_process_local(get_promise_copies_key())});
+  return {{programs.finish_list(), tables}, [] {
             std::set<const Code*> codes;
             Worker::get_current().get_machine().visit_frames([&](const Code& code, size_t) {
               codes.insert(&code);

@@ -12,10 +12,6 @@ namespace alate {
 
 namespace {
 
-bool is_container(Value value) {
-  return is_shared_cell(value) || has_type(value, ObjectType::kWeakTable);
-}
-
 constexpr size_t kMinLargeSegmentSize = 4096;
 
 /// Returns what a search visits for `value`, or #f if that reaches no cell or stub.
@@ -27,7 +23,7 @@ Value find_searched_object(Value value, size_t min_large_size = kMinLargeSegment
     if (snapshot.is_false()) return value;
     value = snapshot;
   }
-  if (is_container(value) || is_active_stub(value)) return value;
+  if (is_shared_container(value) || is_active_stub(value)) return value;
   const SegmentInstance* segment = SegmentInstance::find_containing(value);
   if (segment == nullptr || !segment->may_reach_stub_or_cell()) return kFalse;
   const bool is_large = !segment->is_writable() && segment->get_size() >= min_large_size;
@@ -77,7 +73,7 @@ void CellSearch::run_search(Heap& heap) {
     pending_.pop_back();
     if (has_type(object, ObjectType::kSegment)) {
       search_segment(*SegmentInstance::find_containing(object));
-    } else if (is_container(object)) {
+    } else if (is_shared_container(object)) {
       visitors_.visit_cell(object);
     } else if (is_active_stub(object)) {
       if (visitors_.visit_stub) visitors_.visit_stub(object);

@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/mix_bits.h"
-#include "builtins/data/memo_redefinitions.h"
 #include "builtins/sharing/cell_search.h"
 #include "codec/segments/content_marks.h"
 #include "codec/segments/freeze.h"
@@ -36,11 +35,6 @@ enum class CacheKind : uint8_t {
 Value make_cache_key(CacheKind kind, uint64_t number = 0) {
   const uint64_t key = number * static_cast<uint64_t>(CacheKind::kCount) + static_cast<int>(kind);
   return Value::from_fixnum(-1 - static_cast<int64_t>(key & Value::kMaxFixnum));
-}
-
-std::optional<KnownDefinitions> find_known_definitions(const CallContext& call) {
-  const Value known = call.get_process_local(KnownDefinitions::get_local_key());
-  return known.is_false() ? std::nullopt : std::optional(KnownDefinitions(known));
 }
 
 /// Returns the bytes that sending `definition` takes. Returns nothing if they exceed `max_bytes`,
@@ -152,6 +146,13 @@ class ViewExporter {
     cell_search_.add_value(definition);
   }
 
+  /// `table` is that of the exported form of `view`.
+  void add_definition(HashTableRef table, ViewRef view, DefinitionKey key, Value definition) {
+    table.store_value(heap_, key.get_value(), definition);
+    if (key.is_binding() && known_.is_own_namespace(view.get_namespace_id()))
+      known_.find_own_bindings().value().get_binding(heap_, key.get_index()).mark_sent();
+  }
+
   /// Returns the table of the exported form of `view`.
   HashTableRef obtain_definitions(ViewRef view) {
     const auto [entry, is_new] = definition_tables_.try_emplace(view.get_value());
@@ -160,7 +161,7 @@ class ViewExporter {
     for (const auto& [source, key, definition] : needed_definitions_) {
       if (source.get_namespace_id() == view.get_namespace_id() &&
           source.get_generation() == view.get_generation())
-        table.store_value(heap_, key.get_value(), definition);
+        add_definition(table, view, key, definition);
     }
     entry->second = table;
     return table;
@@ -183,7 +184,7 @@ class ViewExporter {
         if (!byte_count) continue;
         remaining_bytes -= *byte_count;
       }
-      table.store_value(heap_, keys.back(), definition);
+      add_definition(table, view, DefinitionKey(keys.back()), definition);
     }
   }
 
@@ -281,6 +282,11 @@ const BuiltinTopic kTopic("Sharing and memory", kViewBuiltins, BuiltinEffect::kC
 
 }  // namespace
 
+std::optional<KnownDefinitions> find_known_definitions(const CallContext& call) {
+  const Value known = call.get_process_local(KnownDefinitions::get_local_key());
+  return known.is_false() ? std::nullopt : std::optional(KnownDefinitions(known));
+}
+
 KnownDefinitions obtain_known_definitions(CallContext& call) {
   return KnownDefinitions(call.ensure_process_local(KnownDefinitions::get_local_key(), [&] {
     return KnownDefinitions::create(call.get_heap());
@@ -333,7 +339,6 @@ void install_message_views(CallContext& call, Value message) {
       known.intern_message_views(heap, import_views(heap, get_carried_views(message)));
   if (views.is_null()) return;
   add_reached_views(heap, known, get_carried_value(message), views);
-  if (records_memo_redefinitions(call)) record_memo_redefinition(call, std::nullopt);
 }
 
 Value apply_message_views(CallContext& call, Value cell, Value content) {

@@ -10,6 +10,7 @@
 
 namespace alate {
 
+std::optional<KnownDefinitions> find_known_definitions(const CallContext& call);
 KnownDefinitions obtain_known_definitions(CallContext& call);
 
 /// Whether the running process knows a change of a definition. If not, it has no views to send.

@@ -1,5 +1,6 @@
 // The primitives of lib/weak_tables.scm.
 
+#include "builtins/sharing/view_transfer.h"
 #include "node/proxy/operations.h"
 #include "objects/ephemeron_table.h"
 #include "objects/private_weak_table.h"
@@ -28,7 +29,10 @@ Value apply_to_table(CallContext& call, WeakTableRef table, std::optional<Value>
   const Operation operation = {kKind, key.value_or(kFalse), value.value_or(kFalse)};
   if (PrivateWeakTable::matches(table))
     return PrivateWeakTable(table.get_value()).apply(call.get_heap(), operation);
-  return return_content(call, perform_operation(call, BoundObject::from_value(table), operation));
+  const Value result = perform_operation(call, BoundObject::from_value(table), operation);
+  if (kKind == OperationKind::kLookUp && result.is_pair())
+    apply_message_views(call, table, get_car(result));
+  return return_content(call, result);
 }
 
 /// The running process's entries, for all of its weak tables, under keys in its heap.

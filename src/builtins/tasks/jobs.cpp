@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "builtins/tasks/task_support.h"
+#include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "heap/condition.h"
@@ -187,7 +188,7 @@ Value poll_job_result(CallContext& call, Value name, double timeout) {
   if (job.state == JobState::kRunning && job.failure.empty()) return kFalse;
   if (job.state != JobState::kReturned && job.state != JobState::kRaised)
     throw make_job_error(job, name);
-  const Value value = decode_value(call.get_heap(), report->result);
+  const Value value = decode_without_stamps(call.get_heap(), report->result);
   if (job.state == JobState::kReturned)
     return call.get_heap().make_list({detach_reads(call, value)});
   // The record does not say whether any run put a dataset.

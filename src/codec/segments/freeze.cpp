@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/mix_bits.h"
 #include "bytecode/procedure_stub.h"
@@ -18,6 +19,7 @@
 #include "codec/wire/reply_segments.h"
 #include "codec/wire/request_excerpts.h"
 #include "codec/wire/segment_blob.h"
+#include "codec/wire/wire.h"
 #include "data/arithmetic.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
@@ -34,7 +36,7 @@ CopyPolicy make_freeze_policy(SegmentKind kind) {
   using enum SegmentKind;
   CopyPolicy policy =
       make_send_policy({.keeps_read_only = kind == kLiteral || kind == kCellContent});
-  // A snapshot in a shared cell gets a stub, which a frozen procedure must not.
+  // A snapshot has stamps.
   if (kind == kFrozen) policy.uses_snapshots = false;
   return policy;
 }
@@ -68,6 +70,7 @@ LiteralSet select_identity_keys(Value value, const LiteralSet& literals) {
 
 Value freeze_dataset(Value value, std::string_view subject) {
   GraphCopy copy(kSelfContainedPolicy);
+  copy.remove_stamps();
   Value root = copy.add_root(value);
   copy.restore_source();
   if (LiteralSet literals = find_kept_literals(copy, root); !literals.empty())
@@ -187,6 +190,33 @@ bool may_identify_cell(GlobalId id, BoundObject& box) {
   return !cell || &BoundObject::from_reference(cell).resolve_moves() == &target;
 }
 
+/// Allocates the objects of `copy` in `heap`, and returns the one for `root`.
+Value place_copy(Heap& heap, const GraphCopy& copy, Value root) {
+  const std::span<Value> words(heap.allocate_words(copy.get_words().size()),
+                               copy.get_words().size());
+  place_words(copy.get_words(), words.data());
+  const auto restore_kept_object = [&](Value& slot) {
+    if (Marker::matches(slot)) slot = copy.get_findings().kept_objects[Marker::get_number(slot)];
+  };
+  Value result = resolve_offset(root, words.data());
+  restore_kept_object(result);
+  if (copy.has_findings()) scan_slots(words, restore_kept_object);
+  return result;
+}
+
+bool has_stamped_code(const Dependencies& dependencies) {
+  boost::unordered_flat_set<const Blob*> visited;
+  for (std::vector<BlobPtr> pending = dependencies.blobs; !pending.empty();) {
+    const BlobPtr blob = std::move(pending.back());
+    pending.pop_back();
+    if (!visited.insert(blob.get()).second) continue;
+    const Value owner = NodeBlob::from_pointer(blob).get_owner().get_value();
+    if (Code::matches(owner) && Code::from_value(owner).is_stamped()) return true;
+    std::ranges::copy(blob->get_dependencies().blobs, std::back_inserter(pending));
+  }
+  return false;
+}
+
 }  // namespace
 
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
@@ -222,13 +252,7 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
   GraphCopy copy(make_freeze_policy(kind));
-  if (kind == SegmentKind::kFrozen) value = resolve_stub(value);
-  // A procedure that was received as a snapshot would otherwise still get a stub in a cell.
-  const SegmentInstance* source = SegmentInstance::find_containing(value);
-  const SegmentFilter is_source = [source](const auto& segment) { return &segment == source; };
-  if (kind == SegmentKind::kFrozen && source != nullptr &&
-      source->get_kind() == SegmentKind::kSnapshot && is_stamped_closure(value))
-    copy.set_copy_filter(&is_source);
+  if (kind == SegmentKind::kFrozen) copy.remove_stamps();
   return freeze_with_copy(heap, copy, value, kind, subject);
 }
 
@@ -318,16 +342,17 @@ Value thaw_value(Heap& heap, Value value) {
     if (LiteralSet keys = select_identity_keys(value, literals); !keys.empty())
       root = copy_keeping_literals(copy, value, std::move(keys));
   }
-  const std::span<Value> words(heap.allocate_words(copy.get_words().size()),
-                               copy.get_words().size());
-  place_words(copy.get_words(), words.data());
-  const auto restore_kept_object = [&](Value& slot) {
-    if (Marker::matches(slot)) slot = copy.get_findings().kept_objects[Marker::get_number(slot)];
-  };
-  Value result = resolve_offset(root, words.data());
-  restore_kept_object(result);
-  if (copy.has_findings()) scan_slots(words, restore_kept_object);
-  return result;
+  return place_copy(heap, copy, root);
+}
+
+Value decode_without_stamps(Heap& heap, const Payload& payload) {
+  const Value value = decode_value(heap, payload);
+  if (!has_stamped_code(payload.dependencies)) return value;
+  GraphCopy copy({});
+  copy.remove_stamps();
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  return place_copy(heap, copy, root);
 }
 
 }  // namespace alate

@@ -10,6 +10,7 @@ namespace alate {
 
 class BoundObject;
 class SegmentInstance;
+struct Payload;
 
 /// Returns a read-only copy of `value`: a shared pointer or no pointer, which C++ keeps alive with
 /// Pinned. Cells and other node-bound values stay live references. `subject` completes the error
@@ -53,5 +54,8 @@ bool is_frozen(Value value);
 /// Returns a deep mutable copy of `value`. Cells and other node-bound values keep their identity,
 /// and so does a literal of its code that is a key in an `eq?` table.
 Value thaw_value(Heap& heap, Value value);
+
+/// As decode_value, but the procedures of the result keep their definitions, also in a shared cell.
+Value decode_without_stamps(Heap& heap, const Payload& payload);
 
 }  // namespace alate

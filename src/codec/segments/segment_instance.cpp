@@ -185,7 +185,7 @@ bool SegmentInstance::has_closure() const {
 }
 
 SegmentInstance::Reach SegmentInstance::get_reach() const {
-  if (is_writable_) return {true, true, true, true};
+  if (is_writable_) return {true, true, true, true, true};
   // A dataset has no cell or stub, and scanning one would delay its first task by 0.5 ms per MB.
   const auto load_reach = [](const SegmentInstance& segment) {
     const Reach reach = segment.primary_->reach_;
@@ -203,18 +203,21 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
       // No slot need point to the root.
       reach.has_stub |= segment.get_size() != 0 && StubRef::matches(segment.get_first_object());
       scan_slots(segment.get_words(), [&](Value slot) {
+        reach.has_port_or_ref |= slot.is_ref();
         if (!slot.is_closure()) return;
         reach.has_closure = true;
         reach.has_stub |= StubRef::matches(slot);
       });
       visit_external_pointers(segment.get_words(), [&](Value slot) {
-        reach.has_shared_cell |= is_shared_cell(slot);
+        reach.has_shared_cell |= is_shared_container(slot);
+        reach.has_port_or_ref |= has_type(slot, ObjectType::kPort);
         const SegmentInstance* other = find_containing(slot);
         if (other == nullptr) return;
         const Reach other_reach = load_reach(*other);
         reach.has_stub |= other_reach.has_stub;
         reach.has_shared_cell |= other_reach.has_shared_cell;
         reach.has_closure |= other_reach.has_closure;
+        reach.has_port_or_ref |= other_reach.has_port_or_ref;
         if (!other_reach.is_known && other->primary_ != pending.back())
           pending.push_back(other->primary_);
       });
@@ -228,7 +231,8 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
 }
 
 const std::vector<Value>& SegmentInstance::get_cell_exits() const {
-  return obtain_exits(*primary_, primary_->cell_exits_, is_shared_cell, &Reach::has_shared_cell);
+  return obtain_exits(*primary_, primary_->cell_exits_, is_shared_container,
+                      &Reach::has_shared_cell);
 }
 
 const std::vector<Value>& SegmentInstance::get_closure_exits() const {

@@ -74,11 +74,12 @@ class alignas(16) SegmentInstance final : public Segment {
 
   /// Whether the segment holds a closure or points to one. The first call scans it.
   bool has_closure() const;
-  struct alignas(4) Reach {
+  struct alignas(8) Reach {
     bool is_known = false;
     bool has_stub = false;
-    bool has_shared_cell = false;
+    bool has_shared_cell = false;  ///< Or a weak table.
     bool has_closure = false;
+    bool has_port_or_ref = false;  ///< Each parameter has a ref.
   };
   /// What it may reach, also through other segments. The first call scans them.
   Reach get_reach() const;
@@ -86,8 +87,8 @@ class alignas(16) SegmentInstance final : public Segment {
     const Reach reach = get_reach();
     return reach.has_stub || reach.has_shared_cell;
   }
-  /// The shared cells that it points to, and the objects of other segments that may reach one. The
-  /// first call scans it. Not for a writable instance.
+  /// The shared cells and weak tables that it points to, and the objects of other segments that may
+  /// reach one. The first call scans it. Not for a writable instance.
   const std::vector<Value>& get_cell_exits() const;
   /// Likewise, the objects of other segments that may reach a closure.
   const std::vector<Value>& get_closure_exits() const;
@@ -139,8 +140,8 @@ class alignas(16) SegmentInstance final : public Segment {
     // A cache of codec/mutation_fingerprint.cpp, which has its lock.
     std::map<uint64_t, std::vector<Value>> part_hashes;
     size_t hashed_size = 0;
-    // A cache of codec/reached_cells.cpp, which has its lock.
-    std::map<uint64_t, std::vector<Value>> reached_cells;
+    // A cache of codec/mutable_sources.cpp, which has its lock.
+    std::map<uint64_t, std::vector<Value>> reached_sources;
     // A process that receives a graph while it holds the previous receipt alternates between two
     // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
     std::atomic<const SegmentInstance*> spare = nullptr;  // Dangles after the deadline.
@@ -201,9 +202,9 @@ class alignas(16) SegmentInstance final : public Segment {
   bool is_writable_ = false;
   mutable std::atomic<bool> has_cell_instance_ = false;
   mutable std::atomic<std::optional<bool>> has_closure_;
-  mutable std::atomic<Reach> reach_ = Reach{false, false, false, false};
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
+  mutable std::atomic<Reach> reach_ = Reach{false, false, false, false, false};
   size_t word_count_;
   const SegmentInstance* primary_ = this;
   mutable std::atomic<Extension*> extension_ = nullptr;

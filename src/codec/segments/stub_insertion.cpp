@@ -12,12 +12,6 @@ namespace {
 
 StubResolver stub_resolver = {skip_stub, [] { return false; }, [](Value) { return false; }};
 
-bool keeps_definitions(Value object) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(object);
-  return segment != nullptr && (segment->get_kind() == SegmentKind::kFrozen ||
-                                segment->get_kind() == SegmentKind::kDataset);
-}
-
 /// Whether the shared `object` may hold a closure that has no stub yet.
 bool may_hold_plain_closure(Value object) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
@@ -66,8 +60,7 @@ class StubPlanner {
     while (!pending_.empty()) {
       const Value object = pending_.back();
       pending_.pop_back();
-      const bool has_callees =
-          EnvironmentRef::matches(object) && EnvironmentRef(object).get_code().is_stamped();
+      const bool has_callees = is_stamped_environment(object);
       for (const Value stored_slot : get_sent_slots(object)) {
         const Value slot = resolve_slot(object, stored_slot);
         if (add_reference(slot, has_callees)) references_.emplace_back(slot, object);
@@ -171,10 +164,13 @@ class StubPlanner {
 /// Whether the value that `graph` is a copy of may need a stub. It is far cheaper than a search.
 bool may_need_stubs(const FlatGraph& graph) {
   if (!Code::has_had_stamped_code()) return false;
+  const auto has_stamped_code = [](Value object) {
+    return object.is_closure() && ClosureRef(object).get_code().is_stamped();
+  };
   bool is_found = false;
   const auto check_slot = [&](Value slot) {
     if (is_found || !slot.is_pointer()) return;
-    is_found = is_offset(slot) ? is_stamped_closure(resolve_offset(slot, graph.words.data()))
+    is_found = is_offset(slot) ? has_stamped_code(resolve_offset(slot, graph.words.data()))
                                : follows_definitions(slot) || may_hold_plain_closure(slot) ||
                                      is_outdated_original(slot);
   };
@@ -206,9 +202,21 @@ Value make_stub(Heap& heap, const Code& code, Value target, bool has_replaced_or
                                                  Value::from_boolean(has_replaced_original)});
 }
 
+bool keeps_definitions(Value object) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(object);
+  return segment != nullptr && (segment->get_kind() == SegmentKind::kFrozen ||
+                                segment->get_kind() == SegmentKind::kDataset);
+}
+
 bool follows_definitions(Value value) {
   return is_stamped_closure(value) && !keeps_definitions(value) &&
          !keeps_definitions(ClosureRef(value).get_environment());
+}
+
+bool may_reach_stamp(const SegmentInstance& segment, Value object) {
+  return Code::has_had_stamped_code() && !keeps_definitions(object) &&
+         (is_stamped_environment(object) || is_stamped_closure(object) ||
+          segment.get_reach().has_closure);
 }
 
 bool is_active_stub(Value value) {

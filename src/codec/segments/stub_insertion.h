@@ -37,8 +37,15 @@ inline Value apply_replacement(const StubReplacements& replacements, Value value
 /// `target` is as StubRef::get_target. `code` is that of the closure that the stub stands for.
 Value make_stub(Heap& heap, const Code& code, Value target, bool has_replaced_original = false);
 
-/// Whether `value` is a stamped closure outside every dataset and result of `freeze`.
+/// Whether `object` is part of a frozen value or a dataset. Its stamps, which decode_frozen and the
+/// thunks of earlier releases do not remove, then do not count.
+bool keeps_definitions(Value object);
+
+/// Whether `value` is a closure with a stamp that counts.
 bool follows_definitions(Value value);
+
+/// Whether `object`, which is in `segment`, may reach a closure that follows_definitions.
+bool may_reach_stamp(const SegmentInstance& segment, Value object);
 
 /// Whether `value` is a stub in a cell's content. Any other stub just calls its target.
 bool is_active_stub(Value value);

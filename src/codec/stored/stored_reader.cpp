@@ -173,7 +173,9 @@ class StoredReader {
       throw DecodeError("the generation of a stored environment is out of range");
     initialize_slot(environment, EnvironmentRef::kGenerationSlot,
                     Value::from_fixnum(static_cast<int64_t>(generation)));
-    const Value stamp = intern_symbol(annotated_stamps_.read_bytes());
+    const ByteView key = annotated_stamps_.read_bytes();
+    if (key.empty()) return;
+    const Value stamp = intern_symbol(key);
     mark_if_collecting(stamp);
     initialize_slot(environment, EnvironmentRef::kStampSlot, stamp);
   }

@@ -40,7 +40,7 @@ inline constexpr std::string_view kExcerptAnnotation = "\xFF-excerpt";
 /// even if it names no variable.
 inline constexpr std::string_view kStampAnnotation = "\xFF-stamp";
 /// In a job's thunk, it precedes a kGraph with environments of stamped code. The key continues with
-/// the generation of each of those, and the key of its StampRef as a text.
+/// the generation of each of those, and the key of its StampRef as a text, which is empty for #f.
 inline constexpr std::string_view kGenerationAnnotation = "\xFF-generations";
 /// In a job's thunk, it precedes a frozen kGraph with stamped code that is no result of `freeze`,
 /// and so follows later definitions once it is in a shared cell.

@@ -335,8 +335,8 @@ class StoredWriter {
       if (!EnvironmentRef::matches(object) || !EnvironmentRef(object).get_code().is_stamped())
         continue;
       fields.write_varint(EnvironmentRef(object).get_generation());
-      fields.write_bytes(
-          Symbol::from_value(load_slot(object, EnvironmentRef::kStampSlot)).get_key());
+      const Value stamp = load_slot(object, EnvironmentRef::kStampSlot);
+      fields.write_bytes(stamp.is_false() ? ByteView() : Symbol::from_value(stamp).get_key());
     }
     const bool has_stamped_environment = key.size() > kGenerationAnnotation.size();
     if (has_stamped_environment) write_annotation(key);

@@ -74,14 +74,20 @@ class Namespace::Linker {
       return link_expanded_forms(context, forms, state);
     } catch (const SchemeError& error) {
       // After an interrupt, the names keep their meanings. A syntax error in an earlier form must
-      // not prevent every repetition of this definition.
-      if (error.kind != ErrorKind::kLimit) commit_changes(context);
+      // not prevent every repetition of this definition. But no name may mean an export of a
+      // library that is rolled back.
+      if (error.kind != ErrorKind::kLimit && !has_new_library()) commit_changes(context);
       throw;
     }
   }
 
  private:
   using FormSource = RedefinitionTracker::FormSource;
+
+  bool has_new_library() const {
+    return names_.libraries_.version_log.size() >
+           names_.libraries_.get_committed().version_log.size();
+  }
 
   void check_unstamped_names(const TopLevelContext& context) const {
     if (names_.replay_ || &context.get_expander().get_scope() != &names_.main_scope_) return;
@@ -118,6 +124,9 @@ class Namespace::Linker {
     std::set<const GlobalVariable*> bound_variables;
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
     for (const Expression* form : forms) {
+      if (form->kind == kGlobalDefinition) defined_variables_.insert(form->global);
+    }
+    for (const Expression* form : forms) {
       analyze_expression(*form, forms.size() > 1);
       if (form->kind == kGlobalDefinition && has_value(*form->global))
         bound_variables.insert(form->global);
@@ -131,8 +140,7 @@ class Namespace::Linker {
     list_replaced_names(context);
     if (names_.is_program_complete_ && !names_.has_dynamic_definitions_)
       stamped_forms_ = list_forms_with_late_variables(forms);
-    const Value replacements =
-        recompile_dependents(context.get_replaced_variables(), state.programs);
+    const Value replacements = recompile_dependents(context.get_replaced_variables(), state.roots);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
@@ -162,6 +170,7 @@ class Namespace::Linker {
     context.commit_bindings();
     for (const DefinitionKey key : replaced_names_)
       bindings_.get_view().record_change(heap_, key, replacement_generation_);
+    if (earlier_meanings_) names_.earlier_meanings_ = std::move(*earlier_meanings_);
     names_.stale_expansion_variables_.clear();
     if (!std::exchange(names_.pending_summaries_.may_defer_changes, false))
       names_.pending_summaries_.changes = {};
@@ -176,29 +185,51 @@ class Namespace::Linker {
     return DefinitionKey::from_variable_name(*variable->binding_index);
   }
 
-  /// Sets `replaced_names_` to those that stamped code may use.
+  /// Returns the key of the name of `denotation` if stamped code may use it.
+  std::optional<DefinitionKey> find_used_name_key(Denotation denotation) const {
+    const std::optional<DefinitionKey> key = find_name_key(denotation);
+    return key && (names_.has_migrated_ || names_.used_name_keys_.contains(key->get_name_key()))
+               ? key
+               : std::nullopt;
+  }
+
+  /// Sets `replaced_names_` to the earlier meanings of names that stamped code may use. An alias of
+  /// the present meaning follows that, so it is set aside for as long as it remains one.
   void list_replaced_names(const TopLevelContext& context) {
-    if (names_.replay_ || &context.get_expander().get_scope() != &names_.main_scope_) return;
-    replacement_generation_ = bindings_.advance_generation(heap_);
-    // A variable that is an alias follows its source, and is replaced only together with that.
+    const std::vector<Denotation>& replaced = context.get_replaced_variables();
+    if (replaced.empty() && !names_.libraries_.has_changes()) return;
+    std::set<Denotation> meanings;
+    earlier_meanings_ = names_.earlier_meanings_;
+    for (size_t index = 0; &context.get_scope() == &names_.main_scope_ && index < replaced.size();
+         ++index) {
+      if (!find_used_name_key(replaced[index])) continue;
+      auto* variable = get_denoted<GlobalVariable>(replaced[index]);
+      const Syntax& identifier = *context.get_replaced_identifiers()[index];
+      if (variable != nullptr && identifier.get_mark() == 0 &&
+          find_alias_source(*variable) != nullptr) {
+        (*earlier_meanings_)[std::string(identifier.text)].insert(variable);
+      } else {
+        meanings.insert(replaced[index]);
+      }
+    }
     const auto get_source = [this](Denotation denotation) {
       auto* variable = get_denoted<GlobalVariable>(denotation);
       GlobalVariable* source = variable ? find_alias_source(*variable) : nullptr;
       return source != nullptr ? Denotation(source) : denotation;
     };
-    const std::vector<Denotation>& replaced = context.get_replaced_variables();
-    std::set<Denotation> candidates(replaced.begin(), replaced.end());
-    for (const auto& [variable, alias] : names_.libraries_.aliases) {
-      if (!replaced.empty() && !is_named(*variable)) candidates.insert(variable);
+    for (auto& [name, variables] : *earlier_meanings_) {
+      const Denotation present = names_.main_scope_.find_denotation(make_identifier(name));
+      if (is_keyword_denotation(present)) continue;
+      std::erase_if(variables, [&](GlobalVariable* variable) {
+        if (get_source(variable) == get_source(present)) return false;
+        meanings.insert(variable);
+        replaced_aliases_.emplace_back(variable);
+        return true;
+      });
     }
-    for (const Denotation denotation : candidates) {
-      if (std::ranges::count(replaced, get_source(denotation)) == 0) continue;
-      const std::optional<DefinitionKey> key = find_name_key(denotation);
-      if (!key || (!names_.has_migrated_ && !names_.used_name_keys_.contains(key->get_name_key())))
-        continue;
-      replaced_names_.push_back(*key);
-      if (get_source(denotation) != denotation) replaced_aliases_.push_back(denotation);
-    }
+    if (names_.replay_) return replaced_aliases_.clear();
+    replacement_generation_ = bindings_.advance_generation(heap_);
+    for (const Denotation meaning : meanings) replaced_names_.push_back(*find_name_key(meaning));
   }
 
   /// Returns the name keys of a stamp.
@@ -247,14 +278,16 @@ class Namespace::Linker {
   }
 
   /// Returns CompiledForms::replacements.
-  Value recompile_dependents(const std::vector<Denotation>& replaced, Value programs) {
+  Value recompile_dependents(const std::vector<Denotation>& replaced, ClosureRoots roots) {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
     std::ranges::copy(replaced_aliases_, std::back_inserter(reexpanded));
+    if (has_new_library())
+      names_.import_replaced_variables_.insert(reexpanded.begin(), reexpanded.end());
     Value replacements = kNull;
     for (const auto [original, has_closure] : names_.redefinitions_.list_dependents(
-             bindings_, programs, reexpanded, names_.pending_summaries_,
-             !replaced_names_.empty())) {
+             bindings_, roots, reexpanded, names_.pending_summaries_,
+             !replaced_names_.empty() || !names_.stale_expansion_variables_.empty())) {
       FormSource* source = &updated_sources_.emplace_back(original, *original).second;
       const FormCodeRef old_code = FormCodeRef::create(
           heap_, Code::from_value(source->code.get_value()), source->generation);
@@ -264,8 +297,9 @@ class Namespace::Linker {
       if (source->expand_form) {
         const bool has_replaced_name = source->uses_any(reexpanded);
         Arena scratch_arena;  // The new definition would keep `arena_` alive.
-        Expression* form = has_replaced_name ? expand_source(*source, is_optional)
-                                             : clone_expression(scratch_arena, *source->expansion);
+        Expression* form = has_replaced_name
+                               ? expand_source(*source, is_optional || has_new_library())
+                               : clone_expression(scratch_arena, *source->expansion);
         if (form == nullptr) continue;
         if (has_replaced_name) {
           RedefinitionTracker::add_references(*form, source->references);
@@ -377,8 +411,9 @@ class Namespace::Linker {
     for (const auto& [variable, alias] : names_.libraries_.aliases) {
       if (find_alias_source(*variable) != &source || !variable->binding_index) continue;
       const BindingRef binding = get_binding(*variable);
-      // An earlier version that assigned the variable itself has kept a cell of its own.
-      if (binding.is_cell() ? !is_named(*variable)
+      // An earlier version that assigned the variable itself has kept a cell of its own. It must
+      // keep that until the body of the version that makes it an alias has finished.
+      if (binding.is_cell() ? !is_named(*variable) && !defined_variables_.contains(variable)
                             : !assigned_variables_.contains(variable) &&
                                   binding.get_content() == get_binding(source).get_content())
         initial_forms_.push_back(
@@ -444,14 +479,17 @@ class Namespace::Linker {
   }
 
   /// Returns the name keys of the stamps of `form`, or nothing if nothing that it uses can change.
-  std::optional<std::vector<uint32_t>> plan_stamps(Expression& form) {
+  std::optional<std::vector<uint32_t>> plan_stamps(Expression& form, const Code* previous_code) {
     if (stamped_forms_ && !stamped_forms_->contains(&form)) return std::nullopt;
     std::vector<uint32_t> name_keys =
         stamped_forms_ ? std::vector<uint32_t>() : list_name_keys(form);
     const bool has_global = contains_expression(form, [](const Expression& part) {
       return part.global != nullptr && part.kind != kGlobalDefinition;
     });
-    if (names_.id_.is_false() || (name_keys.empty() && !has_global)) return std::nullopt;
+    // The view finds the later compilations of a lambda by the stamp of each.
+    const bool was_stamped = previous_code != nullptr && previous_code->is_stamped();
+    if (names_.id_.is_false() || (name_keys.empty() && !has_global && !was_stamped))
+      return std::nullopt;
     return name_keys;
   }
 
@@ -466,7 +504,7 @@ class Namespace::Linker {
 
   Value link_form(Expression* form, const Code* previous_code = nullptr) {
     const ExpressionBuilder builder(arena_, form->position);
-    const std::optional<std::vector<uint32_t>> name_keys = plan_stamps(*form);
+    const std::optional<std::vector<uint32_t>> name_keys = plan_stamps(*form, previous_code);
     if (stamped_forms_) record_unstamped_uses(*form);
     lower_expression(*form);
     if (form->position.file) {
@@ -517,12 +555,15 @@ class Namespace::Linker {
   BindingTable bindings_;
   Arena& arena_;
   std::unordered_set<const GlobalVariable*> assigned_variables_;
+  std::unordered_set<const GlobalVariable*> defined_variables_;
   std::vector<Expression*> initial_forms_;
   /// Empty if later compilations may follow, so that every form needs a stamp.
   std::optional<std::unordered_set<const Expression*>> stamped_forms_;
   std::vector<DefinitionKey> replaced_names_;
   /// The earlier versions of replaced variables, which a closure in a shared cell may still use.
   std::vector<Denotation> replaced_aliases_;
+  /// The next value of Namespace::earlier_meanings_, if it may change.
+  std::optional<decltype(Namespace::earlier_meanings_)> earlier_meanings_;
   int64_t replacement_generation_ = 0;
   std::vector<std::pair<Value, Value>> replaced_codes_;
   /// The tracker gets these only once the compilation can no longer be interrupted.

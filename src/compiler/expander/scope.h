@@ -109,8 +109,6 @@ struct GlobalVariable : DefinitionSummaries {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  /// The variable of a library's failed version that has received this one's value.
-  mutable const GlobalVariable* alias = nullptr;
   bool is_assigned = false;  ///< By code that has been compiled.
 };
 

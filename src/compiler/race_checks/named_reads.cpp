@@ -127,8 +127,6 @@ ReadSummary merge_summaries(const std::vector<const ReadSummary*>& roots, bool f
     const auto add_cell = [&](const CellName& cell) {
       if (result.cells.insert(cell).second && follows_definitions && cell.global)
         pending.push_back(&cell.global->value_reads);
-      if (cell.global && cell.global->alias)
-        result.cells.insert({nullptr, cell.global->alias, cell.is_box});
     };
     const auto add_callee = [&](const GlobalVariable* callee) {
       result.callees.insert(callee);

@@ -91,11 +91,6 @@ void PendingSummaries::record_definition(const GlobalVariable* variable) {
   }
 }
 
-void PendingSummaries::record_alias(const GlobalVariable& variable, const GlobalVariable& source) {
-  source.alias = &variable;
-  set_summaries(const_cast<GlobalVariable&>(variable), merge_definitions(variable, source));
-}
-
 void PendingSummaries::restore_summaries() {
   for (const auto& [variable, entry] : std::exchange(entries_, {})) {
     abandoned_summaries_[variable] = *variable;

@@ -16,8 +16,6 @@ class PendingSummaries {
   void update_callers(std::vector<Expression*> forms);
   /// Call it when a definition of `variable` runs. A continuation may resume an abandoned file.
   void record_definition(const GlobalVariable* variable);
-  /// `variable` receives the value of `source` in place of its own definition.
-  void record_alias(const GlobalVariable& variable, const GlobalVariable& source);
   /// Undoes the summaries of the definitions that have not run. No file may be running.
   void restore_summaries();
   /// Whether the reads that the callers of `caller` see are known to be the same after `changes`.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "codec/segments/snapshot.h"
+#include "data/equality.h"
 #include "data/lists.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
@@ -15,6 +16,13 @@ namespace {
 constexpr int64_t kMinPruneInterval = 16;
 
 }  // namespace
+
+BindingRef BindingRef::create(Heap& heap, size_t index) {
+  return BindingRef(heap.make_object(
+      ObjectType::kVector,
+      {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval), kFalse, kFalse,
+       kFalse, Value::from_fixnum(static_cast<int64_t>(index)), Value::from_fixnum(0)}));
+}
 
 void BindingRef::restore_listing(Heap& heap, EnvironmentRef environment) const {
   std::vector<Value> bindings = {get_value()};
@@ -67,7 +75,8 @@ BindingTable BindingTable::create(Heap& heap, Value namespace_id) {
   const Value zero = Value::from_fixnum(0);
   return BindingTable(heap.make_object(
       ObjectType::kVector,
-      {heap.make_vector(0, kFalse), zero, zero, ViewRef::create(heap, namespace_id), kFalse}));
+      {heap.make_vector(0, kFalse), zero, zero, ViewRef::create(heap, namespace_id), kFalse,
+       BindingRef::create(heap, 0), zero}));
 }
 
 int64_t BindingTable::increment_slot(Heap& heap, Slot slot) const {
@@ -119,13 +128,8 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
     }
     heap.store_slot(value_, kBindings, bindings = grown);
   }
-  if (bindings.load_slot(index).is_false()) {
-    const Value binding =
-        heap.make_object(ObjectType::kVector,
-                         {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval),
-                          kFalse, kFalse, kFalse, Value::from_fixnum(static_cast<int64_t>(index))});
-    heap.store_slot(bindings, index, binding);
-  }
+  if (bindings.load_slot(index).is_false())
+    heap.store_slot(bindings, index, BindingRef::create(heap, index));
   return BindingRef(bindings.load_slot(index));
 }
 
@@ -135,27 +139,42 @@ std::optional<BindingRef> BindingTable::find_binding(size_t index) const {
   return BindingRef(bindings[index]);
 }
 
-void BindingTable::set_content(Heap& heap, BindingRef binding, Value content,
-                               bool is_equivalent) const {
+void BindingTable::set_content(Heap& heap, BindingRef binding, Value content) const {
   binding.ensure_dependents_writable();
+  if (binding.get_content() != kUnbound && !is_eqv(binding.get_content(), content)) {
+    record_change(heap);
+    heap.store_slot(binding, BindingRef::kChangeGeneration, load_slot(value_, kChangeGeneration));
+  }
   const int64_t generation = advance_generation(heap);
   if (binding.was_ever_sent()) {
     heap.store_slot(binding, BindingRef::kWasSent, kTrue);
     const size_t index = binding.load_slot(BindingRef::kIndex).get_fixnum();
-    if (!is_equivalent && content != binding.get_content())
-      get_view().record_change(heap, DefinitionKey::from_binding(index), generation);
+    get_view().record_change(heap, DefinitionKey::from_binding(index), generation);
   }
   heap.store_slot(binding, BindingRef::kContent, content);
   heap.store_slot(binding, BindingRef::kIsSent, kFalse);
+  update_dependents(heap, binding);
+}
+
+void BindingTable::update_dependents(Heap& heap, BindingRef binding) const {
   for (const Value dependent : ListElements(binding.load_slot(BindingRef::kDependents))) {
     const Value environment = load_slot(dependent, 0);
     if (environment == kAbsent) continue;
     invalidate_snapshots(EnvironmentRef(environment));
     binding.restore_listing(heap, EnvironmentRef(environment));
-    heap.store_slot(environment, load_slot(dependent, 1).get_fixnum(), content);
+    heap.store_slot(environment, load_slot(dependent, 1).get_fixnum(), binding.get_content());
     if (EnvironmentRef(environment).get_code().is_stamped())
-      heap.store_slot(environment, EnvironmentRef::kGenerationSlot, Value::from_fixnum(generation));
+      heap.store_slot(environment, EnvironmentRef::kGenerationSlot, load_slot(value_, kGeneration));
   }
+}
+
+std::vector<Value> BindingTable::list_bound_environments() const {
+  std::vector<Value> environments = BindingRef(load_slot(value_, kEmptyBinding)).list_dependents();
+  for (const Value binding : get_elements()) {
+    if (!binding.is_false())
+      std::ranges::copy(BindingRef(binding).list_dependents(), std::back_inserter(environments));
+  }
+  return environments;
 }
 
 void BindingTable::bind_environment(Heap& heap, EnvironmentRef environment,
@@ -176,6 +195,8 @@ void BindingTable::add_dependent(Heap& heap, EnvironmentRef environment,
     bindings.push_back(*binding);
     binding->add_dependent(heap, environment, EnvironmentRef::kFirstGlobalSlot + index);
   }
+  if (bindings.empty())
+    BindingRef(load_slot(value_, kEmptyBinding)).add_dependent(heap, environment, 0);
   initialize_slot(environment, EnvironmentRef::kBindingsSlot,
                   heap.make_object(ObjectType::kVector, bindings));
   initialize_slot(environment, EnvironmentRef::kGenerationSlot,

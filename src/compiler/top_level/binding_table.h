@@ -23,8 +23,12 @@ class BindingRef : public VectorRef {
   void set_always_cell(Heap& heap) const { heap.store_slot(*this, kIsAlwaysCell, kTrue); }
   /// Whether another process may hold a copy of the current content.
   bool is_sent() const { return !load_slot(kIsSent).is_false(); }
+  void mark_sent() const { initialize_slot(*this, kIsSent, kTrue); }
   /// The same for this or any earlier content.
   bool was_ever_sent() const { return is_sent() || !load_slot(kWasSent).is_false(); }
+
+  /// The generation at which it last got another content than it had, or zero.
+  int64_t get_change_generation() const { return load_slot(kChangeGeneration).get_fixnum(); }
 
   /// The symbol that names the variable in the main scope, or #f.
   Value get_name() const { return load_slot(kName); }
@@ -55,8 +59,10 @@ class BindingRef : public VectorRef {
     kDefiningSerial,
     kWasSent,
     kIndex,
+    kChangeGeneration,
   };
 
+  static BindingRef create(Heap& heap, size_t index);
   /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
   void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
   /// Adds this binding to the list of a dependent, which loses that list in a segment.
@@ -78,6 +84,15 @@ class BindingTable : public ValueRef {
   int64_t get_serial() const { return load_slot(value_, kSerial).get_fixnum(); }
   void increment_serial(Heap& heap) const { increment_slot(heap, kSerial); }
 
+  int64_t get_generation() const { return load_slot(value_, kGeneration).get_fixnum(); }
+  /// That of the latest record_change, or zero.
+  int64_t get_change_generation() const {
+    return load_slot(value_, kChangeGeneration).get_fixnum();
+  }
+  /// Records that an existing procedure may behave differently from now on.
+  void record_change(Heap& heap) const {
+    heap.store_slot(value_, kChangeGeneration, Value::from_fixnum(advance_generation(heap)));
+  }
   /// Returns a generation that exceeds all earlier ones.
   int64_t advance_generation(Heap& heap) const { return increment_slot(heap, kGeneration); }
   /// Has the changes of the bindings that have been sent.
@@ -102,9 +117,14 @@ class BindingTable : public ValueRef {
   BindingRef get_binding(Heap& heap, size_t index) const;
   std::optional<BindingRef> find_binding(size_t index) const;
 
-  /// Makes a new binding, which existing environments use from now on. The view records that,
-  /// unless a copy of the previous content `is_equivalent`.
-  void set_content(Heap& heap, BindingRef binding, Value content, bool is_equivalent = false) const;
+  /// Makes a new binding, which existing environments use from now on. The view records that, also
+  /// if `content` is the previous content.
+  void set_content(Heap& heap, BindingRef binding, Value content) const;
+  /// Stores the content of `binding` in the environments that follow it.
+  void update_dependents(Heap& heap, BindingRef binding) const;
+  /// Returns the environments that follow this table. Every other one is a copy, which keeps its
+  /// definitions.
+  std::vector<Value> list_bound_environments() const;
 
   /// Gives the globals of the new `environment` the contents of the bindings at `indexes`, and
   /// calls add_dependent.
@@ -121,6 +141,8 @@ class BindingTable : public ValueRef {
     kGeneration,
     kView,
     kUnstampedUses,  ///< #f, or a table from a key to (count of definitions to run).
+    kEmptyBinding,  ///< Has no name or content. Its dependents are the environments with no global.
+    kChangeGeneration,
   };
 
   /// Returns the pair whose car is that count, or kAbsent.

@@ -4,6 +4,7 @@
 
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
 #include "codec/wire/code_blob.h"
 #include "compiler/top_level/form_code.h"
@@ -19,7 +20,7 @@ struct ClosureSlot {
   Value object;
   size_t index;
   ClosureRef closure;
-  bool is_in_program;  ///< Such a closure may belong to a form that has finished.
+  bool may_be_garbage;  ///< It may belong to a finished form or to a dead weak key.
 };
 
 /// A large graph moves into a copy-on-write segment when it is sent, and stays the process's own.
@@ -39,22 +40,26 @@ struct ClosureUses {
   std::vector<HashTableRef> tables;  ///< Their keys may be among the slots.
 };
 
-ClosureUses find_closure_uses(BindingTable bindings, Value programs) {
+ClosureUses find_closure_uses(BindingTable bindings, ClosureRoots roots) {
   ClosureUses uses;
-  bool is_in_program = false;
+  bool may_be_garbage = false;
   const auto add_slots = [&](Value object, Value) {
     if (!is_searched(object) || object == bindings.get_view().get_value()) return false;
     if (HashTableRef::matches(object)) uses.tables.emplace_back(object);
     const std::span<const Value> slots = get_sent_slots(object);
-    for (size_t index = 0; index < slots.size(); ++index) {
+    // The key of an ephemeron is indexed by its address; see copy_weak_entries.
+    for (size_t index = has_type(object, ObjectType::kEphemeron) ? 1 : 0; index < slots.size();
+         ++index) {
       if (slots[index].is_closure())
-        uses.slots.push_back({object, index, ClosureRef(slots[index]), is_in_program});
+        uses.slots.push_back({object, index, ClosureRef(slots[index]), may_be_garbage});
     }
     return true;
   };
   visit_with_variable_names(bindings, add_slots);
-  is_in_program = true;
-  if (programs.is_pair()) visit_with_variable_names(programs, add_slots);
+  may_be_garbage = true;
+  for (const Value list : {roots.tables, roots.programs}) {
+    if (list.is_pair()) visit_with_variable_names(list, add_slots);
+  }
   return uses;
 }
 
@@ -120,8 +125,10 @@ class ClosureReplacer {
     return generation;
   }
 
-  Value replace_closures(BindingTable bindings, Value programs, Value weak_entries) {
-    auto [slots, tables] = find_closure_uses(bindings, programs);
+  Value replace_closures(BindingTable bindings, ClosureRoots roots, Value weak_entries) {
+    auto [slots, tables] = find_closure_uses(bindings, roots);
+    const std::vector<Value> environments = bindings.list_bound_environments();
+    bound_environments_.insert(environments.begin(), environments.end());
     for (const ClosureSlot& slot : slots) add_replacement(bindings.get_view(), slot);
     std::erase_if(tables, [&](HashTableRef table) { return !reaches_replaced_closure(table); });
     std::vector<BindingRef> replaced_bindings;
@@ -145,8 +152,13 @@ class ClosureReplacer {
     }
     for (const BindingRef binding : replaced_bindings) {
       const auto entry = new_closures_.find(binding.get_content());
-      bindings.set_content(heap_, binding,
-                           entry == new_closures_.end() ? binding.get_content() : entry->second);
+      if (entry == new_closures_.end()) {
+        bindings.update_dependents(heap_, binding);
+        continue;
+      }
+      const bool is_sent = binding.is_sent();
+      bindings.set_content(heap_, binding, entry->second);
+      if (is_sent) binding.mark_sent();
     }
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
@@ -156,6 +168,7 @@ class ClosureReplacer {
         copy_free_variables(heap_, ClosureRef(old_closure), ClosureRef(new_closure));
     }
     record_new_lambdas(bindings);
+    bindings.record_change(heap_);
     for (const HashTableRef table : tables) table.rehash_keys(heap_);
     return heap_.make_list(stale_names_);
   }
@@ -181,30 +194,44 @@ class ClosureReplacer {
     return heap_.make_object(ObjectType::kClosure, slots);
   }
 
+  bool is_bound_closure(ClosureRef closure) const {
+    const Value environment = closure.get_environment();
+    return environment.is_false() ? !keeps_definitions(closure)
+                                  : bound_environments_.contains(environment);
+  }
+
   void add_replacement(ViewRef view, const ClosureSlot& slot) {
     const ClosureRef closure = slot.closure;
-    if (new_closures_.contains(closure)) return;
+    if (new_closures_.contains(closure) || !is_bound_closure(closure)) return;
     const Code& code = closure.get_code();
     const StampRef stamp = StampRef::from_closure(closure);
-    if (code.is_stamped() && stamp.get_namespace_id() != view.get_namespace_id()) return;
     const auto found = new_lambdas_.find(make_lambda_key(code, stamp.get_generation()));
     if (found != new_lambdas_.end() && found->second.code != nullptr) {
       new_closures_[closure] = make_closure(found->second);
       return;
     }
-    const Value environment = skip_empty_environment(closure.get_environment());
-    const auto name = is_writable(closure) && (environment.is_false() || is_writable(environment))
-                          ? find_replaced_name(heap_, view, stamp)
-                          : std::nullopt;
+    const auto name = find_replaced_name(heap_, view, stamp);
     if (!name && found == new_lambdas_.end()) return;
     if (name) new_closures_[closure] = make_stale_procedure(heap_, code, name);
-    if (slot.is_in_program && found == new_lambdas_.end()) return;
+    if (slot.may_be_garbage && found == new_lambdas_.end()) return;
     if (std::ranges::count(stale_names_, code.get_definition().name) == 0)
       stale_names_.push_back(code.get_definition().name);
   }
 
   /// For the closures in shared cells.
   void record_new_lambdas(BindingTable bindings) {
+    // A process that is sent only a part of the view must not find an intermediate version.
+    const HashTableRef definitions = bindings.get_view().get_definitions();
+    std::vector<std::pair<Value, Lambda>> updates;
+    definitions.visit_entries([&](Value key, Value closure) {
+      const int64_t generation = StampRef::from_closure(ClosureRef(closure)).get_generation();
+      const auto found = new_lambdas_.find(Value::from_fixnum(generation));
+      if (found != new_lambdas_.end()) updates.emplace_back(key, found->second);
+    });
+    for (const auto& [key, lambda] : updates) {
+      definitions.delete_key(heap_, key);
+      if (lambda.code != nullptr) definitions.store_value(heap_, key, make_closure(lambda));
+    }
     for (const auto& [key, lambda] : new_lambdas_) {
       if (lambda.code == nullptr || !key.is_fixnum() || form_keys_.contains(key)) continue;
       bindings.get_view().record_new_lambda(heap_, key.get_fixnum(), make_closure(lambda),
@@ -237,15 +264,16 @@ class ClosureReplacer {
   bool has_migrated_;
   boost::unordered_flat_map<Value, Lambda> new_lambdas_;  ///< By make_lambda_key.
   boost::unordered_flat_map<Value, Value> new_closures_;
+  boost::unordered_flat_set<Value> bound_environments_;
   boost::unordered_flat_set<Value> form_keys_;
   std::vector<Value> stale_names_;
 };
 
 }  // namespace
 
-std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) {
+std::set<const Code*> list_closure_codes(BindingTable bindings, ClosureRoots roots) {
   std::set<const Code*> codes;
-  for (const ClosureSlot& slot : find_closure_uses(bindings, programs).slots)
+  for (const ClosureSlot& slot : find_closure_uses(bindings, roots).slots)
     codes.insert(&ClosureRef(skip_stub(slot.closure)).get_code());
   return codes;
 }
@@ -256,7 +284,7 @@ bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
                              [&](const Code* child) { return contains_any_code(*child, codes); });
 }
 
-Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements,
+Value replace_closures(Heap& heap, BindingTable bindings, ClosureRoots roots, Value replacements,
                        Value weak_entries, bool has_migrated) {
   ClosureReplacer replacer(heap, has_migrated);
   for (const Value replacement : ListElements(replacements)) {
@@ -265,7 +293,7 @@ Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value 
       lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
     replacer.match_form(FormCodeRef(get_car(replacement)), lambda);
   }
-  return replacer.replace_closures(bindings, programs, weak_entries);
+  return replacer.replace_closures(bindings, roots, weak_entries);
 }
 
 }  // namespace alate

@@ -56,8 +56,8 @@ class ViewRef : public VectorRef {
   int64_t get_generation() const { return load_slot(kGeneration).get_fixnum(); }
   /// From the key of a binding or name to the generation of its latest change. It may be read-only.
   HashTableRef get_changes() const { return HashTableRef(load_slot(kChanges)); }
-  /// From the key of a binding to its content, and from that of a lambda to a closure of its new
-  /// code, or to #f if it has none. It has only what the process has been sent. In the view of its
+  /// From the key of a binding to its content, and from that of a lambda to a closure of its newest
+  /// code. It has only what the process has been sent. In the view of its
   /// own namespace, it has all the lambdas, and no bindings.
   HashTableRef get_definitions() const { return HashTableRef(load_slot(kDefinitions)); }
 

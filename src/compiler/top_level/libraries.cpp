@@ -7,6 +7,7 @@
 #include "compiler/expander/syntax_rules.h"
 #include "compiler/syntax/source_files.h"
 #include "compiler/top_level/builtin_library.h"
+#include "compiler/top_level/import_log.h"
 #include "compiler/top_level/library_index.h"
 #include "compiler/top_level/top_level_context.h"
 
@@ -231,6 +232,21 @@ bool is_externally_assigned(const LibraryRegistry& registry, Denotation target) 
          });
 }
 
+void import_name(TopLevelContext& context, const std::string& name, ImportedName imported) {
+  LibraryRegistry& registry = context.get_libraries();
+  const Syntax& identifier = create_identifier(context, name);
+  const Denotation denotation = imported.entry.denotation;
+  if (!context.get_library_name()->empty() || !registry.exports.contains(imported.library_key))
+    return context.add_import(identifier, denotation);
+  const LibraryVersion& version = registry.versions.at(imported.library_key).back();
+  log_name(registry, version, context.get_scope(), name);
+  context.add_import(identifier, denotation);
+  registry.name_log.back().imported = context.get_scope().find_denotation(identifier);
+  if (is_keyword_denotation(denotation)) return;
+  imported.library_path = version.path;
+  registry.program_imports[&context.get_scope()][name] = std::move(imported);
+}
+
 /// Binds each imported name of a program again if its library now exports an unrelated variable.
 void rebind_replaced_imports(TopLevelContext& context) {
   LibraryRegistry& registry = context.get_libraries();
@@ -241,7 +257,7 @@ void rebind_replaced_imports(TopLevelContext& context) {
                ? denotation
                : alias->second.source;
   };
-  for (auto& [name, imported] : registry.program_imports[&scope]) {
+  for (const auto& [name, imported] : registry.program_imports[&scope]) {
     const LibraryVersion& version = registry.versions.at(imported.library_key).back();
     if (!version.has_same_origin(imported.library_path)) continue;
     const ExportMap& exports = version.exports;
@@ -249,10 +265,8 @@ void rebind_replaced_imports(TopLevelContext& context) {
     if (latest == exports.end() || is_keyword_denotation(latest->second.denotation)) continue;
     const Denotation previous = resolve_alias(imported.entry.denotation);
     if (previous == resolve_alias(latest->second.denotation)) continue;
-    const Syntax& identifier = create_identifier(context, name);
-    if (previous != resolve_alias(scope.find_denotation(identifier))) continue;
-    imported.entry = latest->second;
-    context.add_import(identifier, imported.entry.denotation);
+    if (previous != resolve_alias(scope.find_denotation(make_identifier(name)))) continue;
+    import_name(context, name, {latest->second, imported.library_key, imported.export_name});
   }
 }
 
@@ -260,12 +274,17 @@ void rebind_replaced_imports(TopLevelContext& context) {
 void add_alias_definitions(TopLevelContext& context, const ExpressionBuilder& builder,
                            const std::map<GlobalVariable*, Denotation>& new_sources) {
   LibraryRegistry& registry = context.get_libraries();
-  for (const auto& [variable, source] : new_sources) registry.aliases[variable] = {variable};
+  AliasLog& log = registry.version_log.back().previous_aliases;
+  for (const auto& [variable, source] : new_sources) {
+    log_alias(registry, *variable, log);
+    registry.aliases[variable] = {variable};
+  }
   for (auto& [variable, alias] : registry.aliases) {
     const auto found = new_sources.find(get_denoted<GlobalVariable>(alias.source));
     if (found == new_sources.end() ||
         (alias.detached_flag != nullptr && registry.is_defined(*alias.detached_flag)))
       continue;
+    log_alias(registry, *variable, log);
     alias.source = found->second;
     context.add_expanded_forms({make_alias_definition(builder, *variable, alias.source)});
   }
@@ -359,29 +378,14 @@ void record_library_sources(LibraryRegistry& registry, const Syntax& name,
 }
 
 void import_library(TopLevelContext& context, const Syntax& import_set) {
-  const Expander& expander = context.get_expander();
-  LibraryRegistry& registry = context.get_libraries();
-  const bool is_program = context.get_library_name()->empty();
-  registry.begin_change();
-  for (auto& [name, imported] : resolve_import_set(context, import_set)) {
-    const TopLevelEntry& entry = imported.entry;
-    const Syntax* identifier = &create_identifier(context, name);
+  context.get_libraries().begin_change();
+  for (const auto& [name, imported] : resolve_import_set(context, import_set)) {
     // A built-in never replaces the user's own name, so the order of the imports does not matter.
-    const bool is_builtin = entry.denotation == find_builtin_denotation(name);
-    const Denotation previous = expander.get_scope().find_denotation(*identifier);
-    if (is_builtin && is_bound(previous)) continue;
-    if (is_program && is_bound(previous) && previous != entry.denotation) {
-      registry.replaced_names.push_back({&expander.get_scope(), name, imported.library_key,
-                                         TopLevelEntry(previous), entry.denotation});
-    }
-    context.add_import(*identifier, entry.denotation);
-    if (!is_program || !registry.exports.contains(imported.library_key) ||
-        is_keyword_denotation(entry.denotation))
-      continue;
-    imported.library_path = registry.versions.at(imported.library_key).back().path;
-    registry.program_imports[&expander.get_scope()][name] = imported;
+    if (imported.entry.denotation != find_builtin_denotation(name) ||
+        !is_bound(context.get_scope().find_denotation(make_identifier(name))))
+      import_name(context, name, imported);
   }
-  if (is_program) rebind_replaced_imports(context);
+  if (context.get_library_name()->empty()) rebind_replaced_imports(context);
 }
 
 void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,
@@ -432,9 +436,10 @@ void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelS
       }
     }
   }
+  GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
+  log_version(registry, key, flag);
   add_alias_definitions(context, builder, new_sources);
   version.imports = std::exchange(registry.pending_imports[key], {});
-  GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
   context.add_expanded_forms({make_definition(builder, flag, builder.make_constant(kTrue))});
   version.completion_flag = &flag;
   version.exports = exports;

@@ -38,7 +38,6 @@ struct LibraryVersion {
   ExportMap exports;
   VersionIndexes imports;  ///< Direct and indirect, without the standard libraries.
   const GlobalVariable* completion_flag = nullptr;  ///< Defined after its body.
-  bool has_restored_exports = false;                ///< See Namespace::restore_failed_exports.
 
   /// Libraries of one name in different files are unrelated.
   bool has_same_origin(const std::string& other_path) const {
@@ -60,13 +59,27 @@ struct ImportedName {
 };
 using ImportMap = std::map<std::string, ImportedName, std::less<>>;
 
-/// A bound name of a program to which an import has given another meaning.
-struct ReplacedName {
-  const Scope* scope;
-  std::string name;
+/// The earlier entries of LibraryDefinitions::aliases for some variables.
+using AliasLog = std::map<GlobalVariable*, std::optional<VariableAlias>>;
+
+/// What a new version of a library has changed; see import_log.h.
+struct VersionLogEntry {
+  const GlobalVariable* completion_flag;
   std::string library_key;
+  AliasLog previous_aliases;
+  std::optional<SourceHashes> previous_sources;
+};
+
+/// What an import into a program has changed for one name.
+struct NameLogEntry {
+  const GlobalVariable* completion_flag;  ///< Of the imported version.
+  TopLevelScope* scope;
+  std::string name;
   TopLevelEntry previous;
-  Denotation imported;
+  AliasLog previous_aliases;
+  std::optional<ImportedName> previous_import;
+  Denotation imported;                      ///< The meaning of `name` after the import.
+  std::optional<Denotation> final_meaning;  ///< That at the end of the compilation.
 };
 
 /// The libraries that one process has defined.
@@ -78,6 +91,8 @@ struct LibraryDefinitions {
   std::map<GlobalVariable*, VariableAlias> aliases;
   /// The variables and procedures that each program has imported from these libraries.
   std::map<const Scope*, ImportMap> program_imports;
+  std::vector<VersionLogEntry> version_log;
+  std::vector<NameLogEntry> name_log;
   /// Those whose new version has replaced an export that their importers cannot follow until they
   /// are loaded again: a built-in, another library's variable, or one of two names of a variable.
   std::set<std::string> incompatible_libraries;
@@ -87,9 +102,6 @@ struct LibraryDefinitions {
 struct LibraryRegistry : LibraryDefinitions {
   /// Importers refer to a scope's variables even after its library has been redefined.
   std::list<TopLevelScope> scopes;
-  /// Each variable whose name an import of the latest compilation took, and the imported one.
-  std::vector<std::pair<const GlobalVariable*, const GlobalVariable*>> replaced_variables;
-  std::vector<ReplacedName> replaced_names;  ///< By the latest compilation, in order.
   /// The variables that a form outside their library assigns, directly or through a macro.
   std::set<const GlobalVariable*> externally_assigned_variables;
   /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
@@ -108,6 +120,11 @@ struct LibraryRegistry : LibraryDefinitions {
   void begin_change() {
     if (!committed_definitions_) committed_definitions_ = static_cast<LibraryDefinitions&>(*this);
   }
+  const LibraryDefinitions& get_committed() const {
+    return committed_definitions_ ? *committed_definitions_
+                                  : static_cast<const LibraryDefinitions&>(*this);
+  }
+  bool has_changes() const { return committed_definitions_.has_value(); }
   void commit_changes() {
     committed_definitions_.reset();
     loading_names.clear();

@@ -65,10 +65,10 @@ class Namespace {
   /// Declares that the next compilation is of the process's whole program.
   void mark_program_complete() { is_program_complete_ = true; }
 
-  /// Gives the exports of each library version whose body did not finish their previous values.
-  /// The next compilation expands the procedures again that have used its macros.
-  /// It also undoes the summaries of definitions that did not run. No file may be running.
-  void restore_failed_exports(Heap& heap, BindingTable bindings);
+  /// Forgets each library version whose body did not finish, and undoes its imports. The next
+  /// compilation expands the users of those names again. It also undoes the summaries of
+  /// definitions that did not run. No file may be running.
+  void undo_failed_imports(BindingTable bindings);
 
  private:
   class Linker;
@@ -88,11 +88,15 @@ class Namespace {
   std::map<std::string, TopLevelScope*> environment_scopes_;
   RedefinitionTracker redefinitions_;
   PendingSummaries pending_summaries_;
-  /// What the compilations that loaded a library have replaced since restore_failed_exports. They
+  /// What the compilations that loaded a library have replaced since undo_failed_imports. They
   /// expanded the users of these variables again.
   std::set<Denotation> import_replaced_variables_;
   /// Those whose users may have the expansion of a macro that has since been restored.
   std::set<Denotation> stale_expansion_variables_;
+  /// For names of the main scope, the earlier variables that stamped code may use, and that are
+  /// aliases of the present one. The view records each as replaced once it is no longer such an
+  /// alias.
+  std::map<std::string, std::set<GlobalVariable*>> earlier_meanings_;
   /// By binding index. After a migration, one with no name in the main scope is null until the
   /// compilation that made it is replayed.
   std::vector<const GlobalVariable*> variables_;

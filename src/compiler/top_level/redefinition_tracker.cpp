@@ -4,7 +4,6 @@
 
 #include "compiler/race_checks/read_dependence.h"
 #include "compiler/top_level/builtin_library.h"
-#include "compiler/top_level/closure_replacement.h"
 #include "compiler/top_level/top_level_context.h"
 #include "value/error.h"
 
@@ -91,7 +90,7 @@ void RedefinitionTracker::add_recent_source(FormSource source) {
   recent_bytes_ += recent_sources_.emplace_back(std::move(source)).arena_bytes;
 }
 
-void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value programs) {
+void RedefinitionTracker::discard_unused_sources(BindingTable bindings, ClosureRoots roots) {
   if (std::exchange(has_unused_source_, false)) {
     std::erase_if(recent_sources_, [this](const FormSource& source) {
       const bool is_unused = !source.is_from_file && !source.expansion;
@@ -105,7 +104,7 @@ void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value pr
     older_sources_.push_back(std::move(recent_sources_.front()));
   }
   std::erase_if(older_sources_,
-                [codes = list_closure_codes(bindings, programs)](const FormSource& source) {
+                [codes = list_closure_codes(bindings, roots)](const FormSource& source) {
                   return !contains_any_code(Code::from_value(source.code.get_value()), codes);
                 });
 }
@@ -205,15 +204,15 @@ void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
 }
 
 std::vector<RedefinitionTracker::Dependent> RedefinitionTracker::list_dependents(
-    BindingTable bindings, Value programs, const std::vector<Denotation>& replaced,
+    BindingTable bindings, ClosureRoots roots, const std::vector<Denotation>& replaced,
     PendingSummaries& summaries, bool includes_stored_closures) {
   std::vector<FormSource*> sources = list_users(replaced);
-  for (FormSource* source : list_affected_stores(summaries, programs)) {
+  for (FormSource* source : list_affected_stores(summaries, roots.programs)) {
     if (std::ranges::count(sources, source) == 0) sources.push_back(source);
   }
   std::vector<Dependent> dependents;
   if (sources.empty()) return dependents;
-  const std::set<const Code*> codes = list_closure_codes(bindings, programs);
+  const std::set<const Code*> codes = list_closure_codes(bindings, roots);
   for (FormSource* source : sources) {
     const Code& code = Code::from_value(source->code.get_value());
     if (contains_any_code(code, codes)) {

@@ -8,14 +8,14 @@
 
 #include "compiler/expander/definition_context.h"
 #include "compiler/race_checks/pending_summaries.h"
-#include "compiler/top_level/binding_table.h"
+#include "compiler/top_level/closure_replacement.h"
 #include "compiler/top_level/form_code.h"
 
 namespace alate {
 
 /// What a process has yet to run when it compiles.
 struct ExecutionState {
-  Value programs = kNull;  ///< A list of vectors of the thunks of top-level forms.
+  ClosureRoots roots;
   std::function<std::set<const Code*>()> list_running_codes = [] {
     return std::set<const Code*>();
   };
@@ -65,7 +65,7 @@ class RedefinitionTracker {
   void add_source(FormSource source);
   /// Once the sources are large, forgets the older ones that have no closures. It forgets one from
   /// `eval` as soon as list_dependents has found that.
-  void discard_unused_sources(BindingTable bindings, Value programs);
+  void discard_unused_sources(BindingTable bindings, ClosureRoots roots);
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
@@ -75,7 +75,7 @@ class RedefinitionTracker {
   };
   /// Returns the forms that may have closures, and use any of `replaced` or have checks that depend
   /// on the changes of `summaries`, until the next add_source.
-  std::vector<Dependent> list_dependents(BindingTable bindings, Value programs,
+  std::vector<Dependent> list_dependents(BindingTable bindings, ClosureRoots roots,
                                          const std::vector<Denotation>& replaced,
                                          PendingSummaries& summaries,
                                          bool includes_stored_closures);

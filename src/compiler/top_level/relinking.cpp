@@ -63,25 +63,20 @@ class ChangeFinder {
 
   /// The definition is a closure of the newest code of the lambda, unless there is none.
   std::optional<Change> find_code_change(ClosureRef closure) const {
-    StampRef newest_stamp = get_stamp(closure);
-    const std::optional<ViewRef> view = find_view(newest_stamp);
+    const StampRef stamp = get_stamp(closure);
+    const std::optional<ViewRef> view = find_view(stamp);
     if (!view || view->get_generation() == 0) return std::nullopt;
-    const DefinitionKey key = DefinitionKey::from_lambda(newest_stamp.get_generation());
-    Value definition = kAbsent;
-    for (;;) {
-      const int64_t generation = newest_stamp.get_generation();
-      const Value next =
-          known_.find_definition(heap_, *view, DefinitionKey::from_lambda(generation));
-      if (next == kAbsent) break;
-      if (!next.is_closure() ||
-          !has_same_free_variables(closure.get_code(), ClosureRef(next).get_code()))
-        return Change{*view, key, kAbsent};
-      definition = next;
-      newest_stamp = get_stamp(ClosureRef(next));
-      if (newest_stamp.get_generation() <= generation) break;
+    const DefinitionKey key = DefinitionKey::from_lambda(stamp.get_generation());
+    const Value newest = known_.find_definition(heap_, *view, key);
+    if (newest == kAbsent) {
+      if (!find_replaced_name(heap_, *view, stamp)) return std::nullopt;
+      return Change{*view, key, kAbsent};
     }
-    if (find_replaced_name(heap_, *view, newest_stamp)) return Change{*view, key, kAbsent};
-    return definition == kAbsent ? std::nullopt : std::optional(Change{*view, key, definition});
+    const bool is_usable =
+        newest.is_closure() &&
+        has_same_free_variables(closure.get_code(), ClosureRef(newest).get_code()) &&
+        !find_replaced_name(heap_, *view, get_stamp(ClosureRef(newest)));
+    return Change{*view, key, is_usable ? newest : kAbsent};
   }
 
   std::optional<Change> find_variable_change(EnvironmentRef environment, size_t index) const {
@@ -139,6 +134,13 @@ class Relinker {
     return !stamp.get_value().is_false() && known_.is_own_namespace(stamp.get_namespace_id());
   }
 
+  /// An own environment with no variable is copied too, so that the closures that it makes are
+  /// bound.
+  bool needs_copy(Value environment) const {
+    return !skip_empty_environment(environment).is_false() ||
+           is_own_stamp(StampRef::from_environment(environment));
+  }
+
   /// Returns kAbsent if `original` has not been relinked.
   Value find_copy(Value original) {
     if (const auto entry = copies_.find(original); entry != copies_.end()) return entry->second;
@@ -172,7 +174,7 @@ class Relinker {
 
   /// Returns an environment like the own `original` with the present contents of its bindings.
   Value bind_environment(Value original) {
-    if (skip_empty_environment(original).is_false()) return original;
+    if (!needs_copy(original)) return original;
     const Code& code = EnvironmentRef(original).get_code();
     const EnvironmentRef copy = copy_environment(EnvironmentRef(original));
     if (is_own_stamp(get_stamp(copy))) {
@@ -238,7 +240,7 @@ class Relinker {
   }
 
   Value relink_environment(Value environment) {
-    if (skip_empty_environment(environment).is_false()) return environment;
+    if (!needs_copy(environment)) return environment;
     if (const Value copy = find_copy(environment); copy != kAbsent) return copy;
     const EnvironmentRef copy = copy_environment(EnvironmentRef(environment));
     incomplete_environments_.emplace_back(EnvironmentRef(environment), copy);

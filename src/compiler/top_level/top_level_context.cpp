@@ -71,10 +71,8 @@ void TopLevelContext::add_import(const Syntax& identifier, Denotation denotation
   if (!previous || !imported || previous == imported || !get_library_name()->empty())
     return add_keyword(identifier, denotation);
   if (!has_form_ ||
-      (previous != &scope_.get_variable(identifier) && registry.is_alias(previous, denotation))) {
-    registry.replaced_variables.emplace_back(previous, imported);
+      (previous != &scope_.get_variable(identifier) && registry.is_alias(previous, denotation)))
     return add_keyword(identifier, denotation);
-  }
   // The earlier forms must see both meanings in turn, so this import is a definition.
   GlobalVariable* variable = bind_own_variable(identifier);
   add_expanded_forms(
@@ -103,8 +101,10 @@ void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotatio
   const Denotation own_variable = &scope_.get_variable(identifier);
   has_changed_syntax_ |= is_bound(previous) || denotation != own_variable;
   const Denotation replaced = is_bound(previous) ? previous : own_variable;
-  if (replaced != denotation && !is_keyword_denotation(denotation))
+  if (replaced != denotation && !is_keyword_denotation(denotation)) {
     replaced_variables_.push_back(replaced);
+    replaced_identifiers_.push_back(&identifier);
+  }
   rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential, steps_.size()});
   scope_.bind_identifier(identifier, denotation);
   steps_.emplace_back([this, &identifier, denotation] {

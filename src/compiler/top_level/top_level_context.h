@@ -38,11 +38,16 @@ class TopLevelContext final : public DefinitionContext {
   }
   /// The built-ins and variables whose names now mean another variable.
   const std::vector<Denotation>& get_replaced_variables() const { return replaced_variables_; }
+  /// The name of each of those.
+  const std::vector<const Syntax*>& get_replaced_identifiers() const {
+    return replaced_identifiers_;
+  }
   /// Whether a macro or an imported name has been bound or replaced, or a built-in replaced.
   bool has_changed_syntax() const { return has_changed_syntax_; }
 
   TopLevelContext* get_top_level() override { return this; }
   const std::string* get_library_name() const override { return &scope_.get_library_name(); }
+  TopLevelScope& get_scope() const { return scope_; }
   LibraryRegistry& get_libraries() const { return *scope_.get_libraries(); }
 
  private:
@@ -65,6 +70,7 @@ class TopLevelContext final : public DefinitionContext {
   std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
   std::map<const Expression*, const DeferredExpression*> form_sources_;
   std::vector<Denotation> replaced_variables_;
+  std::vector<const Syntax*> replaced_identifiers_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
   bool has_changed_syntax_ = false;

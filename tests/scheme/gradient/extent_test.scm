@@ -168,4 +168,14 @@
 ;; A result that was stored for a box's earlier content must not give the derivative 0.
 (let ((spot (box 2.0)) (get-spot (memoize unbox)))
   (get-spot spot)
-  (check-error-message (gradient (lambda (x) (set-box! spot x) (get-spot spot)) 2.0) "equal?"))
+  (check-equal (call-with-values (lambda () (gradient (lambda (x) (set-box! spot x) (get-spot spot)) 2.0)) list) '(2.0 1.0)))
+
+;; A gradient uses no result from outside it, nor from an earlier gradient, and leaves none behind.
+(let* ((curve (vector 2.0))
+       (call-count 0)
+       (get-rate (memoize (lambda () (set! call-count (+ call-count 1)) (vector-ref curve 0))))
+       (square-rate (lambda (x) (vector-set! curve 0 x) (* (get-rate) (get-rate)))))
+  (check-equal (get-rate) 2.0)
+  (check-equal (call-with-values (lambda () (gradient square-rate 2.0)) list) '(4.0 4.0))
+  (check-equal (call-with-values (lambda () (gradient square-rate 3.0)) list) '(9.0 6.0))
+  (check-equal (list (get-rate) call-count) '(2.0 3)))
