@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "data/csv/cell_syntax.h"
 #include "data/errors.h"
 #include "data/time_of_day.h"
 #include "value/utf8.h"
@@ -14,7 +15,8 @@ std::string get_date_text(Value cell) {
   if (cell.is_fixnum()) return std::to_string(cell.get_fixnum());
   if (cell.is_false()) return "";
   if (!StringRef::matches(cell)) throw_type_error("a string", cell);
-  return encode_utf8(StringRef(cell));
+  const std::string text = encode_utf8(StringRef(cell));
+  return is_missing_marker(text) ? "" : text;
 }
 
 /// The order that the first date with only one reading needs. Without one, numbers between points

@@ -108,3 +108,25 @@ def test_titles_and_trailers_are_skipped_or_raise(alate, tmp_path):
         assert not file.has_values() and any(last_title), file.text
         assert any(len(title) == len(file.names) and ",".join(title) in upper_text
                    for title in TITLES), file.text
+
+
+def test_dropping_totals_keeps_each_position_that_the_grand_total_includes(alate, tmp_path):
+    generator = random.Random(7)
+    names = ["Swap", "Cap", "Floor", "Total Return Swap", "Total Bond Market", "Swaption"]
+    expected_lines = []
+    for index in range(400):
+        lines, positions, has_subtotals = ["product,notional"], [], generator.random() < 0.4
+        for desk in ["Rates", "FX", "Credit"][:generator.randint(2, 3)]:
+            rows = [(generator.choice(names), generator.choice([1000, 2000, 3000, 5000]))
+                    for _ in range(generator.randint(2, 3))]
+            positions += rows
+            lines += [f"{name},{notional}" for name, notional in rows]
+            lines += [f"{desk} Total,{sum(notional for _, notional in rows)}"] * has_subtotals
+        lines.append(f"Total,{sum(notional for _, notional in positions)}")
+        (tmp_path / f"{index}.csv").write_text("\n".join(lines))
+        expected_lines.append(f"#({' '.join(str(notional) for _, notional in positions)})")
+    assert alate.evaluate(f"""
+        (do ((index 0 (+ index 1))) ((= index 400))
+          (let ((path (format "{tmp_path}/~a.csv" index)))
+            (write (table-column (read-csv path '() '((total-rows . drop))) 'notional))
+            (newline)))""").splitlines() == expected_lines

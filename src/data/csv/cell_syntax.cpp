@@ -180,21 +180,23 @@ bool is_bracketed(std::string_view text) {
   });
 }
 
-bool is_missing_marker(std::string_view text) {
-  // A data terminal gives a reason, as in "#N/A Invalid Security".
-  if (equals_ignoring_case(text.substr(0, 4), "#n/a")) return true;
-  if (matches_ignoring_case(text, kMissingMarkers)) return true;
-  if (is_bracketed(text))
-    return matches_ignoring_case(text.substr(1, text.size() - 2), kMissingMarkers);
-  return text.find('-') != std::string_view::npos && split_number(text).magnitude.empty();
-}
-
 /// Whether `text` is several digits, E and digits. Programs write a number with one digit before
 /// the exponent, or with a decimal separator.
 bool is_identifier_with_exponent(std::string_view text) {
   const size_t index = text.find_first_not_of("0123456789");
   return index > 1 && index < text.size() && text[index] == 'E' &&
          std::ranges::all_of(text.substr(index + 1), is_ascii_digit);
+}
+
+/// `parts` is a number. Whole thousands, such as 25'000, show nothing.
+uint32_t classify_apostrophes(const NumberParts& parts) {
+  std::string_view rest = parts.magnitude;
+  rest.remove_prefix(std::min(rest.find_first_not_of("0123456789"), rest.size()));
+  constexpr std::string_view kApostrophes[] = {"'", "\u2019"};
+  if (strip_prefix(rest, kApostrophes) < 0) return 0;
+  if (parts.currency_index >= 0 || rest.size() != 3 || rest >= "320")
+    return kCellHasApostropheGroup;
+  return rest == "000" ? 0U : uint32_t{kCellMayBeTicks};
 }
 
 [[gnu::noinline]] uint32_t classify_decorated_cell(std::string_view text) {
@@ -223,7 +225,7 @@ bool is_identifier_with_exponent(std::string_view text) {
   // NAN and INF are also tickers, so they make no column numeric by themselves.
   if (normalized.ends_with("nan") || normalized.ends_with("inf")) return kCellFractional;
   const bool has_comma = text.find(',') != std::string_view::npos;
-  uint32_t traits = classify_leading_digits(parts.magnitude);
+  uint32_t traits = classify_leading_digits(parts.magnitude) | classify_apostrophes(parts);
   if (has_comma) traits |= kCellHasComma;
   if (is_identifier_with_exponent(text)) {
     traits |= kCellIdentifier;
@@ -272,6 +274,15 @@ uint32_t classify_cell(std::string_view text) {
   PlainDecimal decimal;
   if (!parse_plain_decimal(text, decimal)) return classify_decorated_cell(text);
   return classify_plain_decimal(text, decimal);
+}
+
+bool is_missing_marker(std::string_view text) {
+  // A data terminal gives a reason, as in "#N/A Invalid Security".
+  if (equals_ignoring_case(text.substr(0, 4), "#n/a")) return true;
+  if (matches_ignoring_case(text, kMissingMarkers)) return true;
+  if (is_bracketed(text))
+    return matches_ignoring_case(text.substr(1, text.size() - 2), kMissingMarkers);
+  return text.find('-') != std::string_view::npos && split_number(text).magnitude.empty();
 }
 
 bool is_unit_label(std::string_view text) {

@@ -17,16 +17,18 @@ namespace alate {
 enum CellTrait : uint32_t {
   kCellText = 1 << 0,
   kCellNumber = 1 << 1,
-  kCellNeedsDecimalPoint = 1 << 2,  ///< 7.50
-  kCellNeedsDecimalComma = 1 << 3,  ///< 7,50
-  kCellAmbiguousPoint = 1 << 4,     ///< 1.234
-  kCellAmbiguousComma = 1 << 5,     ///< 1,234
-  kCellFractional = 1 << 6,         ///< Not an integer with either decimal separator.
-  kCellHasComma = 1 << 7,
-  kCellIdentifier = 1 << 8,  ///< 0700 or 34959E109, whose text a number would lose.
+  kCellNeedsDecimalPoint = 1 << 2,   ///< 7.50
+  kCellNeedsDecimalComma = 1 << 3,   ///< 7,50
+  kCellAmbiguousPoint = 1 << 4,      ///< 1.234
+  kCellAmbiguousComma = 1 << 5,      ///< 1,234
+  kCellMayBeTicks = 1 << 6,          ///< 110'165, which as a bond's price is 110 + 16.5/32.
+  kCellHasApostropheGroup = 1 << 7,  ///< 1'500 or 1'234.50, which is no such price.
+  kCellFractional = 1 << 8,          ///< Not an integer with either decimal separator.
+  kCellHasComma = 1 << 9,
+  kCellIdentifier = 1 << 10,  ///< 0700 or 34959E109, whose text a number would lose.
   /// From this bit up are the complement of a currency's number and the number, so two currencies
   /// together set more than kCurrencyBitCount bits.
-  kCellFirstCurrency = 1 << 9,
+  kCellFirstCurrency = 1 << 11,
 };
 inline constexpr int kCurrencyBitCount = 7;
 
@@ -34,6 +36,9 @@ uint32_t classify_cell(std::string_view text);
 
 bool matches_ignoring_case(std::string_view text,
                            std::span<const std::string_view> lowercase_words);
+
+/// True for an empty cell, `NA`, `#N/A`, `-` and the like.
+bool is_missing_marker(std::string_view text);
 
 /// True for the text of a row of units, such as `$`, `%`, `USD` or `(millions)`.
 bool is_unit_label(std::string_view text);

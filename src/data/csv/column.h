@@ -44,8 +44,8 @@ struct CsvColumn {
   uint32_t traits = 0;
   size_t text_count = 0;
   size_t number_count = 0;
-  /// For each CellTrait up to kCellAmbiguousComma, the first row that has it.
-  CsvCursor first_rows[std::bit_width(uint32_t{kCellAmbiguousComma})];
+  /// For each CellTrait up to kCellMayBeTicks, the first row that has it.
+  CsvCursor first_rows[std::bit_width(uint32_t{kCellMayBeTicks})];
 
   bool has_trait(uint32_t mask) const { return (traits & mask) != 0; }
   bool is_numeric() const {

@@ -16,11 +16,15 @@ std::string convert_to_utf8(std::string_view bytes, const std::string& encoding)
 
   std::string text;
   char* input = const_cast<char*>(bytes.data());
-  for (size_t input_size = bytes.size(); input_size > 0;) {
+  size_t input_size = bytes.size();
+  for (bool is_last = false; !is_last;) {
+    // A call without input writes what the converter has held back.
+    is_last = input_size == 0;
     char buffer[4096];
     char* output = buffer;
     size_t output_size = sizeof(buffer);
-    if (iconv(converter, &input, &input_size, &output, &output_size) == SIZE_MAX &&
+    if (iconv(converter, is_last ? nullptr : &input, &input_size, &output, &output_size) ==
+            SIZE_MAX &&
         errno != E2BIG) {
       throw_error("the byte at offset {} is not valid {}", input - bytes.data(), encoding);
     }

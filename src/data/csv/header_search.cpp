@@ -56,6 +56,7 @@ class HeaderSearch {
     size_t index = compare_with_upper_rows(find_first_full_row());
     while (const std::optional<size_t> lower = find_replacement(index)) index = *lower;
     const HeaderRange header = extend_header(index);
+    if (options_.header_row_count && index > 0) check_declared_rows(header);
     const std::optional<size_t> lower = find_lower_candidate(header);
     return check_names(lower ? extend_header(select_header(index, *lower, true)) : header);
   }
@@ -67,6 +68,25 @@ class HeaderSearch {
     if (end > RowSample::kMaxRowCount - 1)
       throw_error("the header must end within {} rows", RowSample::kMaxRowCount - 1);
     return {index, std::clamp(end, index + 1, rows_.size())};
+  }
+
+  /// The option counts from below the rows that are taken for titles. If they are in fact a part of
+  /// the header, the range ends with data.
+  void check_declared_rows(HeaderRange header) const {
+    for (size_t index = header.begin + 1; index < header.end; ++index) {
+      const RowComparison comparison = compare_row(index);
+      if (!comparison.has_matches() &&
+          (comparison.has_labels() || rows_[header.begin].follows_blank_row))
+        continue;
+      if (index < header.begin + count_header_rows(sample_, header.begin)) continue;
+      const size_t upper = header.begin - std::min(header.begin, header.end - index);
+      throw_error(
+          "row {}, column 1: this row may be data, so the header may start at row {} or at row {}; "
+          "also pass the option (skip-rows . {}) or (skip-rows . {})",
+          rows_[index].start.row_number, rows_[upper].start.row_number,
+          rows_[header.begin].start.row_number, count_lines_above(upper),
+          count_lines_above(header.begin));
+    }
   }
 
   HeaderRange check_names(HeaderRange header) const {

@@ -13,6 +13,7 @@
 namespace alate {
 namespace {
 
+constexpr size_t kMaxMarkerSize = 32;
 constexpr std::string_view kBlankBytes = "\r\n\t ,;|";
 
 CsvCursor skip_lines(std::string_view text, CsvCursor cursor, size_t line_count) {
@@ -93,8 +94,10 @@ std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout&
     std::string_view line = titles.substr(0, titles.find_first_of("\r\n", start));
     line.remove_prefix(line.find_last_of("\r\n") + 1);
     const bool ends_range = start > 0 && is_ascii_digit(titles[start - 1]);
-    if (!ends_range && boost::algorithm::ifind_first(line, "missing"))
-      std::from_chars(titles.data() + start, line.data() + line.size(), numbers.emplace_back());
+    if (ends_range || !boost::algorithm::ifind_first(line, "missing")) continue;
+    std::string number(titles.substr(start, kMaxMarkerSize));
+    std::ranges::replace(number, ',', '.');
+    std::from_chars(number.data(), number.data() + number.size(), numbers.emplace_back());
   }
   return numbers;
 }

@@ -48,6 +48,20 @@ struct Progress {
   FootnoteFinder footnotes;
 };
 
+/// Ends the error for `reported`, so that it names all that its option would drop.
+std::string list_other_labels(std::span<const TotalRow> totals, const TotalRow& reported) {
+  constexpr size_t kMaxLabelCount = 20;
+  std::vector<std::string> labels;
+  for (const TotalRow& total : totals) {
+    if (&total != &reported && labels.size() < kMaxLabelCount)
+      labels.push_back(fmt::format("\"{:.60}\"", total.label));
+  }
+  if (labels.empty()) return "";
+  if (labels.size() + 1 < totals.size())
+    labels.push_back(fmt::format("and {} more", totals.size() - labels.size() - 1));
+  return fmt::format("; the other such rows are {}", fmt::join(labels, ", "));
+}
+
 /// A view of the reader's state for the duration of one step.
 class CsvReader {
  public:
@@ -268,7 +282,7 @@ class CsvReader {
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
     if (fields_.size() != table_.columns.size()) fit_row_to_header(row);
-    if (progress_.footnotes.follows_gap(row)) reject_second_header(row);
+    if (progress_.footnotes.follows_gap(row) || repeats_header()) reject_second_header(row);
     progress_.footnotes.observe_row(fields_, row, progress_.cursor);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       CsvColumn& column = table_.columns[index];
@@ -292,6 +306,14 @@ class CsvReader {
 
   bool keeps_every_row() const {
     return table_.layout.is_literal || progress_.options.total_rows == TotalRowPolicy::kKeep;
+  }
+
+  bool repeats_header() const {
+    if (!table_.layout.has_header || fields_.size() < 2) return false;
+    return std::ranges::equal(fields_, table_.names.get_slots(),
+                              [](const CsvField& field, Value name) {
+                                return field.text == (name.is_false() ? "" : get_symbol_name(name));
+                              });
   }
 
   /// Throws if `row` repeats a name of the header in its column.
@@ -382,10 +404,11 @@ class CsvReader {
     table_.throw_cell_error(
         row, number_indexes[total.column_index],
         fmt::format("the \"{:.60}\" row {} of other rows; pass the option (total-rows . {}) "
-                    "or (total-rows . {}){}",
+                    "or (total-rows . {}){}{}",
                     total.label, is_uncertain(total) ? "may be data or a summary" : "is a total",
                     is_suspected ? "drop-suspected" : "drop", is_mixed ? "keep-suspected" : "keep",
-                    is_last ? table_.suggest_footer_option(row) : ""));
+                    is_last ? table_.suggest_footer_option(row) : "",
+                    list_other_labels(totals, total)));
   }
 
   void clear_missing_numbers() {

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <functional>
 #include <optional>
 
 #include "data/arithmetic.h"
@@ -22,6 +23,8 @@ constexpr double kLabelledEndTolerance = 4e-2;
 constexpr double kUnlabelledTolerance = 1e-9;
 /// A subtotal of subtotals may span this many.
 constexpr size_t kMaxSectionCount = 64;
+/// Of the rows that are each tried as data, with one more pass.
+constexpr size_t kMaxTrialCount = 16;
 
 struct Sum {
   double value = 0;
@@ -124,8 +127,64 @@ class TotalRowFinder {
     }
   }
 
+  /// How well the last labelled row agrees with the sum of the rows above it, apart from `totals`.
+  enum class Confirmation : uint8_t { kNone, kRounded, kExact };
+  Confirmation check_grand_total(std::span<const TotalRow> totals) const {
+    size_t grand_total = labels_.size() - 1;
+    while (grand_total > 0 && !is_labelled(grand_total)) --grand_total;
+    const auto is_total = [&](size_t row) {
+      return std::ranges::binary_search(totals, row, {}, &TotalRow::row_index);
+    };
+    if (!is_total(grand_total) ||
+        (labels_[grand_total] < TotalLabel::kWord && !is_last(grand_total)))
+      return Confirmation::kNone;
+    Sums sums(numbers_.size());
+    for (size_t row = 0; row < grand_total; ++row) {
+      if (!is_total(row)) add_row(row, sums);
+    }
+    const auto agrees = [&](double tolerance) {
+      return compare_row(grand_total, sums, Sums(sums.size()), tolerance).term_count >= 2;
+    };
+    return agrees(kUnlabelledTolerance) ? Confirmation::kExact
+           : agrees(kLabelledTolerance) ? Confirmation::kRounded
+                                        : Confirmation::kNone;
+  }
+
+  /// As find_trailing_totals. A name such as "Total Return Swap" can match a sum by chance, so it
+  /// is data if the grand total includes it, and only suspected if one row is all the evidence.
+  std::vector<TotalRow> find_confirmed_totals() const {
+    std::vector<TotalRow> totals = find_trailing_totals([](size_t) { return false; });
+    std::vector<size_t> names;
+    for (const TotalRow& total : totals) {
+      if (may_be_name(total.row_index)) names.push_back(total.row_index);
+    }
+    if (std::ranges::count(labels_, TotalLabel::kPhrase) == 0) return totals;
+    Confirmation best = check_grand_total(totals);
+    const auto try_as_data = [&](const std::function<bool(size_t)>& is_data) {
+      if (best == Confirmation::kExact) return;
+      std::vector<TotalRow> alternative = find_trailing_totals(is_data);
+      if (const Confirmation confirmation = check_grand_total(alternative); confirmation > best) {
+        best = confirmation;
+        totals = std::move(alternative);
+      }
+    };
+    try_as_data([&](size_t row) { return may_be_name(row) && !is_last(row); });
+    for (const size_t name : std::span(names).first(std::min(names.size(), kMaxTrialCount)))
+      try_as_data([name](size_t row) { return row == name; });
+    const auto is_weak = [&](const TotalRow& total) {
+      return may_be_name(total.row_index) && total.term_count < 2;
+    };
+    if (best == Confirmation::kNone &&
+        std::ranges::count_if(totals, is_weak) == std::ssize(names)) {
+      for (TotalRow& total : totals) {
+        if (is_weak(total)) total.evidence = TotalEvidence::kLabel;
+      }
+    }
+    return totals;
+  }
+
   /// Totals that follow their rows: all rows so far, or those since an earlier total.
-  std::vector<TotalRow> find_trailing_totals() const {
+  std::vector<TotalRow> find_trailing_totals(const std::function<bool(size_t)>& is_data) const {
     std::vector<TotalRow> totals;
     Sums sums(numbers_.size());
     std::vector<Sums> section_starts{sums};
@@ -135,6 +194,7 @@ class TotalRowFinder {
       const bool is_blank = has_blank_texts(row);
       blank_count += is_blank;
       size_t section = is_labelled(row) || is_blank || is_last(row) ? section_starts.size() : 0;
+      if (section > 0 && is_data(row)) section = 0;
       for (; section > 0 && !total; --section)
         total = match_row(row, sums, section_starts[section - 1], is_last(row));
       if (!total && needs_no_sum(row)) total = TotalRow{row, 0, get_label(row)};
@@ -151,7 +211,8 @@ class TotalRowFinder {
     const auto is_ambiguous = [&](const TotalRow& total) {
       return labels_[total.row_index] == TotalLabel::kPhrase && !is_last(total.row_index);
     };
-    if (std::ranges::count(labels_, TotalLabel::kPhrase) > 2 * std::ssize(totals))
+    if (std::ranges::count(labels_, TotalLabel::kPhrase) > 2 * std::ssize(totals) &&
+        check_grand_total(totals) != Confirmation::kExact)
       std::erase_if(totals, is_ambiguous);
     if (blank_count > 2 * totals.size()) {
       std::erase_if(totals, [&](const TotalRow& total) {
@@ -239,6 +300,10 @@ class TotalRowFinder {
 
   bool is_last(size_t row) const { return row + 1 == labels_.size(); }
   bool is_labelled(size_t row) const { return labels_[row] != TotalLabel::kNone; }
+  bool may_be_name(size_t row) const {
+    return labels_[row] == TotalLabel::kPhrase && !lacks_key(row) &&
+           !boost::algorithm::iends_with(get_label(row), "total");
+  }
   bool has_blank_texts(size_t row) const {
     return !texts_.empty() &&
            std::ranges::all_of(texts_, [&](auto column) { return is_empty_text(column[row]); });
@@ -342,7 +407,8 @@ class TotalRowFinder {
     const Agreement agreement = compare_row(row, end, start, tolerance);
     if (agreement.match_count == 0 || (is_weak && !is_significant(row, agreement)))
       return std::nullopt;
-    return TotalRow{row, agreement.first_column, get_label(row)};
+    return TotalRow{row, agreement.first_column, get_label(row), TotalEvidence::kCertain,
+                    agreement.term_count};
   }
 
   /// Whether `agreement` is no chance, as it is for a fund named "Total Bond" with a round
@@ -387,8 +453,10 @@ std::vector<TotalRow> find_total_rows(Columns number_columns, Columns text_colum
                                       std::string_view last_column_name) {
   if (number_columns.empty() || number_columns[0].size() < 2) return {};
   const TotalRowFinder finder(number_columns, text_columns, last_column_name);
-  std::vector<TotalRow> trailing = finder.find_trailing_totals();
+  std::vector<TotalRow> trailing = finder.find_confirmed_totals();
   std::vector<TotalRow> leading = finder.find_leading_totals();
+  if (!leading.empty() && finder.check_grand_total(trailing) != TotalRowFinder::Confirmation::kNone)
+    leading.clear();
   if (leading.empty() && trailing.size() == 1) {
     leading = finder.find_group_headings(trailing[0].row_index);
     if (!finder.is_sum_of(trailing[0].row_index, leading)) leading.clear();

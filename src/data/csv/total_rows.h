@@ -20,6 +20,7 @@ struct TotalRow {
   size_t column_index;  ///< Among the number columns, of a cell that is such a sum, or else 0.
   std::string label;
   TotalEvidence evidence = TotalEvidence::kCertain;
+  size_t term_count = 0;  ///< Of the sum that it matches.
 };
 
 /// Finds the totals and subtotals in columns of equal lengths, in row order. The weaker a row's

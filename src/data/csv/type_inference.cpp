@@ -86,6 +86,17 @@ void reject_ambiguity(const CsvTableView& table, size_t index, CellTrait trait) 
                   load_first_cell(table, index, trait)));
 }
 
+void reject_ticks(const CsvTableView& table, size_t index, uint32_t file_traits) {
+  const CsvColumn& column = table.columns[index];
+  if (!column.has_trait(kCellMayBeTicks) || (file_traits & kCellHasApostropheGroup) != 0) return;
+  table.throw_cell_error(
+      column.get_first_row(kCellMayBeTicks), index,
+      fmt::format("\"{}\" is ambiguous: it is a price in 32nds, or has a thousands separator; pass "
+                  "the column type ({} . string), or the option (decimal . #\\.) for thousands",
+                  load_first_cell(table, index, kCellMayBeTicks),
+                  format_value(table.get_name(index))));
+}
+
 /// Decides by the column's own cells, then by the `file_traits` of all numeric columns, and then
 /// by the delimiter.
 char infer_decimal_separator(const CsvTableView& table, size_t index, uint32_t file_traits) {
@@ -106,8 +117,10 @@ char infer_decimal_separator(const CsvTableView& table, size_t index, uint32_t f
     // 12.345.678 may be an identifier.
     const bool is_weak = table.layout.delimiter == ',' ||
                          (table.layout.delimiter != ';' && (file_traits & kCellHasComma) == 0);
-    if (is_weak && !column.has_trait(kEvidence))
+    if (is_weak && !column.has_trait(kEvidence)) {
       reject_ambiguity(table, index, kCellAmbiguousPoint);
+      reject_ambiguity(table, index, kCellAmbiguousComma);
+    }
     return ',';
   }
   if (evidence == kEvidence || table.layout.delimiter == ';')
@@ -129,6 +142,7 @@ void resolve_column_types(const CsvTableView& table, std::optional<char> decimal
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CsvColumn& column = table.columns[index];
     if (!column.is_numeric()) continue;
+    if (!decimal_separator) reject_ticks(table, index, file_traits);
     column.decimal_separator =
         decimal_separator ? *decimal_separator : infer_decimal_separator(table, index, file_traits);
     if (column.type != CsvColumnType::kNumber) continue;
