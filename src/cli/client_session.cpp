@@ -91,7 +91,6 @@ ClientSession::ClientSession(const ClientOptions& options) {
 ClientSession::~ClientSession() {
   termination_watcher_.reset();
   node_->get_component<AdminComponent>().kill_own_processes();
-  node_->get_component<GroupComponent>().delete_records();
   node_->stop();
 }
 

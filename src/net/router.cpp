@@ -105,13 +105,7 @@ void Router::handle_peer_frame(RouterId sender, Connection& connection, const Ro
       if (get_router_id(frame.destination) == options_.id) return deliver_peer_frame(sender, frame);
       return relay_frame(connection, frame);
     case RoutedKind::kLocate:
-      if (const Peer* const target = find_connected_peer(get_router_id(frame.destination))) {
-        connection.send_frame({.kind = RoutedKind::kLocated,
-                               .lane = frame.lane,
-                               .source = frame.destination,
-                               .payload = target->address});
-      }
-      return;
+      return answer_locate_request(connection, frame);
     case RoutedKind::kLocated:
       return handle_located(sender, frame);
     case RoutedKind::kRelayFailed:
@@ -120,6 +114,17 @@ void Router::handle_peer_frame(RouterId sender, Connection& connection, const Ro
     default:
       throw DecodeError("a router sent a frame of an unexpected kind");
   }
+}
+
+// A stalled connection closes too late for its users to find another relay within their timeout.
+void Router::answer_locate_request(Connection& origin, const RoutedFrame& request) {
+  const Peer* const target = find_connected_peer(get_router_id(request.destination));
+  if (target == nullptr) return;
+  const bool is_stalled = is_connection_stalled(target->connection->get_stream().get_socket());
+  origin.send_frame({.kind = is_stalled ? RoutedKind::kRelayFailed : RoutedKind::kLocated,
+                     .lane = request.lane,
+                     .source = request.destination,
+                     .payload = target->address});
 }
 
 void Router::deliver_peer_frame(RouterId sender, const RoutedFrame& frame) {

@@ -84,6 +84,7 @@ class Router {
   static void send_to_peer(Peer& peer, const RoutedFrame& frame);
   Peer* find_connected_peer(RouterId id);
   void handle_peer_frame(RouterId sender, Connection& connection, const RoutedFrame& frame);
+  void answer_locate_request(Connection& origin, const RoutedFrame& request);
   void deliver_peer_frame(RouterId sender, const RoutedFrame& frame);
   void handle_datagram_frame(const RoutedFrame& frame);
   void handle_datagram_activity(RouterId id, bool is_active);

@@ -204,6 +204,14 @@ void set_retransmission_timeout(int socket, bool is_extended) {
              is_extended ? kExtendedRetransmissionTimeoutMs : kRetransmissionTimeoutMs);
 }
 
+bool is_connection_stalled(int socket) {
+  constexpr uint32_t kMinSilenceMs = 500;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_retransmits >= 2 && info.tcpi_last_ack_recv > kMinSilenceMs;
+}
+
 SocketAddress read_local_address(int socket) {
   if (const auto address = read_address(socket, ::getsockname)) return *address;
   throw_network_error("cannot read the address of a socket");

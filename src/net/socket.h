@@ -49,6 +49,9 @@ void configure_tcp(int socket);
 /// While `is_extended`, a connection survives the delays of a saturated link.
 void set_retransmission_timeout(int socket, bool is_extended);
 
+/// Whether the peer has acknowledged neither a segment nor its retransmissions for over 0.5 s.
+bool is_connection_stalled(int socket);
+
 /// Both throw unless `socket` is connected.
 SocketAddress read_local_address(int socket);
 SocketAddress read_peer_address(int socket);

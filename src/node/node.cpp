@@ -10,12 +10,14 @@
 #include "etcd/store_directory.h"
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
+#include "node/components/group_component.h"
 #include "node/components/output_component.h"
 #include "node/components/signal_component.h"
 #include "node/event_loop.h"
 #include "node/heartbeat_responder.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"
+#include "node/proxy/reference_component.h"
 #include "node/services/service_component.h"
 #include "node/storage/storage_component.h"
 #include "process/scheduler.h"
@@ -142,6 +144,7 @@ void Node::stop() {
   if (options_.is_client) {
     get_component<ServiceComponent>().finish_sends();
     get_component<SignalComponent>().finish_sends();
+    get_component<GroupComponent>().delete_records();
   }
   redirect_senders(*this);
   wait_for_acknowledgements();
@@ -151,6 +154,10 @@ void Node::stop() {
   get_component<NodeCollector>().stop_thread();
   get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
+  if (options_.is_client) {
+    const NodeLock lock;
+    get_component<ReferenceComponent>().get_service().release_proxies();
+  }
   announce_exit();
   get_component<OutputComponent>().flush_local_files();
 }

@@ -76,10 +76,8 @@ void start_put(PutRequest request, RequestToken token) {
     const auto retry = [request, token] {
       if (token.is_pending()) start_put(request, token);
     };
-    if (completion && (try_await_catalog_client(&*completion, retry) ||
-                       try_schedule_retry(&*completion, retry))) {
-      return;
-    }
+    const Failure* failure = completion ? &*completion : nullptr;
+    if (try_await_catalog_client(failure, retry) || try_schedule_retry(failure, retry)) return;
     if (!completion || completion->kind != FailureKind::kInvalidName ||
         !request.digest.is_ambiguous) {
       token.complete({.data = PutAnswer{completion}});

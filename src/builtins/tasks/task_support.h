@@ -42,7 +42,7 @@ const Failure* find_failure(const std::pair<Result, Details>& result) {
 }
 
 /// If `failure` may be due to the network of this client, which has just woken, calls `retry` after
-/// a delay and returns true. Needs the NodeLock.
+/// a delay and returns true. Null is a success, which ends that wait. Needs the NodeLock.
 bool try_schedule_retry(const Failure* failure, std::function<void()> retry);
 
 /// As await_result(), for a query that changes nothing, and so can wait for a client's network.

@@ -140,7 +140,9 @@ struct alignas(64) Channel {
   uint64_t confirmed_timestamp_ms = 0;       ///< When the latest echoed packet was sent.
   uint64_t stall_timestamp_ms = 0;           ///< The same, for the peer's stall notices.
   Instant monitoring_start_time;             ///< Silence before this does not count.
-  Instant connection_input_time;             ///< When a packet other than a datagram last arrived.
+  Instant connection_echo_time;              ///< When the connection last brought a newer echo.
+  Instant late_datagram_time;                ///< When a tick last found a datagram late or lost.
+  uint32_t min_round_trip_ms = 400;          ///< A longer one always counts as a queue.
   uint64_t datagram_timestamp_ms = 0;        ///< When the latest answered datagram was sent.
   uint64_t datagram_probe_timestamp_ms = 0;  ///< When a heartbeat was last sent as a datagram.
   uint32_t watch_count = 0;
@@ -148,7 +150,8 @@ struct alignas(64) Channel {
   uint8_t grace_tick_count = 0;         ///< The epoch does not time out in this many further ticks.
   bool is_monitored = false;
   bool is_heartbeat_overdue = false;
-  bool is_link_congested = false;  ///< A datagram was late or lost while an echo was overdue.
+  uint8_t late_datagram_count = 0;  ///< Of such ticks, since the last long gap between two.
+  bool is_link_congested = false;   ///< Until no echo is overdue.
   bool is_reported_down = false;
   bool is_dirty = false;    ///< In Endpoint's list for the next flush.
   bool is_batched = false;  ///< In Endpoint's list for the next batch.

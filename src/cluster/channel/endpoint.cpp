@@ -9,10 +9,10 @@
 // While an echo is overdue, each tick repeats the heartbeat ahead of the queued data, and as a
 // datagram. A stall notice answers those. It postpones the timeout, but acknowledges nothing and
 // does not confirm the epoch. One that comes as a datagram postpones it only until the connection
-// has delivered nothing for 4.25 s, or 20 s if datagrams are late or lost too. A node that was
-// itself stalled probes for five more ticks before it ends an epoch. The peer is then probed until
-// it answers, which tells it of the new epoch. A probe confirms nothing, so the peer's own timeout
-// continues.
+// has brought no newer echo for 4.25 s, or 20 s if datagrams keep being late or lost. A node that
+// was itself stalled probes for five more ticks before it ends an epoch. The peer is then probed
+// until it answers, which tells it of the new epoch. A probe confirms nothing, so the peer's own
+// timeout continues.
 //
 // With over 32 unanswered peers, those repetitions and probes take turns, down to one in 750 ms.
 //

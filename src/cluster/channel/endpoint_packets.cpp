@@ -90,7 +90,6 @@ bool Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
 }
 
 bool Endpoint::apply_liveness(Channel& channel, const PacketHeader& header) {
-  if (header.path != PacketPath::kDatagram) channel.connection_input_time = now_;
   if (header.is_stall_notice()) {
     apply_timestamps(channel, header);
   } else if (header.is_unordered_heartbeat()) {
@@ -107,10 +106,13 @@ void Endpoint::apply_timestamps(Channel& channel, const PacketHeader& header) co
                                   : header.path == PacketPath::kDatagram
                                       ? channel.datagram_timestamp_ms
                                       : channel.stall_timestamp_ms;
-  echoed_timestamp_ms =
-      std::max(echoed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
-                                        ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
-                                        : get_timestamp_ms());
+  const uint64_t now_ms = get_timestamp_ms();
+  const uint64_t echo_ms =
+      is_enabled(Safeguard::kHeartbeatEcho) ? std::min(header.echo_timestamp_ms, now_ms) : now_ms;
+  if (echo_ms <= echoed_timestamp_ms) return;
+  echoed_timestamp_ms = echo_ms;
+  channel.min_round_trip_ms = std::min<uint64_t>(channel.min_round_trip_ms, now_ms - echo_ms);
+  if (header.path != PacketPath::kDatagram) channel.connection_echo_time = now_;
 }
 
 void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteView body) {

@@ -30,6 +30,12 @@ constexpr int kGraceTickCount = 5;
 constexpr auto kConnectionGrace = 750ms;
 /// If datagrams are late or lost too, the link is congested, and TCP can back off for this long.
 constexpr auto kCongestedConnectionGrace = 16500ms;
+/// A datagram is late if its answer takes this much longer than the shortest round trip.
+constexpr auto kDatagramQueueDelay = kTickInterval * 3 / 2;
+/// A pause or a short outage makes fewer datagrams late. After this many, TCP may still back off
+/// when the datagrams are prompt again.
+constexpr uint8_t kCongestionTickCount = 11;
+constexpr auto kCongestionMemory = 10s;
 /// Traffic is diffuse if one tick has this many deferrable frames, for this many peers. With fewer,
 /// datagrams save little, and the packet that repairs a loss comes late.
 constexpr size_t kMinDiffuseFrameCount = 128;
@@ -65,6 +71,13 @@ bool has_partial_frame(const Channel& channel) {
                              [](const LaneState& lane) { return !lane.partial_frame.empty(); });
 }
 
+void record_late_datagram(Channel& channel, Instant now) {
+  if (now - std::exchange(channel.late_datagram_time, now) > kCongestionMemory)
+    channel.late_datagram_count = 0;
+  if (channel.late_datagram_count < kCongestionTickCount) ++channel.late_datagram_count;
+  channel.is_link_congested |= channel.late_datagram_count == kCongestionTickCount;
+}
+
 /// An older echo is overdue, and the heartbeat is repeated on the other paths.
 Duration get_max_echo_age(const Channel& channel) {
   const auto awaits_prompt_acknowledgement = [](const LaneState& lane) {
@@ -95,9 +108,11 @@ Duration Endpoint::get_silence_duration(const Channel& channel) const {
       std::min(get_unconfirmed_duration(channel.peer), get_age(channel.stall_timestamp_ms));
   const Duration datagram_duration = std::min(duration, get_age(channel.datagram_timestamp_ms));
   if (!is_enabled(Safeguard::kConnectionCheck)) return datagram_duration;
-  const Duration grace = channel.is_link_congested ? kCongestedConnectionGrace : kConnectionGrace;
+  const bool is_congested =
+      channel.is_link_congested || now_ - channel.late_datagram_time <= kMaxHealthySilence;
+  const Duration grace = is_congested ? kCongestedConnectionGrace : kConnectionGrace;
   return std::max(datagram_duration,
-                  std::min(duration, now_ - channel.connection_input_time) - grace);
+                  std::min(duration, now_ - channel.connection_echo_time) - grace);
 }
 
 void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
@@ -234,7 +249,7 @@ bool Endpoint::check_channel(Channel& channel) {
       log_info("peer_timed_out",
                {{"peer", channel.peer},
                 {"unconfirmed_ms", unconfirmed_duration / 1ms},
-                {"connection_silence_ms", convert_to_ms(now_ - channel.connection_input_time)},
+                {"connection_silence_ms", convert_to_ms(now_ - channel.connection_echo_time)},
                 {"datagram_silence_ms", convert_to_ms(get_age(channel.datagram_timestamp_ms))}});
     }
     end_epoch(channel, channel.epoch + 1);
@@ -275,9 +290,11 @@ void Endpoint::send_due_heartbeats(Channel& channel, Duration unconfirmed_durati
     schedule_tick(kTickInterval);  // Behind a long queue, a later repetition would be too late.
   }
   if (unconfirmed_duration >= get_max_echo_age(channel) && !silent_peers_.contains(channel.peer)) {
-    channel.is_link_congested |=
-        channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
-        get_age(channel.datagram_probe_timestamp_ms) <= kMaxHealthySilence;
+    if (channel.datagram_timestamp_ms < channel.datagram_probe_timestamp_ms &&
+        get_age(channel.datagram_probe_timestamp_ms) <= kMaxHealthySilence &&
+        get_age(channel.datagram_timestamp_ms) >
+            1ms * channel.min_round_trip_ms + kDatagramQueueDelay)
+      record_late_datagram(channel, now_);
     if (is_enabled(Safeguard::kHeartbeatPriority)) send_heartbeat(channel, PacketPath::kPriority);
     if (is_enabled(Safeguard::kDatagramHeartbeat)) send_heartbeat(channel, PacketPath::kDatagram);
   } else if (may_use_datagrams &&

@@ -80,10 +80,9 @@ class Membership final : public Service {
     const Member* server = servers_.find_member(node);
     return server != nullptr && find_member(server->name) != server;
   }
-  /// Whether nothing needs to wait for `node`: it has exited, has been unreachable for
-  /// kAbandonmentTimeout, or is down and replaced.
-  bool is_gone(NodeId node) const {
-    return endpoint_.is_abandoned(node) || (is_down(node) && is_replaced(node));
+  /// Whether `node` is gone for good. After a power loss, only its successor shows that.
+  bool has_ended(NodeId node) const {
+    return endpoint_.has_exited(node) || (is_down(node) && is_replaced(node));
   }
   bool is_draining(NodeId node) const { return servers_.is_draining(node); }
   /// The clients that have sent a frame here and are not known to have exited.

@@ -39,12 +39,18 @@ void DecisionSender::schedule_resend() {
 
 void DecisionSender::resend_decisions() {
   ++resend_count_;
+  std::erase_if(pending_decisions_, [this](const auto& entry) {
+    return membership_.has_ended(entry.first) ||
+           endpoint_.get_unreachable_duration(entry.first) >= kNoticeRetention;
+  });
   for (auto& [destination, decisions] : pending_decisions_) {
-    if (const Member* member = membership_.find_member(destination);
-        member == nullptr || !member->is_live()) {
-      if (membership_.get_self().is_draining) delegate_decisions(destination);
-      if (resend_count_ % kDownResendPeriod != 0) continue;
-    }
+    const Member* member = membership_.find_member(destination);
+    // Gossip never reports a client as down.
+    const bool is_down = member == nullptr || !member->is_live();
+    if (membership_.get_self().is_draining && (is_down || endpoint_.is_unreachable(destination)))
+      delegate_decisions(destination);
+    if ((is_down || endpoint_.is_abandoned(destination)) && resend_count_ % kDownResendPeriod != 0)
+      continue;
     const NodeId relay =
         is_enabled(Safeguard::kDecisionRelay) ? membership_.select_random_server() : kNoNode;
     for (auto& [pid, decision] : decisions) {

@@ -9,7 +9,7 @@
 namespace alate {
 
 /// Delivers the commit or abort of each migration to its destination. A decision is resent,
-/// directly and through other servers, until the destination acknowledges it or exits, so a
+/// directly and through other servers, until the destination acknowledges it or ends, so a
 /// partition of the two nodes alone cannot strand a process. A draining node delegates the
 /// decisions for a destination that is down to another server.
 class DecisionSender final : public Service {

@@ -1,4 +1,4 @@
-// An undecided snapshot is discarded 10 minutes after its source has exited or, if that is a
+// An undecided snapshot is discarded 10 minutes after its source has ended or, if that is a
 // client, after 10 minutes in which the destination could reach a server. The latter does not apply
 // to a process of another live client, or to a daemon.
 
@@ -166,7 +166,7 @@ void Migration::handle_peer_exit(NodeId peer) {
 
 /// Whether `prepared` may be discarded if its source stays silent.
 bool Migration::may_expire(const PreparedState& prepared) const {
-  if (!is_client_node(membership_, prepared.source)) return false;
+  if (!is_client_node(membership_, prepared.source)) return membership_.has_ended(prepared.source);
   const NodeId owner = prepared.state.client;
   // A daemon outlives any sleep of its source.
   return owner != kNoNode && (owner == prepared.source || endpoint_.is_abandoned(owner));
@@ -196,7 +196,7 @@ void Migration::continue_drain(std::vector<std::string>& remaining) {
   std::map<NodeId, size_t> counts_by_source;
   for (const auto& [pid, prepared] : prepared_states_) ++counts_by_source[prepared.source];
   for (const auto& [source, count] : counts_by_source) {
-    if (endpoint_.has_exited(source)) continue;
+    if (membership_.has_ended(source)) continue;
     remaining.push_back(format_count(count, "arriving process") + " from " +
                         membership_.get_name(source) +
                         (membership_.is_down(source) ? ", which is down" : ""));

@@ -130,6 +130,15 @@ void ReferenceService::handle_proxy_collected(GlobalId id) {
   }
 }
 
+void ReferenceService::release_proxies() {
+  for (const auto& [peer, holder] : holders_) {
+    for (const auto& [id, grant] : holder.grants) home_grants_.erase(id);
+  }
+  for (const auto& [id, number] : std::exchange(home_grants_, {}))
+    queue_record(id.node, RecordKind::kRelease, id, number);
+  handle_flush();
+}
+
 void ReferenceService::handle_frame(NodeId source, ByteView frame) {
   ReferenceFrames::dispatch(frame, [&](const ReferenceRecordsFrame& batch) {
     for (const ReferenceRecord& record : batch.records) handle_record(source, record);

@@ -39,6 +39,9 @@ class ReferenceService final : public Service {
   BoundReference read_reference(ByteReader& reader, NodeId source);
 
   void handle_proxy_collected(GlobalId id);
+  /// For a node whose processes have ended: releases the proxies that no other node depends on it
+  /// for. Their homes would otherwise wait for every silent node, which might have got one from it.
+  void release_proxies();
 
   /// `listener` is called when read_reference() finds that an existing proxy's cell has moved.
   void set_successor_listener(std::function<void()> listener) {

@@ -100,7 +100,8 @@ void HostingTracker::check_host(NodeId server) {
   const Duration sleep_duration = endpoint.get_sleep_duration();
   if (host.confirmed_sleep_duration == sleep_duration) {
     if (!context_.membership.is_down(server)) host.informed_pids.clear();
-    if (context_.membership.is_gone(server)) hosts_.erase(server);
+    if (context_.membership.has_ended(server) || endpoint.is_abandoned(server))
+      hosts_.erase(server);
     return;
   }
   if (!host.wake_time) host.wake_time = endpoint.get_now();

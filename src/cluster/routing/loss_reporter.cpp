@@ -61,8 +61,15 @@ void LossReporter::fail_epoch(NodeId peer) {
         context_.routes.get_route(entry.signal.target).node == peer)
       continue;
     const std::optional<Route> route = context_.watches.find_confirmed_route(entry.signal);
-    if (route && route->node == peer)
+    if (!route || route->node != peer) continue;
+    if (is_repeatable_watch(entry.signal.kind) &&
+        !context_.resolver.is_frozen(entry.signal.sender) &&
+        context_.holds.find_hold(entry.signal.target) != nullptr) {
+      context_.watches.remove_watch(entry.signal);
+      context_.holds.get_hold(entry.signal.target).bounced.push_back(entry);
+    } else {
       fail_watch(entry.signal, peer, SignalFailure::kNodeDownUnknown);
+    }
   }
   abandon_unsent_signals(unsent, peer);
   context_.retries.retry_lost_signals(peer);
@@ -172,6 +179,7 @@ void LossReporter::check_reconnection(NodeId node) {
   reconnecting_nodes_.erase(node);
   for (const auto& [sender, target] : context_.undelivered.end_deferrals(node))
     add_loss_mark(sender, target, {.node = node, .is_backlog_complete = true});
+  context_.sender.wake_blocked_senders(node);
 }
 
 void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
@@ -321,10 +329,9 @@ void LossReporter::remove_exited_senders() {
 }
 
 void LossReporter::fail_message_after_gap(const LostSignal& message, NodeId node) {
-  const auto& [signal, payload] = static_cast<const HeldSignal&>(message);
-  if (context_.losses.find_mark(signal.sender, signal.target)->is_redelivered)
-    return context_.sender.route_signal(signal, payload.bytes, payload.dependencies);
-  mark_loss(message, node);
+  // A new backlog would precede the redelivered messages, if those are lost again.
+  const LossMark* mark = context_.losses.find_mark(message.signal.sender, message.signal.target);
+  mark_loss(message, node, /*is_redeliverable=*/!mark->is_redelivered);
   if (!starts_watch(message.signal.kind)) return;
   fail_watch(message.signal, context_.routes.get_route(message.signal.target).node,
              node == kNoNode ? SignalFailure::kMemoryLimit : SignalFailure::kNodeDownNotApplied);
@@ -376,9 +383,7 @@ bool LossReporter::is_own_process(GlobalId pid) const {
 std::map<LossReporter::UnreportedLoss, NodeId> LossReporter::list_unreported_losses() const {
   auto losses = unreported_losses_;
   std::erase_if(losses, [this](const auto& entry) {
-    return entry.first.kind != SignalKind::kMessage &&
-           (context_.endpoint.has_exited(entry.second) ||
-            context_.membership.is_replaced(entry.second));
+    return entry.first.kind != SignalKind::kMessage && context_.membership.has_ended(entry.second);
   });
   return losses;
 }

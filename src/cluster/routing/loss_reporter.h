@@ -49,8 +49,7 @@ class LossReporter {
   void handle_sender_exit(GlobalId pid);
   /// The outboxes have been drained.
   void remove_exited_senders();
-  /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too,
-  /// unless the backlog has been sent again.
+  /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too.
   void fail_message_after_gap(const LostSignal& message, NodeId node);
   /// Installs the losses of a process that has arrived.
   void restore_losses(GlobalId pid, const SenderLosses& losses);

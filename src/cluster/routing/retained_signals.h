@@ -32,11 +32,10 @@ class RetainedSignals {
   void check_settling_senders();
   /// Asks `peer` to acknowledge at once, and then checks the settling senders again.
   void await_acknowledgement(NodeId peer);
-
- private:
   void for_each_unacknowledged_signal(NodeId peer,
                                       const std::function<void(const RoutedSignal&)>& visit);
 
+ private:
   RoutingContext& context_;
   std::map<GlobalId, std::function<void()>> settling_senders_;
   std::set<NodeId> awaited_peers_;

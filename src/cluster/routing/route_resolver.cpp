@@ -11,6 +11,11 @@ namespace {
 
 constexpr auto kRouteSweepInterval = std::chrono::minutes(2);
 constexpr auto kClientProbeInterval = std::chrono::seconds(2);
+constexpr auto kRouteCheckInterval = std::chrono::milliseconds(500);
+/// Above the silence of a healthy node.
+constexpr auto kMinSilence = std::chrono::milliseconds(1250);
+/// Each target of a home with many migrated processes needs a lookup of its own.
+constexpr size_t kMaxCheckedRouteCount = 4096;
 
 }  // namespace
 
@@ -80,6 +85,35 @@ void RouteResolver::update_direct_delivery(GlobalId pid) {
   context_.host.set_direct_delivery(
       pid, context_.holds.find_hold(pid) == nullptr && !context_.losses.has_marks_for(pid) &&
                !context_.sender.has_open_burst(pid) && !arrived_pids_.contains(pid));
+}
+
+void RouteResolver::schedule_route_check(NodeId node) {
+  if (nodes_with_route_check_.insert(node).second)
+    context_.endpoint.start_timer(kRouteCheckInterval, [this, node] { check_routes(node); });
+}
+
+void RouteResolver::check_routes(NodeId node) {
+  Endpoint& endpoint = context_.endpoint;
+  nodes_with_route_check_.erase(node);
+  if (endpoint.get_retained_size(node) == 0 || endpoint.is_unreachable(node)) return;
+  const Duration silence_duration = endpoint.get_unconfirmed_duration(node);
+  // An echo of a later packet shows that `node` was alive after the send.
+  if (silence_duration >= kRouteCheckInterval) schedule_route_check(node);
+  if (silence_duration < kMinSilence) return;
+  std::set<GlobalId> targets;
+  context_.retained.for_each_unacknowledged_signal(node, [&](const RoutedSignal& signal) {
+    if (is_repeatable_watch(signal.kind) && targets.size() < kMaxCheckedRouteCount)
+      targets.insert(signal.target);
+  });
+  for (const GlobalId pid : targets) {
+    const Route route = context_.routes.get_route(pid);
+    if (route.node != node) continue;
+    const std::optional<Route> found = context_.registry.find_route(pid, node);
+    if (!found || found->version <= route.version) continue;
+    update_route(pid, *found);
+    // If that node has failed too, the report is still due within 5 s.
+    endpoint.inherit_unconfirmed_duration(found->node, silence_duration - kMinSilence / 2);
+  }
 }
 
 void RouteResolver::sweep_routes() {

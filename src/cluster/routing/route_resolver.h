@@ -60,6 +60,9 @@ class RouteResolver {
   /// The outboxes have been drained.
   void finish_arrivals();
   /// Forgetting a route is a route change, so it also waits for the route's signals.
+  /// A watch has been sent to `node`. If that falls silent before it acknowledges the watch, asks
+  /// the registrars whether the target has left it.
+  void schedule_route_check(NodeId node);
   void sweep_routes();
 
  private:
@@ -70,12 +73,14 @@ class RouteResolver {
   /// until a signal timed out on it, however long ago the process had left and the client had
   /// crashed.
   void schedule_client_probes();
+  void check_routes(NodeId node);
 
   RoutingContext& context_;
   RouteListener* listener_ = nullptr;
   boost::unordered_flat_map<GlobalId, FrozenProcess> frozen_processes_;
   std::set<GlobalId> arrived_pids_;           // An outbox may still have signals for these.
   std::map<GlobalId, NodeId> client_routes_;  // The routes that name another client.
+  std::set<NodeId> nodes_with_route_check_;
   bool are_client_probes_scheduled_ = false;
 };
 

@@ -64,6 +64,12 @@ constexpr bool starts_watch(SignalKind kind) {
          kind == kSpawnMonitor || kind == kInspect || kind == kLocate || kind == kMigrate;
 }
 
+/// Whether the signal starts a watch, and its target may get it twice.
+constexpr bool is_repeatable_watch(SignalKind kind) {
+  using enum SignalKind;
+  return kind == kLink || kind == kMonitor || kind == kLocate;
+}
+
 /// Whether the signal ends a watch that its target holds.
 constexpr bool is_answer(SignalKind kind) {
   using enum SignalKind;

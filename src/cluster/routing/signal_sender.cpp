@@ -71,6 +71,12 @@ SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
     return SendResult::kSent;
   }
 
+  if (starts_watch(signal.kind) && context_.membership.get_self().is_client) {
+    const NodeId node = context_.routes.get_route(signal.target).node;
+    if (wake_barrier_.must_wait(node) ||
+        context_.undelivered.is_loss_deferred(node, {signal.sender, signal.target}))
+      return block_sender(signal.sender, node);
+  }
   if (const LossMark* mark = context_.losses.find_mark(signal.sender, signal.target))
     return context_.reporter.send_after_failure(signal, mark->node, bytes, dependencies);
   Route route;
@@ -172,6 +178,7 @@ bool SignalSender::transmit_signal(const RoutedSignal& signal, Route route, Byte
     if (signal.kind != SignalKind::kLink || context_.host.is_watch_held(signal)) {
       context_.watches.add_watch(signal, route);
     }
+    if (is_repeatable_watch(signal.kind)) context_.resolver.schedule_route_check(route.node);
   } else if (signal.kind == SignalKind::kDemonitor ||
              (ends_link(signal.kind) &&
               !context_.host.is_watch_held({SignalKind::kLink, signal.sender, signal.target}))) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/membership/wake_barrier.h"
 #include "cluster/routing/routing_context.h"
 
 namespace alate {
@@ -75,6 +76,8 @@ class SignalSender {
   void send_fences(NodeId peer);
 
   RoutingContext& context_;
+  WakeBarrier wake_barrier_{context_.endpoint, context_.membership,
+                            [this](NodeId server) { wake_blocked_senders(server); }};
   UrgencyLimiter request_urgency_;  // Keeps calls and spawns fast beside a stream of messages.
   Bytes frame_prefix_;
   std::weak_ptr<SignalAttachment> last_attachment_;

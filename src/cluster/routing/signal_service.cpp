@@ -152,7 +152,7 @@ std::vector<NodeId> SignalService::list_awaited_servers() const {
   std::vector<NodeId> servers = context_.endpoint.list_peers();
   std::erase_if(servers, [&](NodeId peer) {
     return !membership.is_down(peer) || is_client_node(membership, peer) ||
-           membership.is_replaced(peer) ||
+           membership.has_ended(peer) ||
            membership.find_member(peer)->state >= MemberState::kLeaving ||
            !(context_.undelivered.has_backlogs(peer) || retries_.has_parked_kill(peer));
   });

@@ -4,6 +4,7 @@
 #include "cluster/transfer/transfer.h"
 #include "codec/wire/node_blob.h"
 #include "node/components/ephemeral_nodes.h"
+#include "node/components/fence_component.h"
 #include "node/components/group_component.h"
 #include "node/components/name_component.h"
 #include "node/components/scope_component.h"
@@ -151,6 +152,7 @@ void MigrationComponent::remove_process(GlobalId pid, Route route) {
   get_task_component().record_departure(make_pid(pid), route.node);
   groups_.record_departure({pid, route});
   names_.record_departure(pid);
+  get_fence_service().record_process_destination(route.node);
   remove_migrated_process(make_pid(pid));
 }
 

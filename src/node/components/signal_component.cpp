@@ -216,6 +216,8 @@ bool SignalComponent::try_buffer_signal(const Signal& signal, ByteView bytes) {
   if (!is_bufferable(signal.kind) || signal.failure != SignalFailure::kNone || worker == nullptr ||
       EventLoop::is_locked_by_caller())
     return false;
+  // An outbox could not make the request of a client that has just woken wait for the network.
+  if (starts_watch(signal.kind) && node_.get_options().is_client) return false;
   Process& process = worker->get_process();
   return process.get_pid() == signal.sender &&
          event_loop_.get_outboxes().try_append(worker->get_slot_index(), process.outbox_ticket,

@@ -51,6 +51,7 @@ std::vector<Value> list_watch_keys(const Process& process, const auto& matches) 
 
 std::optional<Signal> admit_watch(Process& target, const Signal& signal) {
   const bool is_link = signal.kind == SignalKind::kLink;
+  if (!is_link && target.watches.contains(signal.ref)) return std::nullopt;  // It was repeated.
   if (signal.payer == nullptr || signal.payer->can_hold_watches(1) ||
       (is_link && target.watches.contains(signal.sender))) {
     target.accept_watch(signal);

@@ -178,6 +178,31 @@ TEST_F(EndpointTest, PeerThatAnswersOnlyDatagramsIsReportedWithinFiveSeconds) {
   }
 }
 
+TEST_F(EndpointTest, ShortPauseDoesNotDelayTheReportOfABlockedConnection) {
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  for (Duration pause = 200ms; pause <= 2s; pause += 200ms) {
+    network_.run_for(20s + pause);
+    ASSERT_FALSE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+    network_.stall_connection(sender_.get_id(), receiver_.get_id(), 10s);
+    network_.stall_connection(receiver_.get_id(), sender_.get_id(), 10s);
+    network_.pause_node(receiver_);
+    network_.run_for(pause);
+    network_.resume_node(receiver_);
+    network_.run_for(4600ms - pause);
+    ASSERT_TRUE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+  }
+}
+
+TEST_F(EndpointTest, InputDoesNotDelayTheReportOfAConnectionThatIsBlockedOneWay) {
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  network_.run_for(5s);
+  network_.stall_connection(receiver_.get_id(), sender_.get_id(), 10s);
+  network_.run_for(3s);
+  send_frame("echoes nothing new");
+  network_.run_for(1600ms);
+  EXPECT_EQ(receiver_events_.epoch_end_count, 1);
+}
+
 TEST_F(EndpointTest, ConnectionOnACongestedLinkMayBeSilentForTwentySeconds) {
   network_.conditions = {.min_delay = 400ms, .max_delay = 400ms};
   sender_.endpoint.watch_peer(receiver_.get_id());

@@ -127,7 +127,8 @@ SendResult ModelNode::send_signal(const RoutedSignal& signal, const Payload& pay
     deliver_signal(signal, payload.bytes, payload.dependencies);
     return {};
   }
-  if (is_bufferable(signal.kind) && payload.dependencies.is_empty() &&
+  const bool is_client_request = starts_watch(signal.kind) && get_member().is_client;
+  if (is_bufferable(signal.kind) && !is_client_request && payload.dependencies.is_empty() &&
       signal_service_.get_gate().admits(signal.target)) {
     if (outbox_.empty()) defer_handoff([this] { drain_outboxes(); });
     outbox_.push_back({signal, payload});

@@ -144,7 +144,7 @@ TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfBothNodesCrashAft
   EXPECT_TRUE(wait_for_report(watcher, 5s));
 }
 
-TEST_F(OverlappingFailures, LostMonitorFailsWithItsEpochAlthoughItsTargetHasMoved) {
+TEST_F(OverlappingFailures, LostMonitorFollowsItsTargetAtTheEndOfItsEpoch) {
   const GlobalId watcher = create_process(first_client_);
   const GlobalId target = create_process(second_client_);
   network_.partition_pair(first_client_, second_client_);
@@ -152,7 +152,10 @@ TEST_F(OverlappingFailures, LostMonitorFailsWithItsEpochAlthoughItsTargetHasMove
   network_.run_for(3s);
   migrate_process(target, third_client_);
   send_message(target, watcher);  // Carries the new route.
-  EXPECT_TRUE(wait_for_report(watcher, 1900ms));
+  EXPECT_TRUE(network_.run_until([&] { return !get_process(target).watchers.empty(); }, 1900ms));
+  EXPECT_FALSE(wait_for_report(watcher, 10s));
+  crash_node(third_client_);
+  EXPECT_TRUE(wait_for_report(watcher, kFailureReportTimeout));
   network_.heal_partitions();
 }
 
@@ -251,9 +254,12 @@ TEST_F(OverlappingFailures, ReportDoesNotWaitForACongestedFormerNode) {
   network_.run_for(1s);
   network_.stall_connection(get_server(0), get_server(1), 15s);
   network_.run_for(1s);
-  network_.partition_pair(get_server(0), get_server(1));  // Lost datagrams indicate congestion.
-  network_.run_for(1s);
-  network_.heal_partitions();
+  for (int count = 0; count < 2; ++count) {
+    network_.partition_pair(get_server(0), get_server(1));  // Lost datagrams indicate congestion.
+    network_.run_for(2s);
+    network_.heal_partitions();
+    network_.run_for(300ms);
+  }
   migrate_process(target, first_client_);
   crash_node(first_client_);
   const bool has_timely_report = wait_for_report(watcher, kFailureReportTimeout);
