@@ -31,8 +31,21 @@
                   (result ((cdr state)))
                   (state (%promise-state promise)))
              (cond ((eq? (car state) 'forced) (cdr state))
-                   ((eq? kind 'delayed) (set-car! state 'forced) (set-cdr! state result) result)
-                   (else (%merge-promise! state result) (%force-promise promise))))))))
+                   ((eq? kind 'delayed) (%store-promise-value! state result))
+                   (else (%store-next-promise! state result) (%force-promise promise))))))))
+
+;;; The thunk may have made `state` read-only, by the first send of a cell that holds the promise.
+(define (%get-writable-state state)
+  (if (frozen? state) (%promise-state (%get-promise-copy state)) state))
+
+(define (%store-promise-value! state value)
+  (let ((state (%get-writable-state state)))
+    (unless (eq? (car state) 'forced) (set-car! state 'forced) (set-cdr! state value))
+    (cdr state)))
+
+(define (%store-next-promise! state next)
+  (let ((state (%get-writable-state state)))
+    (unless (eq? (car state) 'forced) (%merge-promise! state next))))
 
 (define (%merge-promise! state next)
   (let* ((next-state (%promise-state next))

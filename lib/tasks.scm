@@ -17,6 +17,9 @@
   (lambda arguments
     (if proc (apply proc arguments) '%idempotent)))
 
+;;; src/codec/segments/task_bindings.cpp makes closures of this lambda.
+(define (%make-capture-root contents) (lambda () contents))
+
 (define (%idempotent? proc)
   (%same-code? proc (idempotent list)))
 

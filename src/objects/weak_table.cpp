@@ -55,6 +55,16 @@ bool has_tracked_key_moved(ByteView encoded_key) {
          has_weak_key_moved(reader.read_fixed<GlobalId>());
 }
 
+/// Returns whether the tracked `encoded_key` is a live node-bound object, and then keeps it, and so
+/// its value, alive in the current cycle of the node collector.
+bool retain_bound_key(ByteView encoded_key) {
+  if (has_tracked_key_moved(encoded_key)) return true;
+  ByteReader reader(encoded_key);
+  if (reader.read_fixed<Value>() != kBoundKeyTag) return false;
+  const BoundReference key = get_bound_store().find_reference(reader.read_fixed<GlobalId>());
+  return key && !BoundObject::from_reference(key).is_proxy();
+}
+
 Bytes encode_creator(Value pid) {
   Bytes hidden_name(1, '\0');
   ByteWriter(hidden_name).write_fixed(get_global_id(pid));
@@ -127,6 +137,16 @@ GlobalId WeakTable::get_creator_pid(const BoundObject& table) {
   ByteReader reader(table.get_descriptor());
   reader.read_raw(3);
   return reader.read_fixed<GlobalId>();
+}
+
+std::vector<Value> WeakTable::list_values() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Value> values;
+  for (const auto& [encoded_key, entry] : entries_) {
+    if (entry.key != kAbsent || retain_bound_key(encoded_key)) values.push_back(entry.value);
+  }
+  std::ranges::for_each(values, mark_if_collecting);
+  return values;
 }
 
 std::optional<Value> WeakTable::apply(const OperationContext& context, const Operation& operation) {

@@ -50,6 +50,9 @@ class WeakTable final : public BoundObject {
   void trace() const override;
   size_t get_memory_size() const override;
 
+  /// Omits those under gensyms that have never left this node.
+  std::vector<Value> list_values() const;
+
   /// Needs the lock, or a table that no other thread has. `key` is kAbsent if it is tracked.
   void insert_encoded_entry(Bytes encoded_key, Value key, Value value);
   void insert_entry(Value key, Value value);

@@ -8,6 +8,7 @@
 #include "cluster/membership/reconnection.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/receipts.h"
+#include "codec/segments/task_bindings.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "data/printer.h"
@@ -104,8 +105,8 @@ Payload encode_task_procedure(CallContext& call, Value procedure, Value paramete
       export_start_views(call, heap.make_pair(procedure, parameters),
                          is_stored ? ViewReceiver::kDetachedProcess : ViewReceiver::kProcess);
   switch_receipts_for_send(heap, parameters);
-  const Value frozen = freeze_task_procedure(heap, procedure);
-  std::vector<Value> fields = {frozen, parameters};
+  const auto [frozen, bindings] = freeze_task_start(heap, procedure, parameters);
+  std::vector<Value> fields = {frozen, bindings};
   if (!views.is_null()) fields.insert(fields.end(), {get_views_tag(), freeze_views(heap, views)});
   const Value hints = is_stored ? kNull : list_cell_hints(heap, heap.make_pair(frozen, parameters));
   if (!hints.is_null()) fields.insert(fields.end(), {get_hints_tag(), hints});

@@ -148,6 +148,7 @@ class Namespace::Linker {
     std::vector<FormSource> sources;
     for (Expression* form : forms) {
       auto source = RedefinitionTracker::describe_form(context, *form);
+      is_library_form_ = context.find_form_source(form) == nullptr;
       const FormCodeRef code = FormCodeRef::create(heap_, thunks.emplace_back(link_form(form)));
       const Value migrated_code = get_migrated_code(tracked_codes.size());
       source.set_code(migrated_code.is_false() ? code : FormCodeRef(migrated_code));
@@ -183,6 +184,11 @@ class Namespace::Linker {
     const auto* variable = get_denoted<GlobalVariable>(denotation);
     if (variable == nullptr || !variable->binding_index) return std::nullopt;
     return DefinitionKey::from_variable_name(*variable->binding_index);
+  }
+
+  /// Stands for `builtin` where a library's macro has inserted it into a form of a program.
+  static DefinitionKey make_template_key(const BuiltinDefinition& builtin) {
+    return DefinitionKey::from_builtin_name("template " + std::string(builtin.name));
   }
 
   /// Returns the key of the name of `denotation` if stamped code may use it.
@@ -223,11 +229,15 @@ class Namespace::Linker {
       std::erase_if(variables, [&](GlobalVariable* variable) {
         if (get_source(variable) == get_source(present)) return false;
         meanings.insert(variable);
-        replaced_aliases_.emplace_back(variable);
+        outdated_meanings_.emplace_back(variable);
         return true;
       });
     }
-    if (names_.replay_) return replaced_aliases_.clear();
+    if (names_.replay_) return outdated_meanings_.clear();
+    for (const Denotation builtin : context.get_shadowed_builtins()) {
+      replaced_names_.push_back(make_template_key(*get_denoted<BuiltinDefinition>(builtin)));
+      outdated_meanings_.push_back(builtin);
+    }
     replacement_generation_ = bindings_.advance_generation(heap_);
     for (const Denotation meaning : meanings) replaced_names_.push_back(*find_name_key(meaning));
   }
@@ -243,6 +253,9 @@ class Namespace::Linker {
         continue;
       }
       visit_expressions(expression, [&](const Expression& part) {
+        const auto* scope = dynamic_cast<const TopLevelScope*>(part.name_scope);
+        if (part.builtin && scope && !scope->get_library_name().empty() && !is_library_form_)
+          keys.insert(make_template_key(*part.builtin).get_name_key());
         if (part.name_scope != &names_.main_scope_) return;
         if (part.builtin)
           keys.insert(DefinitionKey::from_builtin_name(part.builtin->name).get_name_key());
@@ -281,7 +294,7 @@ class Namespace::Linker {
   Value recompile_dependents(const std::vector<Denotation>& replaced, ClosureRoots roots) {
     std::vector<Denotation> reexpanded = replaced;
     std::ranges::copy(names_.stale_expansion_variables_, std::back_inserter(reexpanded));
-    std::ranges::copy(replaced_aliases_, std::back_inserter(reexpanded));
+    std::ranges::copy(outdated_meanings_, std::back_inserter(reexpanded));
     if (has_new_library())
       names_.import_replaced_variables_.insert(reexpanded.begin(), reexpanded.end());
     Value replacements = kNull;
@@ -560,10 +573,11 @@ class Namespace::Linker {
   /// Empty if later compilations may follow, so that every form needs a stamp.
   std::optional<std::unordered_set<const Expression*>> stamped_forms_;
   std::vector<DefinitionKey> replaced_names_;
-  /// The earlier versions of replaced variables, which a closure in a shared cell may still use.
-  std::vector<Denotation> replaced_aliases_;
+  /// The earlier meanings of names, besides the replaced variables, that closures may still use.
+  std::vector<Denotation> outdated_meanings_;
   /// The next value of Namespace::earlier_meanings_, if it may change.
   std::optional<decltype(Namespace::earlier_meanings_)> earlier_meanings_;
+  bool is_library_form_ = false;  ///< Of the form that is being linked.
   int64_t replacement_generation_ = 0;
   std::vector<std::pair<Value, Value>> replaced_codes_;
   /// The tracker gets these only once the compilation can no longer be interrupted.

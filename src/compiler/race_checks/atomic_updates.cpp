@@ -120,10 +120,21 @@ void discard_update_results(Expression& sequence) {
   }
 }
 
+bool is_atomic_form_name(std::string_view name) {
+  return name == "box-add!" || name == "box-swap!" || name == "box-update!";
+}
+
+/// Whether `expression` is (apply atomic-form argument ... list).
+bool is_applied_atomic_call(const Expression& expression) {
+  return remove_clause_index(get_called_builtin_name(expression)) == "apply" &&
+         expression.operands.size() >= 3 && expression.operands[1]->kind == kBuiltin &&
+         is_atomic_form_name(expression.operands[1]->builtin->name);
+}
+
 bool is_atomic_call(const Expression& expression) {
-  const std::string_view name = get_called_builtin_name(expression);
-  return (name == "box-add!" || name == "box-swap!" || name == "box-update!") &&
-         expression.operands.size() == 3;
+  return (is_atomic_form_name(get_called_builtin_name(expression)) &&
+          expression.operands.size() == 3) ||
+         is_applied_atomic_call(expression);
 }
 
 /// Whether `form` binds, tests or passes on the value of operand `index`.
@@ -176,11 +187,15 @@ void mark_used_results(Arena& arena, Expression& form) {
   for (Expression** operand : calls) {
     Expression*& call = *operand;
     const ExpressionBuilder builder(arena, call->position);
-    Variable* box = builder.make_variable("box");
-    Expression* initializer = std::exchange(call->operands[1], builder.make_reference(box));
-    call = builder.make_let(
-        {box}, {initializer},
-        builder.make_builtin_call(kResultUseName, {builder.make_reference(box), call}));
+    // It is the box, or the only list of `apply`, which starts with the box.
+    Variable* variable = builder.make_variable("box");
+    const bool is_applied = is_applied_atomic_call(*call);
+    Expression* initializer = call->operands[is_applied ? 2 : 1];
+    Expression* box = builder.make_reference(variable);
+    if (is_applied && call->operands.size() == 3) box = builder.make_builtin_call("car", {box});
+    call->operands[is_applied ? 2 : 1] = builder.make_reference(variable);
+    call = builder.make_let({variable}, {initializer},
+                            builder.make_builtin_call(kResultUseName, {box, call}));
   }
 }
 

@@ -104,14 +104,41 @@ bool is_library_current(const LibraryRegistry& registry, const std::string& key,
          !has_outdated_import(registry, version) && registry.is_defined(*version.completion_flag);
 }
 
+/// Returns `denotations`, and what the templates of the macros among them name, transitively.
+std::set<Denotation> add_template_denotations(std::set<Denotation> denotations) {
+  for (std::vector<Denotation> pending(denotations.begin(), denotations.end()); !pending.empty();) {
+    const auto* macro = get_denoted<const SyntaxRules>(pending.back());
+    pending.pop_back();
+    if (macro == nullptr) continue;
+    for (const Denotation& denotation : macro->list_template_denotations()) {
+      if (denotations.insert(denotation).second) pending.push_back(denotation);
+    }
+  }
+  return denotations;
+}
+
+/// Returns the built-ins that the macro `previous` names, and that `current`, a macro with the same
+/// rules, does not. The expansions of `previous` have them inline, so no alias can redirect them.
+std::vector<Denotation> list_shadowed_builtins(Denotation previous, Denotation current) {
+  const auto* previous_macro = get_denoted<const SyntaxRules>(previous);
+  const auto* macro = get_denoted<const SyntaxRules>(current);
+  if (!previous_macro || !macro || macro == previous_macro ||
+      macro->format_rules() != previous_macro->format_rules())
+    return {};
+  std::vector<Denotation> builtins;
+  std::ranges::set_difference(add_template_denotations({previous}),
+                              add_template_denotations({current}), std::back_inserter(builtins));
+  std::erase_if(builtins, [](Denotation named) { return !get_denoted<BuiltinDefinition>(named); });
+  return builtins;
+}
+
 /// Whether the importers of `name` in `version` can be given `denotation` without a new expansion.
 bool can_redefine_export(const LibraryRegistry& registry, const LibraryVersion& version,
                          const std::string& name, Denotation denotation) {
   const auto earlier = version.exports.find(name);
-  if (earlier == version.exports.end() || earlier->second.denotation == denotation ||
-      is_keyword_denotation(denotation)) {
-    return true;
-  }
+  if (earlier == version.exports.end() || earlier->second.denotation == denotation) return true;
+  if (is_keyword_denotation(denotation))
+    return list_shadowed_builtins(earlier->second.denotation, denotation).empty();
   if (registry.is_alias(get_denoted<GlobalVariable>(earlier->second.denotation), denotation))
     return true;
   const auto own = version.exported_variables.find(name);
@@ -240,6 +267,8 @@ void import_name(TopLevelContext& context, const std::string& name, ImportedName
     return context.add_import(identifier, denotation);
   const LibraryVersion& version = registry.versions.at(imported.library_key).back();
   log_name(registry, version, context.get_scope(), name);
+  context.add_shadowed_builtins(
+      list_shadowed_builtins(context.get_scope().find_denotation(identifier), denotation));
   context.add_import(identifier, denotation);
   registry.name_log.back().imported = context.get_scope().find_denotation(identifier);
   if (is_keyword_denotation(denotation)) return;
@@ -304,16 +333,14 @@ std::map<std::string, Denotation> record_macros(LibraryVersion& version, TopLeve
       imported_names.emplace(denotation, name);
   }
   std::map<std::string, Denotation> sources;
-  std::set<Denotation> visited;
-  for (const auto& [name, entry] : exports) visited.insert(entry.denotation);
-  for (std::vector<Denotation> pending(visited.begin(), visited.end()); !pending.empty();) {
-    const auto* macro = get_denoted<const SyntaxRules>(pending.back());
-    pending.pop_back();
+  std::set<Denotation> exported;
+  for (const auto& [name, entry] : exports) exported.insert(entry.denotation);
+  for (const Denotation reached : add_template_denotations(exported)) {
+    const auto* macro = get_denoted<const SyntaxRules>(reached);
     if (macro == nullptr) continue;
     const std::string rules = macro->format_rules();
     version.macro_rules.insert(rules);
     for (const Denotation& denotation : macro->list_template_denotations()) {
-      if (visited.insert(denotation).second) pending.push_back(denotation);
       for (auto [entry, end] = imported_names.equal_range(denotation); entry != end; ++entry) {
         const std::string& name = entry->second;
         variables[name].variable = &scope.add_forwarder(name);

@@ -42,6 +42,11 @@ class TopLevelContext final : public DefinitionContext {
   const std::vector<const Syntax*>& get_replaced_identifiers() const {
     return replaced_identifiers_;
   }
+  /// The built-ins whose names now mean something else in the templates of an unchanged macro.
+  const std::set<Denotation>& get_shadowed_builtins() const { return shadowed_builtins_; }
+  void add_shadowed_builtins(const std::vector<Denotation>& builtins) {
+    shadowed_builtins_.insert(builtins.begin(), builtins.end());
+  }
   /// Whether a macro or an imported name has been bound or replaced, or a built-in replaced.
   bool has_changed_syntax() const { return has_changed_syntax_; }
 
@@ -71,6 +76,7 @@ class TopLevelContext final : public DefinitionContext {
   std::map<const Expression*, const DeferredExpression*> form_sources_;
   std::vector<Denotation> replaced_variables_;
   std::vector<const Syntax*> replaced_identifiers_;
+  std::set<Denotation> shadowed_builtins_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
   bool has_changed_syntax_ = false;
