@@ -8,6 +8,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import threading
 from pathlib import Path
 
 from ._output import OutputRelay
@@ -82,6 +83,13 @@ class Client:
         self._process.wait()
         self._output.copy_pending_output()
         return self._describe_exit() if self._process.returncode else None
+
+    def finalize_session(self) -> None:
+        """The collector may call it in the thread that copies the output, which the exit needs."""
+        if self._output.is_copying_thread():
+            threading.Thread(target=self.stop_process, name="alate-stop").start()
+        else:
+            self.stop_process()
 
     def release_resources(self) -> None:
         """Call after stop_process."""

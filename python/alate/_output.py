@@ -15,6 +15,7 @@ class OutputRelay:
         self.last_error_text = ""
         self._streams: dict[int, tuple[str, codecs.IncrementalDecoder]] = {}
         self._lock = threading.Lock()
+        self._thread = threading.Thread(target=self._run_thread, name="alate-output", daemon=True)
         self._poll = select.poll()
         self.stdout_descriptor = self._open_pipe("stdout")
         self.stderr_descriptor = self._open_pipe("stderr")
@@ -29,7 +30,10 @@ class OutputRelay:
         """Call once the client has inherited the descriptors. Its processes write at any time."""
         os.close(self.stdout_descriptor)
         os.close(self.stderr_descriptor)
-        threading.Thread(target=self._run_thread, name="alate-output", daemon=True).start()
+        self._thread.start()
+
+    def is_copying_thread(self) -> bool:
+        return threading.current_thread() is self._thread
 
     def copy_pending_output(self) -> None:
         """Returns once all that the client has written before the call has been copied."""

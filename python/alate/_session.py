@@ -27,7 +27,7 @@ class Session:
         self._is_in_request = False
         self._released_numbers: deque[int] = deque()
         self._unconfirmed_numbers: list[int] = []
-        weakref.finalize(self, self._client.stop_process)
+        weakref.finalize(self, self._client.finalize_session)
 
     def __enter__(self) -> "Session":
         return self

@@ -77,17 +77,20 @@ class AlateProcess:
         reply_parts: list[str] = []
         while chunk := os.read(self._process.stdout.fileno(), READ_SIZE):
             pending += decoder.decode(chunk)
+            output = ""  # Each write is a message to Jupyter, so it joins the text between parts.
             while True:
-                output, pending = split_before_marker(pending, self._marker)
-                (self._write_request_output or self._write_output)(output)
+                text, pending = split_before_marker(pending, self._marker)
+                output += text
                 if "\n" not in pending:
                     break
                 part, pending = pending.removeprefix(self._marker).split("\n", 1)
                 reply_parts.append(part.removeprefix("+"))
                 if not part.startswith("+"):
-                    self._write_request_output = None
+                    (self._write_request_output or self._write_output)(output)
+                    output, self._write_request_output = "", None
                     self._replies.put(json.loads("".join(reply_parts)))
                     reply_parts.clear()
+            (self._write_request_output or self._write_output)(output)
         self._replies.put({"error": f"alate exited with status {self._process.wait()}; "
                                     "the next cell starts a new session", "has_exited": True})
 

@@ -8,6 +8,7 @@
 #include "codec/segments/content_marks.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
+#include "codec/wire/symbol_meter.h"
 #include "data/hash_table.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
@@ -158,6 +159,7 @@ void GraphWriter::write_external_value(Value value) {
     write_token(writer_, Token::kRepeat);
     writer_.write_varint(number);
   } else if (is_symbol(value)) {
+    SymbolMeter::count_symbol(Symbol::from_value(value));
     write_token(writer_, Token::kSymbol);
     writer_.write_bytes(export_symbol_key(Symbol::from_value(value)));
   } else if (value.is_pointer()) {

@@ -2,6 +2,7 @@
 
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/leaf_encoding.h"
+#include "codec/wire/symbol_meter.h"
 
 // Each class is inlined into one function and its arrays are separate variables, so that the
 // compiler keeps the cursors in registers.
@@ -99,6 +100,7 @@ class SmallEncoder {
     ByteView key;
     if (is_symbol(value)) {
       const Symbol& symbol = Symbol::from_value(value);
+      SymbolMeter::count_symbol(symbol);
       key = symbol.is_generated() ? export_symbol_key(symbol) : symbol.get_key();
       write_token(writer_, Token::kSymbol);
     } else if (RecordType::matches(value)) {

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "cluster/transfer/transfer.h"
-#include "codec/wire/node_blob.h"
 #include "node/components/ephemeral_nodes.h"
 #include "node/components/fence_component.h"
 #include "node/components/group_component.h"
@@ -47,6 +46,15 @@ std::vector<std::string> read_group_names(const SnapshotReader& reader, ByteRead
   std::vector<std::string> names = GroupComponent::read_groups(registrations);
   StartupComponent::add_moved_process_group(reader.get_owner(), names);
   return names;
+}
+
+/// `share` pays for the symbols at once, because other processes may arrive before the next census.
+RestoredState decode_charged_state(const SnapshotReader& reader, MemoryShare& share) {
+  const PayerScope payer(share.get_payer());
+  uncharged_shared_bytes = 0;
+  RestoredState state = reader.decode_state();
+  share.add_retained_bytes(static_cast<int64_t>(uncharged_shared_bytes));
+  return state;
 }
 
 PauseOutcome convert_to_pause_outcome(PauseStatus status) {
@@ -160,20 +168,10 @@ std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot
   const SnapshotReader reader(snapshot);
   const OwnerPtr owner = get_scheduler().intern_owner(reader.get_owner());
   MemoryShare& share = owner->get_account().get_share();
-  std::vector<const NodeObject*> unpaid_objects;
-  size_t unpaid_bytes = 0;
-  for (const BlobPtr& blob : reader.list_retained_blobs()) {
-    const NodeObject& object = NodeBlob::from_pointer(blob).get_owner();
-    if (object.get_payer() != kNoPayer) continue;
-    unpaid_objects.push_back(&object);
-    unpaid_bytes += blob->get_memory_size();
-  }
+  const UnpaidObjects objects = reader.find_unpaid_objects();
   const size_t private_bytes = reader.estimate_private_bytes();
-  if (!has_room_for_arrival(share, private_bytes + unpaid_bytes)) return nullptr;
-  // The next census would do this, but other processes may arrive before it.
-  for (const NodeObject* object : unpaid_objects)
-    object->replace_payer(kNoPayer, share.get_payer());
-  share.add_retained_bytes(static_cast<int64_t>(unpaid_bytes));
+  if (!has_room_for_arrival(share, private_bytes + objects.get_byte_count())) return nullptr;
+  objects.charge_share(share);
   return std::make_shared<MemoryCharge>(owner->get_account(), private_bytes);
 }
 
@@ -201,7 +199,8 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   }
   get_task_component().get_job_presence().report_arrival(owner);
   get_node().get_component<SignalComponent>().record_unwatched_process(owner->get_id());
-  alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
+  alate::restore_process(make_pid(pid), owner->get_id(),
+                         decode_charged_state(reader, owner->get_account().get_share()));
   get_node().get_component<ProxyComponent>().get_console_relay().restore_backlog_positions(
       registrations, pid);
   groups_.restore_groups(group_names, pid);

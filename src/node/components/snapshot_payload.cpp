@@ -1,10 +1,10 @@
 #include "node/components/snapshot_payload.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/encoded_messages.h"
+#include "codec/wire/symbol_meter.h"
 #include "codec/wire/wire.h"
 #include "node/proxy/messages.h"
 #include "process/workers/worker.h"
@@ -14,6 +14,7 @@ namespace {
 
 /// The charge for a run of encoded messages falls only when its last one has been received.
 constexpr size_t kMaxRunSize = size_t{16} << 10;
+constexpr size_t kMaxDeferredSymbolSize = size_t{64} << 10;
 /// The Message::kind in the record of a result of make_refused_message.
 constexpr uint8_t kRefusedKind = UINT8_MAX;
 
@@ -134,21 +135,11 @@ MessagePtr decode_optional_message(ByteView records, const Dependencies& table) 
 
 Payload encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
                         ByteView registrations) {
-  Payload payload;
-  ByteWriter writer(payload.bytes);
-  writer.write_bytes(registrations);
-  write_owner_id(writer, owner);
-  writer.write_varint(snapshot.memory_size);
-  writer.write_byte(get_current_owner().may_cause_effects());
-  writer.write_bytes(snapshot.paid_watches);
-
+  const SymbolMeter symbols;
   Heap& heap = Worker::get_current().get_heap();
-  // A summary that is too large to be inline is omitted, because the state contains it.
   const Payload summary = encode_value(heap, snapshot.summary, kMigrationOptions);
-  writer.write_bytes(summary.dependencies.is_empty() ? ByteView(summary.bytes) : ByteView());
   DependencyTable table;
   const Payload state = encode_value(heap, snapshot.state, kMigrationOptions);
-  table.write_payload(writer, state.bytes, state.dependencies);
 
   Payload messages;
   ByteWriter message_writer(messages.bytes);
@@ -159,6 +150,20 @@ Payload encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
         encode_messages({&message, message != nullptr ? 1U : 0U}, table, /*merges_runs=*/false));
   }
   move_large_encoding_to_blob(messages);
+
+  Payload payload;
+  ByteWriter writer(payload.bytes);
+  writer.write_bytes(registrations);
+  write_owner_id(writer, owner);
+  writer.write_varint(snapshot.memory_size + symbols.get_byte_count());
+  writer.write_byte(get_current_owner().may_cause_effects());
+  writer.write_bytes(snapshot.paid_watches);
+  // A summary that is too large to be inline is omitted, because the state contains it. Without
+  // one the state is decoded on arrival, so that its symbols are charged before the next admission.
+  const bool has_summary =
+      summary.dependencies.is_empty() && symbols.get_byte_count() <= kMaxDeferredSymbolSize;
+  writer.write_bytes(has_summary ? ByteView(summary.bytes) : ByteView());
+  table.write_payload(writer, state.bytes, state.dependencies);
   table.write_payload(writer, messages.bytes, messages.dependencies);
   payload.dependencies = table.take_dependencies();
   return payload;
@@ -191,18 +196,10 @@ size_t SnapshotReader::estimate_private_bytes() const {
       get_decoded_size(state) + messages_.size());
 }
 
-std::vector<BlobPtr> SnapshotReader::list_retained_blobs() const {
-  boost::unordered_flat_set<const Blob*> visited;
-  for (const BlobPtr& blob : encoding_blobs_) visited.insert(blob.get());
-  std::vector<BlobPtr> blobs;
-  const auto add_blobs = [&](const Dependencies& dependencies) {
-    for (const BlobPtr& blob : dependencies.blobs) {
-      if (visited.insert(blob.get()).second) blobs.push_back(blob);
-    }
-  };
-  add_blobs(dependencies_);
-  for (size_t index = 0; index != blobs.size();) add_blobs(blobs[index++]->get_dependencies());
-  return blobs;
+UnpaidObjects SnapshotReader::find_unpaid_objects() const {
+  UnpaidObjects objects;
+  objects.add_dependencies(dependencies_, encoding_blobs_);
+  return objects;
 }
 
 RestoredState SnapshotReader::decode_state() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/payload.h"
+#include "node/components/unpaid_objects.h"
 #include "process/migration.h"
 
 namespace alate {
@@ -19,10 +20,9 @@ class SnapshotReader {
   ByteView get_registrations() const { return registrations_; }
   const OwnerId& get_owner() const { return owner_; }
   bool may_cause_effects() const { return may_cause_effects_; }
-  /// The private memory that the process needs on this node.
+  /// What decoding the process takes on this node: its private memory and its symbols.
   size_t estimate_private_bytes() const;
-  /// The code and segments that the process refers to, also indirectly.
-  std::vector<BlobPtr> list_retained_blobs() const;
+  UnpaidObjects find_unpaid_objects() const;
   RestoredState decode_state() const;
 
  private:

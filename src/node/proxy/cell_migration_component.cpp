@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "codec/wire/wire.h"
 #include "node/components/transfer_component.h"
+#include "node/components/unpaid_objects.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
@@ -110,7 +111,11 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
   std::span<const BlobPtr> blobs = payload.dependencies.blobs;
   std::span<const BoundReference> references = payload.dependencies.references;
   std::vector<BoundReference> cells;
-  std::map<PayerId, size_t> added_bytes;  // Without the blobs, which Transfer has admitted.
+  struct AddedMemory {
+    UnpaidObjects objects;
+    size_t decoded_bytes = 0;
+  };
+  std::map<MemorySharePtr, AddedMemory> added_memory;
   for (ByteReader reader(payload.bytes); !reader.is_at_end();) {
     ByteReader descriptor(reader.read_bytes());
     const bool is_box = descriptor.read_fixed<ObjectType>() == ObjectType::kSharedBox;
@@ -121,6 +126,12 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
     const Payload encoded{
         Bytes(reader.read_bytes()),
         {take_dependencies(reader, blobs), take_dependencies(reader, references)}};
+
+    AddedMemory& added = added_memory[share];
+    const bool has_encoding_blob =
+        resolve_encoding(encoded.bytes, encoded.dependencies).data() != encoded.bytes.data();
+    added.objects.add_dependencies(encoded.dependencies,
+                                   std::span(encoded.dependencies.blobs).last(has_encoding_blob));
 
     const PayerScope payer(share->get_payer());
     const size_t initial_bytes = uncharged_shared_bytes;
@@ -134,9 +145,13 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
     } catch (const SchemeError&) {
       return {};
     }
-    const size_t byte_count = added_bytes[share->get_payer()] +=
-        uncharged_shared_bytes - initial_bytes;
-    if (!has_room_for_arrival(*share, byte_count)) return {};
+    added.decoded_bytes += uncharged_shared_bytes - initial_bytes;
+    if (!has_room_for_arrival(*share, added.decoded_bytes + added.objects.get_byte_count()))
+      return {};
+  }
+  for (const auto& [share, added] : added_memory) {
+    added.objects.charge_share(*share);
+    share->add_retained_bytes(static_cast<int64_t>(added.decoded_bytes));
   }
   return cells;
 }
