@@ -42,6 +42,19 @@ The checkpoint also lists the job's remote pids, so that a signal to a former wo
 A job without remote processes or survivors sends nothing, as before. Otherwise a checkpoint takes two requests per participant, where it took one per server. A worker's server that never returns and is never replaced
 ends the checkpoints of that run.
 
+Three alternating runs of each executable, on three nodes of two threads and a saturated machine. CPU time and traffic are summed over the nodes and the client. The new one also has the record of winners and the open scopes of finished tasks.
+
+| Per task | CPU before, µs | CPU after, µs | Bytes before | Bytes after |
+| --- | --- | --- | --- | --- |
+| 2,000 maps of 10 | 43-54 | 47-54 | 109-110 | 109-110 |
+| A map of 1,000,000 | 3.7-4.2 | 4.1-4.4 | 40-42 | 41-42 |
+| A map of 50,000, each with a remote spawn | 13-16 | 14-18 | 131-134 | 134-136 |
+| 10,000 calls of `async` with an effect | 51-69 | 40-59 | 496-527 | 492-506 |
+| A job with checkpoints, and 30,000 tasks that each leave a remote child | 24-25 | 29-31 | 228-239 | 282-286 |
+| Per job, for 500 with a sum of 100 | 2,064-2,295 | 2,111-2,420 | 4,738-4,838 | 4,859-5,078 |
+
+Only the job whose tasks leave children differs clearly: each such task is named in two rounds of requests. The requests are batched, so it sends 0.17 to 0.21 packets per task, against 0.16 to 0.19.
+
 ## Tests
 
 `JobCheckpointModel.OmitsNoProcessTaskOrSpawn` runs seeded chains of workers, tasks and orphans under pauses and slow links, and compares each checkpoint with a global count. It fails without any one of three safeguards.

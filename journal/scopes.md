@@ -35,7 +35,8 @@ Routing the child's claim through the executor would cost the same, and leave th
 ## Limits
 
 - A process that reaches a new node only after its map's caller was lost is not killed there, because that node never hears that the map was running.
-- If a map ends and its node crashes within one network delay, or is cut off for 5 minutes, what its tasks have left running is killed.
+- If a map ends and its node crashes within one network delay, or is cut off for 5 minutes, what its tasks have left running is killed. A holder that has not heard of the end sees exactly what it would see
+  if the map still ran, and must then kill. Only a map that returned after every holder's acknowledgement could avoid that, and one silent server would then block it.
 - The executor's review of attempts after an epoch still takes one long hold if the caller returns during it.
 
 ## Two false errors

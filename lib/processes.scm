@@ -66,7 +66,7 @@
 (define spawn-daemon
   (case-lambda
     ((thunk)
-     (let ((servers (nodes)))
+     (let ((servers (remove %ephemeral-node? (nodes))))
        (spawn-daemon (if (or (null? servers) (memq (current-node) servers))
                          (current-node)
                          (list-ref servers (hash (make-ref) (length servers))))

@@ -157,6 +157,7 @@ enum class Safeguard : uint8_t {
   kWinnerRecord,             ///< An ended attempt gets one only if it is on record as the winner.
   kScopeRenewal,             ///< A holder registers again after an epoch has ended.
   kScopeCancellationRecord,  ///< A home answers a late registration with its cancellation.
+  kScopeCancellationRelay,   ///< Other servers keep one that a holder may have missed.
   kScopeArrivalCheck,        ///< A process that arrives in a cancelled scope is killed.
   kScopeEnclosure,           ///< A scope is cancelled with the one that it replaces in a path.
   kScopeAbandonment,         ///< The loss of its caller kills the processes of a running map.

@@ -39,6 +39,12 @@ Value list_nodes(CallContext& call) {
   return names.finish_list();
 }
 
+bool is_ephemeral_node(NodeNameRef name) {
+  const NodeLock lock;
+  const Member* member = get_node().get_membership().find_member(get_symbol_name(name));
+  return member != nullptr && member->is_ephemeral;
+}
+
 Value get_node_statistics(CallContext& call, std::optional<NodeNameRef> node) {
   using Statistics = std::optional<std::vector<Statistic>>;
   const Value name = node ? node->get_value() : get_local_node_name();
@@ -140,6 +146,8 @@ constexpr Builtin kNodeBuiltins[] = {
      "Returns the names of the live servers, sorted. A client that runs alone lists itself; one "
      "that reaches no server raises a node-down error.",
      invoke_builtin<list_nodes>},
+    {"(%ephemeral-node? node)", "Returns whether `node` is a server of an ephemeral machine.",
+     invoke_builtin<is_ephemeral_node>},
     {"(current-node)", "Returns the name of the node that runs this process.",
      invoke_builtin<get_local_node_name>, BuiltinEffect::kObserves},
     {"(node-of pid-or-bound-value)",

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "builtins/tasks/task_support.h"
+#include "cluster/jobs/job_requests.h"
 #include "codec/stored/dataset_layout.h"
 #include "codec/stored/equality_digest.h"
 #include "codec/stored/stored_format.h"
@@ -61,6 +62,7 @@ struct PutRequest {
   Payload payload;
   std::vector<NodeId> holders;
   DatasetStore::CallerCheck check_caller;
+  OwnerId owner;
 };
 
 struct PutAnswer {
@@ -71,6 +73,18 @@ struct PutAnswer {
   std::optional<PutRequest> qualified_request;
 };
 
+/// A job's own checkpoint must not take the space that its put needs.
+void retry_without_checkpoint(const OwnerId& owner, std::function<void()> retry,
+                              std::function<void()> fail) {
+  static constexpr std::chrono::seconds kRetryInterval{1};
+  get_node().get_requests().send_request(
+      owner.get_job_task().node, ReleaseCheckpointRequest{owner.job},
+      [retry = std::move(retry), fail = std::move(fail)](std::optional<bool> should_retry) {
+        if (!should_retry.value_or(false)) return fail();
+        get_node().get_endpoint().start_timer(kRetryInterval, retry);
+      });
+}
+
 void start_put(PutRequest request, RequestToken token) {
   const auto handle_completion = [request, token](const Completion& completion) mutable {
     const auto retry = [request, token] {
@@ -78,6 +92,11 @@ void start_put(PutRequest request, RequestToken token) {
     };
     const Failure* failure = completion ? &*completion : nullptr;
     if (try_await_catalog_client(failure, retry) || try_schedule_retry(failure, retry)) return;
+    if (completion && completion->kind == FailureKind::kMemoryLimit && !request.owner.job.empty()) {
+      return retry_without_checkpoint(request.owner, retry, [token, completion] {
+        token.complete({.data = PutAnswer{completion}});
+      });
+    }
     if (!completion || completion->kind != FailureKind::kInvalidName ||
         !request.digest.is_ambiguous) {
       token.complete({.data = PutAnswer{completion}});
@@ -139,6 +158,7 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
   while (true) {
     std::optional<Answer> answer = await_request([&](RequestToken token) {
       request.check_caller = make_caller_check(token);
+      request.owner = get_current_owner().get_id();
       const NodeLock lock;
       start_put(std::move(request), token);
     });

@@ -241,7 +241,7 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   }
   handle.group->charge.emplace(get_process(call).get_account(),
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
-  handle.is_async = true;
+  handle.is_async = handle.group->has_handle = true;
   call.get_heap().charge_fuel(kFuelPerTask);
   TaskBatching::get_current().record_task();
   submit_group(handle);
@@ -267,7 +267,7 @@ Value cancel_task(CallContext& call, Value task, Value proxy_marker) {
   if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
   const TaskGroupPtr group = convert_argument<TaskHandle&>(task).group;
   const NodeLock lock;
-  get_task_component().get_dispatcher().cancel_group(group);
+  get_task_component().get_dispatcher().cancel_async(group);
   return kUnspecified;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <memory>
 #include <string>
 #include <utility>
 
@@ -12,14 +13,25 @@ namespace alate {
 void announce_job_file(RequestService& requests, const std::string& name, GlobalId job_task);
 
 /// Asks the nodes on which one run has opened output files whether their flushes have succeeded.
+/// It also asks while the run executes, so that a node's last answer outlasts that node.
 class JobFileCheck {
  public:
-  void add_node(NodeId node, GlobalId job_task) { nodes_and_tasks_.emplace(node, job_task); }
+  explicit JobFileCheck(const JobServices& services) : services_(services) {}
+  JobFileCheck(const JobFileCheck&) = delete;
+  JobFileCheck& operator=(const JobFileCheck&) = delete;
+  ~JobFileCheck() { services_.endpoint.cancel_timer(poll_timer_); }
+
+  void add_node(NodeId node, GlobalId job_task);
   /// `on_done` gets the first failure, or an empty message. It may run during the call.
-  void check_files(const JobServices& services, const FileCheckCallback& on_done) const;
+  void check_files(const FileCheckCallback& on_done) const;
 
  private:
-  std::set<std::pair<NodeId, GlobalId>> nodes_and_tasks_;
+  void schedule_poll();
+
+  const JobServices& services_;
+  /// The last answer for each node and job task.
+  std::map<std::pair<NodeId, GlobalId>, std::shared_ptr<std::string>> messages_;
+  TimerId poll_timer_;
 };
 
 }  // namespace alate

@@ -48,7 +48,8 @@ Bytes JobRecord::encode() const {
     writer.write_byte(content->has_value());
     if (*content) writer.write_bytes(**content);
   }
-  const bool has_checkpoint_fields = checkpoint_number != 0 || !checkpoint_obstacle.empty();
+  const bool has_checkpoint_fields = checkpoint_number != 0 || resume_count != 0 ||
+                                     !checkpoint_obstacle.empty() || outage_retry_count != 0;
   const bool has_trace_field = !trace.empty() || has_checkpoint_fields;
   if (retry_count == 0 && submit_time == JobTime() && end_time == JobTime() && !has_trace_field)
     return bytes;
@@ -62,6 +63,7 @@ Bytes JobRecord::encode() const {
   writer.write_varint(checkpoint_version);
   writer.write_bytes(checkpoint_obstacle);
   writer.write_varint(checkpoint_time.count());
+  if (outage_retry_count != 0) writer.write_varint(outage_retry_count);
   return bytes;
 }
 
@@ -89,7 +91,8 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .checkpoint_number = read_trailing_varint(reader),
           .checkpoint_version = read_trailing_varint(reader),
           .checkpoint_obstacle = read_trailing_bytes(reader),
-          .checkpoint_time = JobTime(read_trailing_varint(reader))};
+          .checkpoint_time = JobTime(read_trailing_varint(reader)),
+          .outage_retry_count = read_trailing_varint(reader)};
 }
 
 JobRecord make_ended_record(JobRecord record, JobState state, JobTime now, std::string failure) {

@@ -73,9 +73,10 @@ struct JobRecord {
   uint64_t resume_count = 0;        ///< The number of runs that have started from a checkpoint.
   uint64_t checkpoint_number = 0;   ///< Names the file of a running job's checkpoint, unless zero.
   uint64_t checkpoint_version = 0;  ///< The wire version of that file. Zero if no run may use it.
-  // The catalog has these only once the job has ended.
+  // The catalog has these two only once the job has ended.
   std::string checkpoint_obstacle;
   JobTime checkpoint_time{};  ///< The run's checkpoint has all results that had arrived by then.
+  uint64_t outage_retry_count = 0;  ///< Those of `retry_count` that ended while servers were down.
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.

@@ -69,6 +69,14 @@ struct CheckJobFilesRequest {
   GlobalId job_task;
 };
 
+/// To a runner: a put of the job has found no space. The reply is whether to repeat the put; see
+/// JobRun::release_checkpoint_space().
+struct ReleaseCheckpointRequest {
+  static constexpr std::string_view kMethod = "job.release_checkpoint";
+  using Reply = bool;
+  TrailingView job_name;
+};
+
 /// A job in a later state has no value, and so no references.
 constexpr JobState get_last_enumerator(JobState /*type*/) { return JobState::kRaised; }
 

@@ -84,6 +84,8 @@ void JobRun::reconcile_record() {
     claimed.is_claimed = true;
     services_.store.commit_record(claimed, {.record = record_, .revision = revision_}, {},
                                   handle_result);
+  } else if (is_checkpoint_released_ && record_.checkpoint_number != 0) {
+    remove_checkpoint(handle_result);
   } else if (std::exchange(needs_verification_, false)) {
     services_.store.look_up_job(record_.name, handle_result);
   } else {
@@ -171,8 +173,6 @@ void JobRun::load_thunk(Instant start_time) {
 
 void JobRun::start_thunk(Payload thunk) {
   references_.hold_references(record_, thunk);
-  for (const Member* server : services_.membership.get_servers())
-    initial_servers_.push_back(server->id);
   const auto group = group_ = std::make_shared<TaskGroup>();
   group->context = services_.host.encode_job_context(record_);
   start_checkpointer(thunk);
@@ -227,6 +227,8 @@ void JobRun::request_takeover() {
   const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode) return retry(std::nullopt);
   TakeOverJobRequest request{revision_, record_};
+  request.record.retry_count += retry_kind_ != RetryKind::kNone ? 1 : 0;
+  request.record.outage_retry_count += retry_kind_ == RetryKind::kInOutage ? 1 : 0;
   if (discards_checkpoint_) {
     // The takeover that started this run has counted it as a resumption.
     if (counts_as_resumption_ && !has_resumed_) --request.record.resume_count;

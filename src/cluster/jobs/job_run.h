@@ -65,6 +65,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Null unless the run waits for restore_checkpoint().
   const SharedBytes& get_checkpoint_file() const { return checkpoint_file_; }
   void restore_checkpoint(const JobCheckpoint& checkpoint);
+  /// For a write of the job that has found no space. Removes the checkpoint and takes no further
+  /// one. Returns whether its space may still be about to become free.
+  bool release_checkpoint_space();
   /// As hand_over_job(), but the next run does not use the checkpoint.
   void restart_from_beginning();
 
@@ -93,6 +96,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     kCommittingOutcome,
     kEnded,
   };
+
+  enum class RetryKind : uint8_t { kNone, kInOutage, kWithoutOutage };
 
   /// Returns a callback that calls `action`, unless set_phase() has been called since.
   template <typename Action>
@@ -126,6 +131,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void start_checkpointer(const Payload& thunk);
   void stop_checkpointer();
   void commit_checkpoint(const JobStore::Callback& on_done);
+  void remove_checkpoint(const JobStore::Callback& on_done);
 
   // In job_run_restart.cpp.
   /// Returns false if `raised` is the outcome of the job.
@@ -135,8 +141,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void schedule_stall_check(Instant last_active_time);
   bool has_down_server() const;
   bool is_node_down(const std::string& node_name) const;
-  /// For the server `node_name`, or for any if that is empty.
-  bool has_failed_during_run(const std::string& node_name) const;
+  /// Whether another run could succeed once the node `node_name`, which is down, has returned.
+  bool should_await_node(const std::string& node_name) const;
   /// Waits for the node `node_name`, or for every server if that is empty.
   void wait_for_servers(Instant deadline, const std::string& node_name);
 
@@ -170,16 +176,16 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool needs_verification_ = false;
   bool is_cancellation_prepared_ = false;
   bool is_cancellation_requested_ = false;
+  RetryKind retry_kind_ = RetryKind::kNone;  // The takeover commits the counts of retries.
   TimerId verification_timer_;
 
   Payload value_;              // The submitted thunk until it starts, and later the result.
   std::string thunk_failure_;  // Set while the thunk has been unreadable for a long time.
   TaskGroupPtr group_;
-  std::vector<NodeId> initial_servers_;  // Those in `(nodes)` when the thunk started.
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   TaskTrace trace_;
   JobLog log_;
-  JobFileCheck file_check_;
+  JobFileCheck file_check_{services_};
   std::map<TimerId, Responder<QueryRunRequest>> waiters_;
 
   const bool counts_as_resumption_;
@@ -188,6 +194,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool has_resumed_ = false;
   bool has_lost_process_ = false;
   bool discards_checkpoint_ = false;
+  bool is_checkpoint_released_ = false;
+  Instant space_release_time_ = Instant::min();  // When its space should be free.
   std::string checkpoint_obstacle_;
   JobTime checkpoint_time_{};
   std::shared_ptr<JobCheckpointer> checkpointer_;

@@ -5,6 +5,12 @@
 #include "cluster/timing.h"
 
 namespace alate {
+namespace {
+
+/// The stores delete a file within this time after its removal from the catalog.
+constexpr std::chrono::seconds kSpaceReleaseTimeout{15};
+
+}  // namespace
 
 bool JobRun::has_usable_checkpoint() const {
   return record_.checkpoint_version != 0 &&
@@ -69,6 +75,23 @@ void JobRun::commit_checkpoint(const JobStore::Callback& on_done) {
   record.checkpoint_version = services_.host.get_checkpoint_version();
   services_.store.commit_record(record, {.record = record_, .revision = revision_},
                                 {.checkpoint = checkpoint_upload_}, on_done);
+}
+
+bool JobRun::release_checkpoint_space() {
+  if (record_.checkpoint_number != 0 && !std::exchange(is_checkpoint_released_, true)) {
+    stop_checkpointer();
+    checkpoint_obstacle_ = "the job itself has found no space on the disks";
+    reconcile_record();
+  }
+  const Instant now = services_.endpoint.get_now();
+  if (record_.checkpoint_number != 0) space_release_time_ = now + kSpaceReleaseTimeout;
+  return now < space_release_time_;
+}
+
+void JobRun::remove_checkpoint(const JobStore::Callback& on_done) {
+  JobRecord record = record_;
+  record.checkpoint_number = record.checkpoint_version = 0;
+  services_.store.commit_record(record, {.record = record_, .revision = revision_}, {}, on_done);
 }
 
 }  // namespace alate

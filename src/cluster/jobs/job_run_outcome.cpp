@@ -26,7 +26,7 @@ void JobRun::handle_thunk_exit() {
       message.empty() ? finish_job(JobState::kReturned, {}, std::move(group_->tasks[0].result))
                       : finish_job(JobState::kAborted, std::string(kLostOutputPrefix) + message);
     };
-    return file_check_.check_files(services_, bind_to_phase(finish));
+    return file_check_.check_files(bind_to_phase(finish));
   }
   const RaisedValue raised = services_.host.describe_raised_value(group->tasks[0].result);
   const auto restart_or_fail = bind_to_phase([this, raised] {
@@ -34,7 +34,7 @@ void JobRun::handle_thunk_exit() {
       finish_job(JobState::kRaised, raised.description, std::move(group_->tasks[0].result));
   });
   // The number of runs depends on whether the absent stores have been replaced.
-  if (raised.is_node_down && record_.retry_count > 0 && has_down_server())
+  if (raised.is_node_down && has_down_server())
     return services_.server_registry.read_records(restart_or_fail);
   restart_or_fail();
 }
@@ -69,6 +69,10 @@ void JobRun::store_result() {
 // The result waits in memory until the disks accept it.
 void JobRun::handle_result_failure(const Failure& failure) {
   const bool are_disks_full = failure.kind == FailureKind::kMemoryLimit;
+  if (are_disks_full && release_checkpoint_space()) {
+    services_.endpoint.start_timer(kSpaceRetryDelay, bind_to_phase([this] { store_result(); }));
+    return;
+  }
   if (result_charge_.is_empty()) {
     const size_t size = stored_result_->size();
     const bool can_wait = services_.quota.has_room(record_.user, size, value_) &&
@@ -84,7 +88,7 @@ void JobRun::handle_result_failure(const Failure& failure) {
 
 void JobRun::store_log() {
   const auto commit_outcome = [this](const std::optional<Failure>& failure) {
-    if (failure && failure->kind != FailureKind::kMemoryLimit) {
+    if (failure && (failure->kind != FailureKind::kMemoryLimit || release_checkpoint_space())) {
       services_.endpoint.start_timer(kRetryDelay, bind_to_phase([this] { store_log(); }));
       return;
     }

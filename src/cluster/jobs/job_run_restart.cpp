@@ -11,13 +11,17 @@ using namespace std::chrono_literals;
 /// While servers are down, the delays before these runs add up to about kAbandonmentTimeout.
 constexpr uint64_t kMaxRunCount = 10;
 constexpr Duration kMaxRestartDelay = 1min;
-/// The same while no server is known to be down. The outage may have ended already.
+/// Of those, the runs that fail while no server is known to be down. The outage may have ended.
 constexpr uint64_t kMaxRunCountWithoutOutage = 3;
+/// The delay between those after an outage, because servers reconnect to each other in turn.
+constexpr Duration kRecoveryDelay = 4s;
 constexpr Duration kStallCheckInterval = 1s;
 /// A job has stalled if every check for this long, and one more, finds it idle.
 constexpr Duration kMinStallDuration = 2s;
 /// The same while a silent server may return.
 constexpr Duration kStallDurationInOutage = 15s;
+/// The same for an idempotent job after an effect, which may be waiting for an outside process.
+constexpr Duration kStallDurationAfterEffect = 20s;
 
 /// The processes on a server that is only paused or cut off continue when it returns.
 bool may_server_return(const JobServices& services) {
@@ -52,34 +56,30 @@ bool JobRun::is_node_down(const std::string& node_name) const {
   return node == nullptr || services_.membership.is_down(node->id);
 }
 
-bool JobRun::has_failed_during_run(const std::string& node_name) const {
-  return std::ranges::any_of(initial_servers_, [&](NodeId server) {
-    return services_.membership.is_down(server) &&
-           (node_name.empty() || services_.membership.get_name(server) == node_name);
-  });
+bool JobRun::should_await_node(const std::string& node_name) const {
+  // Another run can place its workers elsewhere, and can never use a cell whose home has stopped.
+  if (group_->has_lost_joined_node || has_thunk_objects_ ||
+      services_.membership.get_self().store_id == 0)
+    return false;
+  if (const Member* node = services_.membership.find_member(node_name)) return !node->is_client;
+  // After a restart of every machine, gossip lacks the servers that have not started yet.
+  return record_.run_number > record_.retry_count + 1 || has_down_server();
 }
 
 bool JobRun::try_restart_job(const RaisedValue& raised) {
   if (!raised.is_node_down || needs_claim_) return false;
-  // Another run cannot use a cell or node that has failed, but may place its processes elsewhere.
-  const bool names_failed_node = !raised.is_dataset_error && is_node_down(raised.node_name) &&
+  const bool names_failed_node = !raised.is_dataset_error && !raised.node_name.empty() &&
+                                 is_node_down(raised.node_name) &&
                                  services_.servers.reaches_majority();
   if (names_failed_node && raised.is_lost_job_error) return false;
-  // The process may have chosen that node before its checkpoint, and a new one may not.
-  discards_checkpoint_ = names_failed_node;
-  // The outage that has ended an earlier run may also have stopped a server that the job names.
-  const bool is_in_outage = has_failed_during_run(raised.node_name) ||
-                            (record_.run_number > 1 && !raised.node_name.empty());
-  const bool awaits_named_node = names_failed_node && !group_->has_lost_joined_node &&
-                                 is_in_outage && services_.membership.get_self().store_id != 0 &&
-                                 !has_thunk_objects_;
-  const bool waits_for_servers =
+  const bool is_in_outage =
       names_failed_node
-          ? awaits_named_node
+          ? should_await_node(raised.node_name)
           : has_down_server() || !services_.files.get_store_table().has_read_catalog();
+  const uint64_t try_count = record_.retry_count + 1;
   const bool may_retry =
-      (!names_failed_node || group_->has_lost_joined_node || awaits_named_node) &&
-      record_.retry_count + 1 < (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage);
+      try_count < kMaxRunCount &&
+      (is_in_outage || try_count - record_.outage_retry_count < kMaxRunCountWithoutOutage);
   // So a checkpoint never fails a job that a run from the beginning would have finished.
   if (has_resumed_ && (!may_retry || names_failed_node) &&
       is_enabled(Safeguard::kCheckpointFallback)) {
@@ -88,13 +88,19 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   }
   if (!may_retry) return false;
 
-  services_.server_registry.read_records([] {});
-  ++record_.retry_count;
+  // The main process may have chosen that node or worker before its checkpoint.
+  discards_checkpoint_ = names_failed_node || has_lost_process_;
+  retry_kind_ = is_in_outage ? RetryKind::kInOutage : RetryKind::kWithoutOutage;
   set_phase(Phase::kAwaitingRestart);
   stop_thunk();
-  const Duration delay = std::min<Duration>(1s * (1 << record_.retry_count), kMaxRestartDelay);
-  wait_for_servers(services_.endpoint.get_now() + (waits_for_servers ? delay : Duration()),
-                   awaits_named_node ? raised.node_name : "");
+  Endpoint& endpoint = services_.endpoint;
+  if (is_in_outage) {
+    const Duration delay = std::min<Duration>(1s * (1 << try_count), kMaxRestartDelay);
+    wait_for_servers(endpoint.get_now() + delay, names_failed_node ? raised.node_name : "");
+  } else {
+    endpoint.start_timer(record_.outage_retry_count > 0 ? kRecoveryDelay : Duration(kRetryDelay),
+                         bind_to_phase([this] { hand_over_job(); }));
+  }
   return true;
 }
 
@@ -104,12 +110,12 @@ void JobRun::handle_process_loss() {
 
 void JobRun::schedule_stall_check(Instant last_active_time) {
   const auto is_overdue = [=, this] {
-    return services_.endpoint.get_now() - last_active_time >=
-           (may_server_return(services_) ? kStallDurationInOutage : kMinStallDuration);
+    const Duration idle_time = services_.endpoint.get_now() - last_active_time;
+    if (group_->tasks[0].is_claimed) return idle_time >= kStallDurationAfterEffect;
+    return idle_time >= (may_server_return(services_) ? kStallDurationInOutage : kMinStallDuration);
   };
   const auto handle_result = bind_to_phase([=, this, was_overdue = is_overdue()](bool is_idle) {
-    // After an outside effect, the job may get a message from any process.
-    if (needs_claim_ || group_->tasks[0].is_claimed) return;
+    if (needs_claim_ || (group_->tasks[0].is_claimed && !record_.is_idempotent)) return;
     if (is_idle && was_overdue && is_overdue()) return restart_from_beginning();
     schedule_stall_check(is_idle ? last_active_time : services_.endpoint.get_now());
   });

@@ -22,6 +22,10 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
       run->get_file_check().add_node(respond.get_requester(), request.job_task);
     respond();
   });
+  requests.register_method<ReleaseCheckpointRequest>([this](const auto& request, auto respond) {
+    JobRun* run = find_executing_run(std::string(request.job_name));
+    respond(run != nullptr && run->release_checkpoint_space());
+  });
   requests.register_method<CheckJobFilesRequest>([this](const auto& request, auto respond) {
     services_.host.check_job_files(request.job_task, respond);
   });

@@ -133,8 +133,9 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
     if (uploads.checkpoint) {
       uploads.checkpoint->add_commit(transaction,
                                      get_checkpoint_file_key(name, record.checkpoint_number));
-      add_checkpoint_removal(transaction, expected.record.value());
     }
+    if (expected.record && expected.record->checkpoint_number != record.checkpoint_number)
+      add_checkpoint_removal(transaction, *expected.record);
   } else if (record.state == JobState::kDropped) {
     transaction.writes.push_back({get_record_key(kDroppedKey, name), encode_tombstone(record)});
     for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})

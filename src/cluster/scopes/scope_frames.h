@@ -53,6 +53,13 @@ struct ScopeStatusFrame {
   CancelledTasks cancelled_tasks;
 };
 
-using ScopeFrames = ServiceFrames<ServiceId::kScopes, RegisterScopeFrame, ScopeStatusFrame>;
+/// From a home to a server: `holder` may have missed `status`, which has a cancellation.
+struct RelayCancellationFrame {
+  NodeId holder = kNoNode;
+  ScopeStatusFrame status;
+};
+
+using ScopeFrames =
+    ServiceFrames<ServiceId::kScopes, RegisterScopeFrame, ScopeStatusFrame, RelayCancellationFrame>;
 
 }  // namespace alate

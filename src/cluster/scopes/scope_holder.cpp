@@ -37,11 +37,7 @@ ScopeHolder::HeldScope& ScopeHolder::obtain_scope(GlobalId id, bool is_running_m
   if (!is_new) return scope;
   if (checks_.empty()) endpoint_.start_timer(kCheckInterval, [this] { check_scopes(); });
   checks_.emplace_back(endpoint_.get_now() + kCheckInterval, id);
-  if (endpoint_.has_exited(id.node)) {
-    scope.state = ScopeState::kClosed;
-    return scope;
-  }
-  if (is_running_map) scope.state = ScopeState::kRunningMap;
+  if (is_running_map && !endpoint_.has_exited(id.node)) scope.state = ScopeState::kRunningMap;
   endpoint_.watch_peer(id.node);
   if (!endpoint_.is_unreachable(id.node))
     ScopeFrames::send(endpoint_, id.node, RegisterScopeFrame{id.serial});
@@ -84,8 +80,9 @@ void ScopeHolder::renew_registrations(NodeId home) {
   const bool is_reachable = !endpoint_.is_unreachable(home);
   const bool is_abandoned = endpoint_.is_abandoned(home);
   if (!is_reachable && !is_abandoned) return;
-  const bool is_final = endpoint_.has_exited(home) ||
-                        endpoint_.get_unreachable_duration(home) > kCancellationLifetime;
+  // The scopes of a home that has exited stay open, because another server may relay a
+  // cancellation.
+  const bool is_final = endpoint_.get_unreachable_duration(home) > kCancellationLifetime;
   for (auto entry = scopes_.lower_bound({home, 0});
        entry != scopes_.end() && entry->first.node == home; ++entry) {
     auto& [id, scope] = *entry;

@@ -1,6 +1,14 @@
 #include "cluster/scopes/scope_home.h"
 
+#include "cluster/scopes/cancellation_relay.h"
+
 namespace alate {
+namespace {
+
+/// Shorter than the time for which a stopping node waits for acknowledgements.
+constexpr std::chrono::milliseconds kDelegationDelay{500};
+
+}  // namespace
 
 std::optional<TaskScope> shorten_path(ScopePath& path, NodeId home) {
   if (path.size() < kMaxCompletePathSize) return std::nullopt;
@@ -109,10 +117,17 @@ void ScopeHome::register_holder(NodeId holder, uint64_t serial) {
 }
 
 void ScopeHome::send_status(NodeId holder, uint64_t serial, ScopeState state) {
-  if (endpoint_.is_unreachable(holder)) return;
-  ScopeFrames::send(
-      endpoint_, holder,
-      ScopeStatusFrame{{endpoint_.get_node_id(), serial}, state, find_cancelled_tasks(serial)});
+  const ScopeStatusFrame status{
+      {endpoint_.get_node_id(), serial}, state, find_cancelled_tasks(serial)};
+  const bool is_reachable = !endpoint_.is_unreachable(holder);
+  if (is_reachable) ScopeFrames::send(endpoint_, holder, status);
+  if (status.cancelled_tasks.is_empty() || holder == endpoint_.get_node_id()) return;
+  const auto delegate = [this, holder, status] { relay_.delegate_cancellation({holder, status}); };
+  if (!is_reachable) return delegate();
+  const TimerId timer = endpoint_.start_timer(kDelegationDelay, delegate);
+  endpoint_.call_when_acknowledged(holder, [this, timer](bool is_acknowledged) {
+    if (is_acknowledged) endpoint_.cancel_timer(timer);
+  });
 }
 
 }  // namespace alate

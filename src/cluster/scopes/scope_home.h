@@ -11,6 +11,8 @@
 
 namespace alate {
 
+class CancellationRelay;
+
 /// A path that is shorter than this is complete.
 inline constexpr size_t kMaxCompletePathSize = 32;
 
@@ -27,7 +29,7 @@ std::optional<TaskScope> shorten_path(ScopePath& path, NodeId home);
 /// 3. A scope without a record is closed, and none of its processes is cancelled.
 class ScopeHome {
  public:
-  explicit ScopeHome(Endpoint& endpoint) : endpoint_(endpoint) {}
+  ScopeHome(Endpoint& endpoint, CancellationRelay& relay) : endpoint_(endpoint), relay_(relay) {}
 
   /// `enclosing` is a result of shorten_path().
   void open_scope(uint64_t serial, bool is_map, std::optional<TaskScope> enclosing);
@@ -60,6 +62,7 @@ class ScopeHome {
   void send_status(NodeId holder, uint64_t serial, ScopeState state);
 
   Endpoint& endpoint_;
+  CancellationRelay& relay_;
   std::map<uint64_t, OpenScope> open_scopes_;
   std::map<uint64_t, CancelledTasks> cancellations_;
   std::deque<std::pair<Instant, uint64_t>> cancellation_times_;

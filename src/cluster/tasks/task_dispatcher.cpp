@@ -35,6 +35,9 @@ constexpr Duration kClientAnswerTimeout = 2 * kFailureTimeout;
 // Of one map. A brief silence of its entry must not cause a lookup for each task.
 constexpr size_t kMaxEarlyLookupCount = 16;
 constexpr Duration kFailedLookupLifetime = 2s;
+/// Each retained scope is checked about once in this time.
+constexpr Duration kScopeReleaseInterval = 5s;
+constexpr size_t kScopesPerStep = 1024;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
@@ -170,6 +173,15 @@ void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
   fail_group(group, 0, kCancellation);
 }
 
+void TaskDispatcher::cancel_async(const TaskGroupPtr& group) {
+  if (!group->is_done) return cancel_group(group);
+  scopes_.end_scope(group->first_serial, CancelledTasks::make_all(), /*may_have_members=*/true);
+  const GlobalId task{services_.endpoint.get_node_id(), group->first_serial};
+  const auto undecided = undecided_attempts_.lower_bound({task, 0});
+  if (undecided != undecided_attempts_.end() && undecided->first.task == task)
+    decide_attempt(AttemptId(undecided->first), false);
+}
+
 void TaskDispatcher::cancel_groups(const std::function<bool(ByteView)>& matches) {
   std::vector<TaskGroupPtr> groups;
   for (const auto& [serial, group] : groups_) {
@@ -204,7 +216,7 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
   }
   group->failure = std::move(failure);
   group->is_done = true;
-  end_failed_scope(*group);
+  if (!try_retain_scope(group)) end_failed_scope(*group);
   cancel_tasks(group, 0);
   finish_group(group);
 }
@@ -233,7 +245,7 @@ void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   group->is_done = true;
   group->batch.reset();
   group->caller_owner.reset();
-  if (!group->failed_index) end_scope(*group, {});
+  if (!group->failed_index && !try_retain_scope(group)) end_scope(*group, {});
   services_.endpoint.cancel_timer(group->straggler_timer);
   if (const auto entry = dependents_.find(group->parent.value_or(AttemptId()));
       entry != dependents_.end()) {
@@ -246,6 +258,31 @@ void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   const std::function<void()> on_done = std::exchange(group->on_done, nullptr);
   if (!group->failed_index) groups_.erase(group->first_serial);
   if (on_done) on_done();
+}
+
+bool TaskDispatcher::try_retain_scope(const TaskGroupPtr& group) {
+  if (!group->has_handle || !group->tasks[0].is_complete ||
+      !(group->has_had_claim || group->may_have_caused_effects || group->pinned_node != kNoNode))
+    return false;
+  if (retained_scopes_.empty())
+    services_.endpoint.start_timer(kScopeReleaseInterval, [this] { release_scopes(); });
+  retained_scopes_.emplace_back(group->first_serial, group);
+  return true;
+}
+
+void TaskDispatcher::release_scopes() {
+  for (size_t count = std::min(retained_scopes_.size(), kScopesPerStep); count > 0; --count) {
+    const auto [serial, group] = std::move(retained_scopes_.front());
+    retained_scopes_.pop_front();
+    if (group.expired()) {
+      scopes_.end_scope(serial, {}, /*may_have_members=*/true);
+    } else {
+      retained_scopes_.emplace_back(serial, group);
+    }
+  }
+  if (retained_scopes_.empty()) return;
+  const Duration delay = kScopeReleaseInterval / (1 + retained_scopes_.size() / kScopesPerStep);
+  services_.endpoint.start_timer(delay, [this] { release_scopes(); });
 }
 
 TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -46,6 +47,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void submit_group(const TaskGroupPtr& group);
   /// Unless the group is done, kills its tasks and all that they have started.
   void cancel_group(const TaskGroupPtr& group);
+  /// For an `async`: as cancel_group(), but also kills what its finished task has left running.
+  void cancel_async(const TaskGroupPtr& group);
   /// Cancels each group whose TaskGroup::context matches.
   void cancel_groups(const std::function<bool(ByteView)>& matches);
   /// Of the groups whose TaskGroup::context matches.
@@ -151,6 +154,9 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void end_scope(const TaskGroup& group, const CancelledTasks& cancelled_tasks);
   void end_failed_scope(const TaskGroup& group);
   void finish_group(const TaskGroupPtr& group);
+  /// Leaves the scope of a finished `async` open for as long as its group exists.
+  bool try_retain_scope(const TaskGroupPtr& group);
+  void release_scopes();
 
   // In task_claims.cpp.
   void handle_join(NodeId source, const AttemptId& id, DispatcherFrame type);
@@ -182,6 +188,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   Instant disconnection_time_;  ///< Of the last end of an epoch with no reachable server.
   PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
   std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.
+  /// By serial. A timer is running unless it is empty.
+  std::deque<std::pair<uint64_t, std::weak_ptr<TaskGroup>>> retained_scopes_;
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
   /// Those whose results were taken, and whose remaining processes are permitted.

@@ -93,6 +93,7 @@ struct TaskGroup {
   bool is_idempotent = false;
   bool is_sum = false;            ///< Results are parts for TaskHost::merge_sums.
   bool ends_with_caller = false;  ///< True for a map, whose tasks nobody can await or cancel later.
+  bool has_handle = false;  ///< True for an `async`, which can be cancelled after its end too.
   /// The attempt or job that the caller belongs to. Cancelling that cancels the group.
   std::optional<AttemptId> parent;
   std::optional<TaskScope> enclosing_scope;  ///< See shorten_path.

@@ -20,7 +20,8 @@ std::optional<AttemptId> find_parent_attempt(const OwnerId& owner) {
   return AttemptId{owner.enclosing_scopes.back().get_task(), UINT32_MAX};  // No attempt has it.
 }
 
-ScopeComponent::ScopeComponent(Node& node) : service_(node.get_endpoint(), kill_member) {}
+ScopeComponent::ScopeComponent(Node& node)
+    : service_(node.get_endpoint(), node.get_membership(), kill_member) {}
 
 void ScopeComponent::add_owner(const OwnerPtr& owner, bool is_in_running_map) {
   if (std::exchange(owner->is_scope_member, true)) return;

@@ -390,6 +390,7 @@ void add_job_samples(FrameSamples& samples) {
       {record});
   samples.add_request(ListUnrepeatableJobsRequest(), {{.name = "name", .user = "user"}});
   samples.add_request(JobFileNoticeRequest{.job_task = kPid, .job_name = "name"});
+  samples.add_request(ReleaseCheckpointRequest{"name"}, true);
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
   samples.add_request(DescribeAttemptsRequest{{{kPid, 1}}}, {{true, kSerial, {kNode}}});
   samples.add_request(StealTasksRequest{.max_count = 2, .cached_files = {{}}}, true);
@@ -478,9 +479,9 @@ void add_task_samples(FrameSamples& samples) {
   samples.add_sample(
       FrameSamples::format_frame_kind(ServiceId::kFences, 0),
       TrailingList(std::vector{make_tuple(uint8_t{1}, kPid, kDuration, Bytes("job"))}));
-  samples.add_frames(
-      ScopeFrames(), {.serial = kSerial},
-      {.scope = kPid, .state = ScopeState::kRunningMap, .cancelled_tasks = {{1, 2}}});
+  samples.add_frames(ScopeFrames(), {.serial = kSerial},
+                     {.scope = kPid, .state = ScopeState::kRunningMap, .cancelled_tasks = {{1, 2}}},
+                     {.holder = kNode, .status = {.scope = kPid, .cancelled_tasks = {{1, 2}}}});
   samples.add_method("sum.await_merges", EmptyReply(), EmptyReply());
   samples.add_method("exclusive_run", make_tuple(id, uint8_t{2}), true);
 }

@@ -25,7 +25,8 @@ class ScopeCluster {
     const auto kill_member = [](const ScopeHolder::Member& member) {
       static_cast<Process*>(member.get())->is_killed = true;
     };
-    for (SimulatedNode* node : nodes) services.emplace_back(node->endpoint, kill_member);
+    for (SimulatedNode* node : nodes)
+      services.emplace_back(node->endpoint, node->membership, kill_member);
     EXPECT_TRUE(network.run_until_converged());
   }
 
@@ -208,6 +209,25 @@ TEST(Scopes, OfARunningMapEndFiveMinutesAfterTheLossOfItsHome) {
   EXPECT_EQ(cluster.count_killed_processes(), 0);
   cluster.network.run_for(20s);
   EXPECT_EQ(cluster.count_killed_processes(), 2);
+}
+
+TEST(Scopes, AreCancelledOnANodeThatReturnsAfterTheExitOfTheirHome) {
+  for (const Duration outage_before_cancellation : {0s, 10s}) {
+    ScopeCluster cluster(1);
+    const GlobalId scope = cluster.start_scope({}, /*is_map=*/false, {1});
+    cluster.start_scope({}, /*is_map=*/false, {1});
+    cluster.network.run_for(1s);
+    cluster.network.isolate_node(cluster.nodes[1]->get_id());
+    cluster.network.run_for(outage_before_cancellation);
+    cluster.end_scope(scope, CancelledTasks::make_all());
+    cluster.network.run_for(1s);
+    cluster.network.stop_node(*cluster.nodes[0]);
+    cluster.network.run_for(20min);
+    cluster.network.heal_partitions();
+    cluster.network.run_for(20s);
+    EXPECT_TRUE(cluster.processes.front()->is_killed);
+    EXPECT_EQ(cluster.count_killed_processes(), 1);
+  }
 }
 
 TEST(Scopes, OfARunningMapEndWhenItsHomeExits) {

@@ -190,6 +190,8 @@ constexpr SafeguardCase kCases[] = {
     {"ScopeRenewal", kScopeRenewal, "Scopes.KillExactlyTheProcessesOfTheModel"},
     {"ScopeCancellationRecord", kScopeCancellationRecord,
      "Scopes.KillExactlyTheProcessesOfTheModel"},
+    {"ScopeCancellationRelay", kScopeCancellationRelay,
+     "Scopes.AreCancelledOnANodeThatReturnsAfterTheExitOfTheirHome"},
     {"ScopeArrivalCheck", kScopeArrivalCheck, "Scopes.KillExactlyTheProcessesOfTheModel"},
     {"ScopeEnclosure", kScopeEnclosure, "Scopes.KillExactlyTheProcessesOfTheModel"},
     {"ScopeAbandonment", kScopeAbandonment,

@@ -380,6 +380,52 @@ TEST_F(JobCheckpoints, NeverFailAJobThatCouldStartAgain) {
   expect_right_result();
 }
 
+class JobRetries : public JobCheckpoints {
+ protected:
+  /// Every run raises a node-down error, and one server is cut off.
+  void submit_job_in_outage() {
+    network_.isolate_node(cluster_.servers.back()->get_id());
+    network_.run_for(10s);
+    for (TaskNode* server : cluster_.servers) {
+      server->fails_jobs = true;
+      server->job_host.raised_value = {.is_node_down = true, .is_dataset_error = true};
+    }
+    submit_job(kLongMap);
+  }
+};
+
+TEST_F(JobRetries, EndAfterTenRunsInAnOutage) {
+  submit_job_in_outage();
+  network_.run_for(4min);
+  EXPECT_EQ(get_job().state, JobState::kRunning);
+  network_.run_for(2min);
+  EXPECT_EQ(get_job().state, JobState::kRaised);
+  EXPECT_EQ(get_job().run_number, 10);
+}
+
+TEST_F(JobRetries, InAnOutageLeaveThreeRunsForTheTimeAfterIt) {
+  submit_job_in_outage();
+  network_.run_for(40s);
+  const uint64_t run_count = get_job().run_number;
+  ASSERT_GT(run_count, 3);
+  network_.heal_partitions();
+  network_.run_for(1min);
+  EXPECT_EQ(get_job().state, JobState::kRaised);
+  EXPECT_GE(get_job().run_number, run_count + 3);
+}
+
+TEST_F(JobCheckpoints, GiveTheirSpaceToTheJob) {
+  submit_job(kLongMap);
+  network_.run_for(20s);
+  ASSERT_EQ(count_checkpoint_files(), 1);
+  EXPECT_TRUE(get_run().release_checkpoint_space());
+  network_.run_for(20s);
+  EXPECT_EQ(count_checkpoint_files(), 0);
+  EXPECT_FALSE(get_run().release_checkpoint_space());
+  network_.crash_node(get_runner().node);
+  EXPECT_EQ(expect_right_result().resume_count, 0);
+}
+
 TEST_F(JobCheckpoints, ThatAreUnreadableAreNotUsed) {
   submit_job({.nested_count = 100, .map_count = 1, .map_task_time = 60s, .map_result_size = 4096});
   network_.run_for(22s);

@@ -30,7 +30,7 @@ JobRun* ModelMapJob::find_run() const {
 
 void ModelMapJob::start_process() {
   JobRun* run = find_run();
-  if (run == nullptr) return on_done_(Outcome::kFailed);
+  if (run == nullptr || node_.fails_jobs) return on_done_(Outcome::kFailed);
   run->get_log().set_source([text = unread_log_] { return std::exchange(*text, {}); });
   if (!run->get_checkpoint_file()) return start_next_map();
 

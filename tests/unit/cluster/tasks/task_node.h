@@ -75,7 +75,8 @@ class TaskNode final : private TaskHost {
                            catalog,       storage.get_files(), quota,
                            locator};
   TaskRelay relay{services, *this};
-  ScopeService scopes{node.endpoint, std::bind_front(&TaskNode::kill_member, this)};
+  ScopeService scopes{node.endpoint, node.membership,
+                      std::bind_front(&TaskNode::kill_member, this)};
   TaskDispatcher dispatcher{services, relay, scopes.get_home(), *this};
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   /// The live processes on this node, and the spawns that it has yet to deliver.
@@ -108,6 +109,7 @@ class TaskNode final : private TaskHost {
   std::weak_ptr<const TaskGroup> latest_job_map;
   /// A job that is resumed on this node raises at once.
   bool fails_resumed_jobs = false;
+  bool fails_jobs = false;  ///< So does any job that runs maps.
   Duration wall_clock_offset = std::chrono::hours(1);
 
  private:
