@@ -14,7 +14,7 @@ about 11 evaluations.
 | Boost's steps in Scheme, with one call site for the function | Chosen. The loop compiler runs 8 searches per register. |
 
 `lib/tables/root_search.scm` has only the regular case. It hands its results to the replay, without evaluating anything again, if an argument is not strictly inside the bracket,
-the search ends at a tolerance, a pole is possible, a value has a derivative, or 60 steps have passed. The first step stays in C++, because stored continuations fix the frames of `find-root`.
+the search ends at a tolerance, a pole is possible, a value has a derivative, or 60 steps have passed ([now 9,000](bug-find-root-slow-near-zero.md)). The first step stays in C++, because stored continuations fix the frames of `find-root`.
 
 | ms, on a shared Xeon | Before | After |
 | --- | ---: | ---: |

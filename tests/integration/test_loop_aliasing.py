@@ -44,7 +44,7 @@ def test_nest_makes_an_empty_list(alate, expression):
 @pytest.mark.parametrize("outlier_index, outcome", [
     (0, "refused"), (2500, "refused"), (5000, "refused"), (5001, "stored"), (5020, "stored")])
 @pytest.mark.parametrize("term", ["cap", "(do ((j 0 (+ j 1)) (x 0.0 (+ x cap))) ((= j 3) x))"])
-def test_store_depends_only_on_the_reads_of_iterations_that_run(alate, term, outlier_index, outcome):
+def test_store_depends_only_on_reads_of_iterations_that_run(alate, term, outlier_index, outcome):
     """The loop reads the shared `cap` only for an outlier, and ends after iteration 5000."""
     result = assert_same_as_interpreter(alate, f"""
         (define parent (self))
@@ -70,3 +70,19 @@ def test_store_depends_only_on_the_reads_of_iterations_that_run(alate, term, out
         (send calibrator 'store)
         (write (recv))""")
     assert result.stdout == outcome
+
+
+def test_compilation_of_nested_choices_ends(alate):
+    """Each unrolled pass doubles the paths to the variable that holds the list's tail."""
+    assert_same_as_interpreter(alate, """
+        (define (kernel rates entry)
+          (vector-tabulate
+            (lambda (i)
+              (do ((j 0 (+ j 1))) ((= j 12) (* 0.5 i))
+                (do ((k 0 (+ k 1))) ((= k 12))
+                  (do ((l 0 (+ l 1))) ((= l 12))
+                    (when (and (odd? i) (pair? rates)) (set-cdr! rates (list (sin i))))
+                    (set-cdr! entry 1.5))
+                  (when (pair? rates) (set-cdr! rates (list 1.5))))))
+            150))
+        (write (kernel (list 1.0 2.0) (cons 'rate 0.5)))""")

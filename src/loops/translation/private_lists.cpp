@@ -1,6 +1,7 @@
 #include "loops/translation/private_lists.h"
 
 #include <algorithm>
+#include <set>
 
 #include "bytecode/builtin.h"
 #include "loops/intrinsics/callbacks.h"
@@ -105,15 +106,21 @@ ElementStructure PrivateLists::get_structure(const State& state, const Term& ele
 
 std::optional<PrivateLists::Growth> PrivateLists::find_growth(const State& state, const Term& list,
                                                               const Term& tail) const {
-  if (list == tail || !list.is_virtual()) return std::nullopt;
-  const State::Fields& fields = state.get_fields(list);
-  if (model_.has_layout(list, Layout::kChoice)) {
-    const auto growth = find_growth(state, fields[1], tail);
-    return growth ? growth : find_growth(state, fields[2], tail);
+  // Nested choices share their parts, so the paths through them can be exponentially many.
+  std::set<int> visited_indexes;
+  for (std::vector<Term> pending = {list}; !pending.empty();) {
+    const Term term = pending.back();
+    pending.pop_back();
+    if (term == tail || !term.is_virtual() || !visited_indexes.insert(term.index).second) continue;
+    const State::Fields& fields = state.get_fields(term);
+    if (model_.has_layout(term, Layout::kChoice)) {
+      pending.insert(pending.end(), {fields[2], fields[1]});
+    } else if (const std::vector<Term> pairs = list_pairs(model_, state, term, tail);
+               !pairs.empty() && state.get_fields(pairs.back())[1] == tail) {
+      return Growth{get_structure(state, fields[0]), std::ssize(pairs)};
+    }
   }
-  const std::vector<Term> pairs = list_pairs(model_, state, list, tail);
-  if (pairs.empty() || state.get_fields(pairs.back())[1] != tail) return std::nullopt;
-  return Growth{get_structure(state, fields[0]), std::ssize(pairs)};
+  return std::nullopt;
 }
 
 Term PrivateLists::make_list(State& state, ElementStructure structure, int64_t capacity) {
