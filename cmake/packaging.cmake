@@ -34,5 +34,5 @@ set(CPACK_PACKAGE_DESCRIPTION
     "Runs closures from a live REPL on the nodes of a cluster that hold the data.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION interpreters)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36)")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libstdc++6, libgcc-s1")
 include(CPack)

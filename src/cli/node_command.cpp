@@ -100,9 +100,11 @@ std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport>
 }
 
 void drain_before_exit(Node& node, const ServerOptions& server) {
-  const DrainStatus status = server.drain_timeout_seconds < 0
-                                 ? drain_node_and_await_jobs(node, kDefaultDrainTimeout)
-                                 : drain_node(node, server.drain_timeout_seconds * 1s);
+  const Duration timeout = server.drain_timeout_seconds * 1s;
+  const DrainStatus status =
+      server.drain_timeout_seconds < 0
+          ? drain_node_and_await_jobs(node, kDefaultDrainTimeout, Instant::max())
+          : drain_node_and_await_jobs(node, timeout, Clock::now() + timeout);
   for (const auto* items : {&status.remaining, &status.notices}) {
     for (const std::string& item : *items) log_warning("not_drained", {{"item", item}});
   }
@@ -160,9 +162,21 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (!server.is_ephemeral) await_voter_target(node);
+  const auto stop_node = [&](bool should_drain) {
+    ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A further signal ends the drain.
+    if (should_drain) drain_before_exit(node, server);
+    // It must not record files that the store no longer receives; see CatalogStopper.
+    if (supervisor != nullptr)
+      supervisor->stop_threads(CatalogSupervisor::StopReason::kOperatorRequest);
+    node.stop();
+  };
   std::optional<StartupProgram> program;
   if (!server.load_file.empty() && !is_stop_signal_pending())
     program.emplace(node, server.load_file);
+  if (program && !program->await_start()) {
+    stop_node(/*should_drain=*/true);
+    throw std::runtime_error("--load " + server.load_file + " failed; see the node's log");
+  }
   node.get_component<StorageComponent>().finish_start();
   log_info("node_ready",
            {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
@@ -177,12 +191,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
     }
   }
   log_info("node_stopping", {{"signal", signal_number}});
-  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
-  if (signal_number == SIGTERM) drain_before_exit(node, server);
-  // It must not record files that the store no longer receives; see CatalogStopper.
-  if (supervisor != nullptr)
-    supervisor->stop_threads(CatalogSupervisor::StopReason::kOperatorRequest);
-  node.stop();
+  stop_node(/*should_drain=*/signal_number == SIGTERM);
   return 0;
 }
 

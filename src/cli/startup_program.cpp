@@ -44,13 +44,18 @@ StartupProgram::StartupProgram(Node& server, const std::string& path)
   request_ = EvaluationRequest{.arena = std::make_shared<Arena>(), .is_program = true};
   request_->forms = Reader(*request_->arena, text_, {intern_file_name(path), 1, 1}).read_all_data();
   sources_ = read_program_sources(startup_, path);
+}
+
+bool StartupProgram::await_start() {
   Instant deadline = Clock::now() + kMaxStartupWait;
   while (!has_ended_ && Clock::now() < deadline) {
     if (is_waiting() && try_start()) deadline = Clock::now() + kMaxStartupWait;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    if (report_failure())
-      throw std::runtime_error("--load " + path + " failed; see the node's log");
+    if (!report_failure()) continue;
+    startup_.kill_program();
+    return false;
   }
+  return true;
 }
 
 bool StartupProgram::try_start() {

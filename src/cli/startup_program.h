@@ -13,9 +13,11 @@ class StartupComponent;
 /// The program of --load, which runs on a server as a daemon. The destructor stops the server.
 class StartupProgram {
  public:
-  /// Waits a few seconds at most, because the program may be a server loop. Throws if the program
-  /// fails within that time.
   StartupProgram(Node& server, const std::string& path);
+
+  /// Waits a few seconds at most, because the program may be a server loop. If the program fails
+  /// within that time, it kills the program's processes here and returns false.
+  bool await_start();
 
   /// Whether the program has not started, because a host of its earlier run has not answered.
   bool is_waiting() const { return request_.has_value(); }

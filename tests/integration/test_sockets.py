@@ -286,3 +286,21 @@ def test_random_operations_follow_the_model_of_a_connection(alate, listener, see
                     assert stream.read() == b""
                 else:
                     assert not select.select([peer], [], [], 0)[0], states
+
+
+def has_connection_to(port):
+    with open("/proc/net/tcp") as table:
+        return any(line.split()[2:4] == [f"0100007F:{port:04X}", "01"] for line in table)
+
+
+@pytest.mark.parametrize("ending", ["", "(vector-fill! ports #f) (collect-garbage)"])
+def test_exit_reports_output_that_has_failed_without_raising(alate, listener, ending):
+    repl = alate.start_repl()
+    connect = format_connect(listener)
+    repl.evaluate(f"(define ports (call-with-values (lambda () {connect}) vector))")
+    with accept_peer(listener) as peer:
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wait_until(lambda: not has_connection_to(listener.getsockname()[1]))
+    repl.evaluate(f"(write 'order (vector-ref ports 1)) {ending}")
+    assert repl.close() == 1
+    repl.wait_for_error(f"cannot write to 127.0.0.1:{listener.getsockname()[1]}")

@@ -250,15 +250,15 @@ DrainStatus drain_node(Node& node, Duration timeout) {
   return status;
 }
 
-DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout) {
+DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout, Instant deadline) {
   for (;;) {
-    DrainStatus status = drain_node(node, timeout);
-    if (const NodeLock lock; !is_needed_by_job(node)) {
+    DrainStatus status = drain_node(node, std::min(timeout, deadline - Clock::now()));
+    if (const NodeLock lock; !is_needed_by_job(node) || Clock::now() >= deadline) {
       node.get_component<JobComponent>().get_protocol().get_runner().withhold_claims();
       return status;
     }
     for (const std::string& item : status.remaining) log_warning("drain_waiting", {{"item", item}});
-    wait_until([&] { return !is_needed_by_job(node); }, Duration::max());
+    wait_until([&] { return !is_needed_by_job(node); }, deadline - Clock::now());
   }
 }
 

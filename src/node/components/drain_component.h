@@ -81,8 +81,8 @@ class DrainComponent {
 
 /// Drains this node, blocking for at most `timeout`. Not for a worker thread.
 DrainStatus drain_node(Node& node, Duration timeout);
-/// As drain_node(), but also waits, with no time limit, for jobs that cannot be rerun.
-DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout);
+/// As drain_node(), but also waits, until `deadline`, for jobs that cannot be rerun.
+DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout, Instant deadline);
 
 /// Before a server that has been drained or left by processes exits: makes other nodes stop using
 /// it, and blocks briefly to answer what they have already sent. Not for a worker thread.

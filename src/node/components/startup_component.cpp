@@ -156,6 +156,10 @@ void StartupComponent::continue_drain(std::vector<std::string>& remaining) {
     remaining.emplace_back("an unconfirmed report on the --load program");
 }
 
+void StartupComponent::kill_program() const {
+  node_.get_scheduler().kill_owners(std::bind_front(is_unmoved_from, node_hash_));
+}
+
 void StartupComponent::mark_eviction(OwnerId& owner) const {
   if (is_unmoved_from(node_hash_, owner))
     owner.scope |=

@@ -46,6 +46,8 @@ class StartupComponent {
   void continue_drain(std::vector<std::string>& remaining);
 
   // These are thread-safe.
+  /// Kills the processes of the program that are on this node.
+  void kill_program() const;
   void record_program_end() { has_program_ended_ = true; }
   /// The program has read `sources` while running. Its text does not cover those that are not
   /// among set_program_sources(), so after any of them it is never adopted.

@@ -20,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kBufferSize = 4096;
+constexpr size_t kMaxLossCount = 16;
 constexpr Duration kSendDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 constexpr Duration kPeerTimeout = 2min;
@@ -64,6 +65,16 @@ class TcpConnection::Sender {
     return connections;
   }
 
+  void record_loss(std::string message) {
+    const std::lock_guard lock(mutex_);
+    if (losses_.size() < kMaxLossCount) losses_.push_back(std::move(message));
+  }
+
+  std::vector<std::string> take_losses() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(losses_, {});
+  }
+
   void schedule_connection(std::shared_ptr<TcpConnection> connection, Instant due_time) {
     const std::lock_guard lock(mutex_);
     const auto entry = schedule_.emplace(due_time, std::move(connection));
@@ -93,6 +104,7 @@ class TcpConnection::Sender {
   std::condition_variable schedule_changed_;
   std::set<TcpConnection*> connections_;
   std::multimap<Instant, std::shared_ptr<TcpConnection>> schedule_;
+  std::vector<std::string> losses_;
   bool has_thread_ = false;
 };
 
@@ -137,7 +149,7 @@ ssize_t TcpConnection::read_bytes(std::span<char> bytes) {
   if (size > 0) return size;
   if (size < 0 && errno != EAGAIN && errno != EINTR && input_error_ == 0) input_error_ = errno;
   // The kernel reports an error to one system call, and the end of the input to later ones.
-  return input_error_ != 0 ? -input_error_ : size == 0 ? 0 : -EAGAIN;
+  return input_error_ != 0 ? -record_result(input_error_) : size == 0 ? 0 : -EAGAIN;
 }
 
 void TcpConnection::close_input() {
@@ -150,13 +162,13 @@ void TcpConnection::close_input() {
 int TcpConnection::prepare_append() {
   const std::lock_guard lock(mutex_);
   if (is_exiting_) return EAGAIN;
-  return get_unsent_size() < kBufferSize ? output_error_ : send_buffer();
+  return record_result(get_unsent_size() < kBufferSize ? output_error_ : send_buffer());
 }
 
 int TcpConnection::append_output(ByteView bytes) {
   const std::lock_guard lock(mutex_);
   if (bytes.size() >= kBufferSize && send_buffer() == 0) send_bytes(bytes);
-  if (output_error_ != 0 || bytes.empty()) return output_error_;
+  if (output_error_ != 0 || bytes.empty()) return record_result(output_error_);
   const bool was_empty = get_unsent_size() == 0;
   buffer_.erase(0, std::exchange(offset_, 0));
   buffer_ += bytes;
@@ -170,7 +182,7 @@ int TcpConnection::append_output(ByteView bytes) {
 
 int TcpConnection::flush_output() {
   const std::lock_guard lock(mutex_);
-  return send_buffer();
+  return record_result(send_buffer());
 }
 
 bool TcpConnection::prepare_close() {
@@ -182,8 +194,11 @@ int TcpConnection::close_output() {
   const std::lock_guard lock(mutex_);
   end_descriptor_waits(socket_.descriptor.get(), Readiness::kWritable);
   output_state_ = OutputState::kClosed;
+  // It raises any error of this call, so that is no loss to report.
+  const bool was_error_raised = std::exchange(is_error_raised_, true);
   advance_delivery();
-  return output_error_;
+  is_error_raised_ = was_error_raised;
+  return record_result(output_error_);
 }
 
 void TcpConnection::drop_output() {
@@ -242,6 +257,11 @@ void TcpConnection::update_charge() {
   const auto size = static_cast<int64_t>(buffer_.capacity());
   if (size != charged_size_)
     socket_.share->charge_memory(size - std::exchange(charged_size_, size));
+}
+
+int TcpConnection::record_result(int error) {
+  is_error_raised_ |= error != 0 && error != EAGAIN;
+  return error;
 }
 
 void TcpConnection::record_error(int error) {
@@ -313,6 +333,8 @@ void TcpConnection::advance_delivery() {
     abort_after_timeout();
   }
   is_finished_ = is_ending();
+  if (is_finished_ && output_error_ != 0 && !is_error_raised_)
+    Sender::get_instance().record_loss(describe_file_error("write to", peer_name_, output_error_));
   // The ports of a node that exits may still be open.
   if (!is_finished_ || is_exiting_) return;
   socket_.descriptor = FileDescriptor();
@@ -330,29 +352,21 @@ std::vector<std::string> TcpConnection::list_closing_connections() {
 }
 
 std::vector<std::string> TcpConnection::finish_connections() {
-  std::vector<std::shared_ptr<TcpConnection>> connections =
-      Sender::get_instance().list_connections();
-  std::erase_if(connections, [](const std::shared_ptr<TcpConnection>& connection) {
+  const auto connections = Sender::get_instance().list_connections();
+  for (const auto& connection : connections) {
     const std::lock_guard lock(connection->mutex_);
-    const bool has_ended = connection->is_finished_ || connection->output_error_ != 0;
     connection->is_exiting_ = true;
     connection->is_input_open_ = false;
     connection->output_state_ = OutputState::kClosed;
     connection->advance_delivery();
-    return has_ended;
-  });
-  std::vector<std::string> messages;
+  }
   for (const auto& connection : connections) {
-    std::unique_lock lock(connection->mutex_);
-    while (!connection->is_finished_) {
+    for (std::unique_lock lock(connection->mutex_); !connection->is_finished_; lock.lock()) {
       lock.unlock();
       std::this_thread::sleep_for(1ms);
-      lock.lock();
     }
-    if (connection->output_error_ == ETIMEDOUT)
-      messages.push_back(describe_file_error("write to", connection->peer_name_, ETIMEDOUT));
   }
-  return messages;
+  return Sender::get_instance().take_losses();
 }
 
 }  // namespace alate

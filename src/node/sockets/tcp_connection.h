@@ -55,7 +55,8 @@ class TcpConnection final : public InputSource, public std::enable_shared_from_t
   /// The peers' names of the connections whose output port is gone and has undelivered output.
   static std::vector<std::string> list_closing_connections();
   /// For a node that exits: ends every connection as if its ports were closed, and blocks until
-  /// each has ended. Their ports then wait forever. Returns a message for each that timed out.
+  /// each has ended. Their ports then wait forever. Returns a message for each of the first
+  /// connections whose output has failed without raising.
   static std::vector<std::string> finish_connections();
 
  private:
@@ -69,6 +70,8 @@ class TcpConnection final : public InputSource, public std::enable_shared_from_t
   int send_bytes(ByteView& bytes);
   int send_buffer();
   void update_charge();
+  /// Returns `error`, which a port is about to raise unless it is zero or EAGAIN.
+  int record_result(int error);
   void record_error(int error);
   void abort_after_timeout();
   void discard_input();
@@ -94,6 +97,7 @@ class TcpConnection final : public InputSource, public std::enable_shared_from_t
   bool has_input_ended_ = false;  // It is known only after close_input().
   bool has_sent_fin_ = false;
   bool is_blocked_ = false;  // The kernel has refused a part of `buffer_`.
+  bool is_error_raised_ = false;
   bool is_exiting_ = false;
   bool is_finished_ = false;
   uint64_t sent_size_ = 0;
