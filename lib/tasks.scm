@@ -115,10 +115,19 @@
 (define (parallel-map proc elements . other-lists)
   (%run-map 'parallel-map proc (cons elements other-lists) %add-task!))
 
+;; Returns `names` and `other-lists` as one list. Raises if a dataset would get no task.
+(define (%check-dataset-lists caller names other-lists)
+  (for-each (lambda (elements)
+              (when (and (list? names) (list? elements) (< (length elements) (length names)))
+                (error (format "~a: there are ~a names, but a list has only ~a elements"
+                               caller (length names) (length elements)))))
+            other-lists)
+  (cons names other-lists))
+
 ;; As `parallel-map`, but each task runs on a holder of the dataset at its position in `names`, and
 ;; the dataset's value is the first argument of `proc`.
 (define (dataset-map proc names . other-lists)
-  (%run-map 'dataset-map proc (cons names other-lists) %add-dataset-task!))
+  (%run-map 'dataset-map proc (%check-dataset-lists 'dataset-map names other-lists) %add-dataset-task!))
 
 ;; As `parallel-map`, but returns the sum of the results: numbers; lists, vectors or f64vectors of
 ;; one length, by position; hash tables, by key; and nestings of those. Exact 0 is the identity of
@@ -128,7 +137,7 @@
 
 ;; As `dataset-map`, but adds the results as `parallel-sum` does.
 (define (dataset-sum proc names . other-lists)
-  (%run-sum 'dataset-sum proc (cons names other-lists) %add-dataset-task!))
+  (%run-sum 'dataset-sum proc (%check-dataset-lists 'dataset-sum names other-lists) %add-dataset-task!))
 
 (define (%add-dataset-task! group elements)
   (%add-task! group (cdr elements) (car elements)))

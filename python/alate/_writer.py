@@ -198,9 +198,9 @@ class Writer:
             if (dictionary := factorize_text(series)) is not None:
                 self._write_dictionary(*dictionary)
                 continue
-            column = convert_series(series)
-            assert column is not None
             try:
+                column = convert_series(series)
+                assert column is not None
                 self._write_column(column)
             except TypeError as error:
                 raise TypeError(f"column {name!r}: {error}") from None

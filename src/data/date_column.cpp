@@ -87,21 +87,17 @@ class TimestampFormatter {
     if (!time)
       throw_error("the time of day \"{:.60}\" at index {} is invalid", parsed.time.substr(1),
                   index);
-    if (separator_ == '\0') separator_ = parsed.time[0];
-    std::chrono::sys_days date = parsed.date;
-    const std::chrono::sys_seconds instant =
-        date + time->clock_time - time->utc_offset.value_or(std::chrono::minutes(0));
-    if (time->utc_offset) {
-      // Equal instants get equal texts. Unlike "Z", "+" precedes a point and every digit.
-      date = std::chrono::floor<std::chrono::days>(instant);
-      time->clock_time = instant - date;
-      time->field_count = 3;
-      time->fraction = time->fraction.substr(0, time->fraction.find_last_not_of('0') + 1);
-      time->zone = "+00:00";
-    }
+    const std::chrono::sys_seconds instant = std::chrono::sys_days(parsed.date) + time->clock_time -
+                                             time->utc_offset.value_or(std::chrono::minutes(0));
+    const auto date = std::chrono::floor<std::chrono::days>(instant);
+    time->clock_time = instant - date;
+    if (time->utc_offset)
+      time = {time->clock_time, 0, time->fraction, "+00:00", std::chrono::minutes(0)};
     const auto zone = zone_indexes_.try_emplace(std::string(time->zone), index).first;
     timestamps_.push_back({instant, index, zone->second});
-    return format_date(date) + (time->utc_offset ? 'T' : separator_) + format_time_of_day(*time);
+    std::string text = format_date(date);
+    append_canonical_time(text, *time);
+    return text;
   }
 
   /// Throws if the order of two timestamps depends on the unknown offset of a zone.
@@ -128,7 +124,6 @@ class TimestampFormatter {
     size_t zone_index;
   };
 
-  char separator_ = '\0';                       // The first between a date and a time.
   std::map<std::string, size_t> zone_indexes_;  // The index of the first cell in each zone.
   std::vector<Timestamp> timestamps_;
 };

@@ -115,4 +115,14 @@ std::string format_time_of_day(const TimeOfDay& time) {
   return text.append(time.fraction).append(time.zone);
 }
 
+void append_canonical_time(std::string& date_text, TimeOfDay time) {
+  time.field_count = 3;
+  time.fraction = time.fraction.substr(0, time.fraction.find_last_not_of('0') + 1);
+  // Unlike "Z", "+" precedes a point and every digit.
+  if (time.utc_offset) time.zone = "+00:00";
+  if (time.clock_time.count() == 0 && time.fraction.empty() && time.zone.empty()) return;
+  date_text += time.utc_offset ? 'T' : ' ';
+  date_text += format_time_of_day(time);
+}
+
 }  // namespace alate

@@ -24,4 +24,9 @@ std::optional<TimeOfDay> parse_time_of_day(std::string_view text);
 /// Returns HH[:MM[:SS[.fraction]]] for the 24-hour clock, followed by the zone.
 std::string format_time_of_day(const TimeOfDay& time);
 
+/// Appends `time`, which is before 24:00, to `date_text`. This gives an instant its only text: all
+/// three fields, a fraction without trailing zeros, and nothing for midnight without a zone. A time
+/// in UTC, whose `utc_offset` must be zero, follows a T and ends with +00:00.
+void append_canonical_time(std::string& date_text, TimeOfDay time);
+
 }  // namespace alate

@@ -139,7 +139,7 @@ def test_times_become_the_text_of_parse_dates(session):
         "zoned": pandas.to_datetime(["2027-01-08 21:30:00.5-05:00", None])})
     columns = [session.call("table-column", frame, Symbol(name)) for name in frame]
     assert columns == [["2027-01-08", False],
-                       ["2027-01-08 00:00:00.000", "2027-01-08 09:30:00.250"],
+                       ["2027-01-08", "2027-01-08 09:30:00.25"],
                        ["2027-01-09T02:30:00.5+00:00", False]]
     assert [session.call("parse-dates", column) for column in columns] == columns
 

@@ -103,6 +103,9 @@
 (check-equal (dataset-map (lambda (value index offset) (+ offset (vector-ref value index)))
                           (make-list 3 '(equity 1)) '(2 1 0) '(10 20 30))
              '(13 22 31))
+(for-each (lambda (run-tasks)
+            (check-error-message (run-tasks + '("scalar" "scalar") '(1)) "there are 2 names"))
+          (list dataset-map dataset-sum))
 (check-equal (with-dataset "scalar" (lambda (value) (with-dataset '(equity 1) vector-length))) 3)
 (check-equal (parallel-map dataset-ref (make-list 6 "scalar")) (make-list 6 42))
 

@@ -41,38 +41,53 @@ bool is_missing_key(Value cell) {
          (is_float(cell) && std::isnan(convert_to_double(cell)));
 }
 
-/// The first key of a column that is a number, a string, a symbol and anything else, or #f.
-using KeysByType = std::array<Value, 4>;
+/// Keys of different kinds are never equal, although they may denote the same, as 7203 and "7203"
+/// or 1001/10 and 100.1 do. An integer of up to 53 bits is the same key whether it is exact or not.
+enum KeyKind : uint8_t {
+  kSmallInteger,
+  kExactNumber,
+  kFloat,
+  kString,
+  kSymbol,
+  kOther,
+  kKindCount
+};
 
-KeysByType find_keys_by_type(std::span<const Value> column) {
-  KeysByType keys{kFalse, kFalse, kFalse, kFalse};
+KeyKind classify_key(Value cell) {
+  cell = normalize_key(cell);
+  if (cell.is_fixnum() && std::abs(cell.get_fixnum()) <= int64_t{1} << 53) return kSmallInteger;
+  if (is_number(cell)) return is_float(cell) ? kFloat : kExactNumber;
+  return StringRef::matches(cell) ? kString : is_symbol(cell) ? kSymbol : kOther;
+}
+
+/// The first key of each KeyKind in `column`, or #f.
+std::array<Value, kKindCount> find_keys_by_kind(std::span<const Value> column) {
+  std::array<Value, kKindCount> keys;
+  keys.fill(kFalse);
   for (const Value cell : column) {
-    Value& key = keys[is_number(cell) ? 0 : StringRef::matches(cell) ? 1 : is_symbol(cell) ? 2 : 3];
+    Value& key = keys[classify_key(cell)];
     if (key.is_false() && !is_missing_key(cell)) key = cell;
   }
   return keys;
 }
 
-/// Returns a key of `keys` whose type is not in `other_keys`, or #f.
-Value find_unmatched_type(const KeysByType& keys, const KeysByType& other_keys) {
-  for (size_t type = 0; type < keys.size(); ++type) {
-    if (!keys[type].is_false() && other_keys[type].is_false()) return keys[type];
-  }
-  return kFalse;
-}
-
-/// Throws if each column has a type of key that the other lacks, as 7203 and "7203" are.
+/// Throws if a key of `left` and one of `right` are of kinds that cannot be compared.
 void check_key_types(std::span<const Value> left, std::span<const Value> right, size_t key_index) {
-  const KeysByType left_keys = find_keys_by_type(left);
-  const KeysByType right_keys = find_keys_by_type(right);
-  const Value left_key = find_unmatched_type(left_keys, right_keys);
-  const Value right_key = find_unmatched_type(right_keys, left_keys);
-  if (left_key.is_false() || right_key.is_false()) return;
-  throw_error(
-      "table-join: key column {} has different types: {} in the left table and {} in the right; "
-      "give both columns one type, such as `string` in the column types of read-csv",
-      key_index + 1, format_value(left_key, kBriefPrintOptions),
-      format_value(right_key, kBriefPrintOptions));
+  const auto left_keys = find_keys_by_kind(left);
+  const auto right_keys = find_keys_by_kind(right);
+  for (size_t left_kind = 0; left_kind < kKindCount; ++left_kind) {
+    for (size_t right_kind = 0; right_kind < kKindCount; ++right_kind) {
+      const auto [low_kind, high_kind] = std::minmax(left_kind, right_kind);
+      if (left_keys[left_kind].is_false() || right_keys[right_kind].is_false() ||
+          low_kind == high_kind || (low_kind == kSmallInteger && high_kind <= kFloat))
+        continue;
+      throw_error(
+          "table-join: key column {} has different types: {} in the left table and {} in the "
+          "right; give both columns one type, such as `string` in the column types of read-csv",
+          key_index + 1, format_value(left_keys[left_kind], kBriefPrintOptions),
+          format_value(right_keys[right_kind], kBriefPrintOptions));
+    }
+  }
 }
 
 [[gnu::always_inline]] inline uint64_t hash_cell(Value cell) {

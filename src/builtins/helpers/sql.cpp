@@ -1,11 +1,10 @@
 // SQL and Parquet in a helper process, for lib/tables/sql.scm. A table is a list of
 // (symbol . vector).
 
-#include <glob.h>
-
 #include <filesystem>
 
 #include "base/parallel_steps.h"
+#include "builtins/helpers/glob.h"
 #include "builtins/helpers/helper_call.h"
 #include "builtins/helpers/table_conversion.h"
 #include "builtins/ports/client_files.h"
@@ -84,7 +83,11 @@ Value read_parquet(CallContext& call, const std::string& label, Value source, Va
           std::filesystem::absolute(convert_argument<std::string>(source)).native());
     }
     channel.write_varint(get_list_length(column_names));
-    write_strings(channel, column_names);
+    for (const Value entry : ListElements(column_names)) {
+      channel.write_fixed<uint8_t>(entry.is_pair() ? 1 : 0);
+      channel.write_bytes(convert_argument<std::string>(entry.is_pair() ? get_car(entry) : entry));
+      if (entry.is_pair()) channel.write_bytes(convert_argument<std::string>(get_cdr(entry)));
+    }
   });
 }
 
@@ -116,18 +119,9 @@ Value expand_glob(CallContext& call, const std::string& pattern) {
     return call_on_client(call, "%expand-glob", pattern, FileAccess::kRead);
   Heap& heap = call.get_heap();
   if (::access(pattern.c_str(), F_OK) == 0) return heap.make_list({heap.make_string(pattern)});
-  glob_t matches{};
-  const std::unique_ptr<glob_t, void (*)(glob_t*)> owner(&matches, ::globfree);
-  // A directory that cannot be listed would otherwise be skipped.
-  const auto is_fatal = [](const char*, int error) -> int {
-    return error != ENOENT && error != ENOTDIR;
-  };
-  if (const int status = ::glob(pattern.c_str(), GLOB_NOSORT, is_fatal, &matches); status != 0)
-    throw_file_error("open", pattern, status == GLOB_NOMATCH ? ENOENT : errno);
-  std::vector<std::string_view> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-  std::ranges::sort(paths);
   ListBuilder list(heap);
-  for (const std::string_view path : paths) list.append_element(heap.make_string(path));
+  for (const std::string& path : list_matching_paths(pattern))
+    list.append_element(heap.make_string(path));
   return list.finish_list();
 }
 
@@ -136,7 +130,8 @@ constexpr Builtin kSqlBuiltins[] = {
      "`tables` is a list of (string . table), and `parameters` a table of one row.",
      invoke_builtin<run_query>},
     {"(%read-parquet label source column-names)",
-     "`source` is a file's content or a path on this node. No names selects all columns.",
+     "`source` is a file's content or a path on this node. No names selects all columns. "
+     "A pair of strings in `column-names` is a partition, which adds a column that the file lacks.",
      invoke_builtin<read_parquet>},
     {"(%encode-parquet table type-names)",
      "Returns a file's content. Each column has the name of an SQL type, or an empty string.",

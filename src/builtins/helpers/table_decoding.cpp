@@ -35,15 +35,12 @@ class TimeFormatter {
     const int64_t clock_units = (unit_count % units_per_day + units_per_day) % units_per_day;
     // The leading 1 keeps the zeros.
     const fmt::format_int digits(units_per_second_ + clock_units % units_per_second_);
-    const std::string_view fraction(digits.data() + 1, digits.size() - 1);
-    const bool is_utc = header_.type == ColumnType::kUtcTimestamp;
+    TimeOfDay time{.clock_time = std::chrono::seconds(clock_units / units_per_second_),
+                   .fraction = {digits.data() + 1, digits.size() - 1}};
+    if (header_.type == ColumnType::kUtcTimestamp) time.utc_offset = std::chrono::minutes(0);
     text_ = format_day(unit_count / units_per_day - (unit_count % units_per_day < 0));
-    text_ += is_utc ? 'T' : ' ';
-    return text_ +=
-           format_time_of_day({.clock_time = std::chrono::seconds(clock_units / units_per_second_),
-                               .field_count = 3,
-                               .fraction = fraction.substr(0, fraction.find_last_not_of('0') + 1),
-                               .zone = is_utc ? "+00:00" : ""});
+    append_canonical_time(text_, time);
+    return text_;
   }
 
  private:

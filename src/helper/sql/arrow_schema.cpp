@@ -9,6 +9,9 @@ constexpr size_t kSchemaFields = 1;
 constexpr size_t kFieldName = 0;
 constexpr size_t kFieldTypeTag = 2;
 constexpr size_t kFieldType = 3;
+constexpr size_t kFieldMetadata = 6;
+constexpr size_t kMetadataKey = 0;
+constexpr size_t kMetadataValue = 1;
 constexpr size_t kDurationUnit = 0;
 constexpr uint8_t kDurationTag = 18;
 constexpr uint16_t kMillisecondUnit = 1;
@@ -51,30 +54,47 @@ struct FlatBufferCursor {
     ByteReader reader = follow_field(index).make_reader();
     return reader.read_raw(reader.read_fixed<uint32_t>());
   }
+  /// Calls `visit(table)` for each element of the vector of tables in the field at `index`.
+  void visit_vector_field(size_t index, auto&& visit) const {
+    FlatBufferCursor element = follow_field(index);
+    for (auto count = element.read_scalar<uint32_t>(); count > 0; --count) {
+      element = element.add_offset(sizeof(uint32_t));
+      visit(element.follow_reference());
+    }
+  }
 
   ByteView buffer;
   size_t offset = 0;
 };
 
+ArrowField read_arrow_field(const FlatBufferCursor& field) {
+  ArrowField result;
+  if (field.read_field<uint8_t>(kFieldTypeTag, 0) == kDurationTag) {
+    const uint16_t unit =
+        field.follow_field(kFieldType).read_field(kDurationUnit, kMillisecondUnit);
+    if (unit > kNanosecondUnit) throw_decode_error("a duration has an unknown unit");
+    result.duration_scale = 3 * unit;
+  }
+  if (field.find_field_offset(kFieldMetadata) == 0) return result;
+  field.visit_vector_field(kFieldMetadata, [&](const FlatBufferCursor& entry) {
+    if (entry.read_string_field(kMetadataKey) == "ARROW:extension:name")
+      result.extension_name = entry.read_string_field(kMetadataValue);
+  });
+  return result;
+}
+
 }  // namespace
 
-std::map<std::string, int> list_duration_scales(ByteView message) {
+std::map<std::string, ArrowField> list_arrow_fields(ByteView message) {
   ByteReader reader(message);
   auto size = reader.read_fixed<uint32_t>();
   if (size == kContinuationMarker) size = reader.read_fixed<uint32_t>();
   const FlatBufferCursor root = FlatBufferCursor{reader.read_raw(size)}.follow_reference();
-  FlatBufferCursor element = root.follow_field(kMessageHeader).follow_field(kSchemaFields);
-  std::map<std::string, int> scales;
-  for (auto count = element.read_scalar<uint32_t>(); count > 0; --count) {
-    element = element.add_offset(sizeof(uint32_t));
-    const FlatBufferCursor field = element.follow_reference();
-    if (field.read_field<uint8_t>(kFieldTypeTag, 0) != kDurationTag) continue;
-    const uint16_t unit =
-        field.follow_field(kFieldType).read_field(kDurationUnit, kMillisecondUnit);
-    if (unit > kNanosecondUnit) throw_decode_error("a duration has an unknown unit");
-    scales.emplace(field.read_string_field(kFieldName), 3 * unit);
-  }
-  return scales;
+  std::map<std::string, ArrowField> fields;
+  root.follow_field(kMessageHeader).visit_vector_field(kSchemaFields, [&](const auto& field) {
+    fields.emplace(field.read_string_field(kFieldName), read_arrow_field(field));
+  });
+  return fields;
 }
 
 }  // namespace alate

@@ -7,9 +7,14 @@
 
 namespace alate {
 
-/// Returns the top-level duration fields of `message`, an Arrow IPC message with a schema. Each
-/// name maps to the number of decimal places of its unit in seconds: 0, 3, 6 or 9. Parquet itself
-/// stores such a field as an integer without a unit. Throws DecodeError.
-std::map<std::string, int> list_duration_scales(ByteView message);
+/// What Arrow declares about a field that Parquet stores only as its underlying type.
+struct ArrowField {
+  int duration_scale = 0;  ///< The decimal places of a duration's unit in seconds: 0, 3, 6 or 9.
+  std::string extension_name;  ///< Such as "pandas.period". Empty for a built-in type.
+};
+
+/// Returns the top-level fields of `message`, an Arrow IPC message with a schema, by name. Throws
+/// DecodeError.
+std::map<std::string, ArrowField> list_arrow_fields(ByteView message);
 
 }  // namespace alate

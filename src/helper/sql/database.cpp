@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "base/check.h"
 #include "helper/protocol.h"
+#include "helper/sql/decimal_casts.h"
 
 namespace alate {
 namespace {
@@ -38,7 +41,8 @@ Handle open_database(bool allows_files) {
   return database;
 }
 
-State bind_parameter(Handle statement, const TableView& parameters, size_t index) {
+State bind_parameter(Handle statement, const TableView& parameters, size_t index,
+                     uint8_t min_decimal_scale) {
   const duckdb::Api& api = get_api();
   const ColumnHeader& header = parameters.headers[index];
   const ColumnChunk& column = parameters.chunks.at(0).columns[index];
@@ -48,10 +52,14 @@ State bind_parameter(Handle statement, const TableView& parameters, size_t index
       return api.bind_int64(statement, number, column.get_integer(0));
     case ColumnType::kFloat:
       return api.bind_double(statement, number, std::bit_cast<double>(column.get_integer(0)));
-    case ColumnType::kDecimal:
-      return api.bind_decimal(statement, number,
-                              {kMaxDecimalDigitCount, header.scale,
-                               column.get_number_entry<std::array<uint64_t, 2>>(0)});
+    case ColumnType::kDecimal: {
+      const uint8_t scale = select_decimal_scale(parameters, index, min_decimal_scale);
+      const Decimal units =
+          column.get_number_entry<Decimal>(0) * compute_power_of_ten(scale - header.scale);
+      return api.bind_decimal(
+          statement, number,
+          {kMaxDecimalDigitCount, scale, std::bit_cast<std::array<uint64_t, 2>>(units)});
+    }
     case ColumnType::kString:
       return api.bind_varchar_length(statement, number, column.entry_bytes.data(),
                                      column.entry_bytes.size());
@@ -68,21 +76,55 @@ QueryResult collect_result(auto&& execute) {
   return result;
 }
 
+/// The scales of the decimal columns of `table`.
+void append_decimal_scales(const TableView& table, std::vector<size_t>& scales) {
+  for (const ColumnHeader& header : table.headers) {
+    if (header.type == ColumnType::kDecimal) scales.push_back(header.scale);
+  }
+}
+
 }  // namespace
+
+std::string quote_identifier(std::string_view name) {
+  return fmt::format("\"{}\"", boost::replace_all_copy(std::string(name), "\"", "\"\""));
+}
 
 void ResultDeleter::operator()(duckdb::Result* result) const {
   get_api().destroy_result(result);
   delete result;
 }
 
-Database::Database(Trust trust) : trust_(trust) {
-  Handle database = open_database(trust == Trust::kOwnQueries);
-  const State state = get_api().connect(database, &connection_);
-  ALATE_CHECK(state == State::kSuccess);
-  register_table_scan(database, connection_, tables);
+std::string format_string_literal(ByteView text) {
+  return fmt::format("decode(unhex('{}'))", boost::algorithm::hex(Bytes(text)));
+}
+
+Database::Database(Trust trust)
+    : trust_(trust), database_(open_database(trust == Trust::kOwnQueries)) {
+  open_connection();
+  register_table_scan(connection_.get(), input_);
+  if (trust == Trust::kUserQueries) {
+    execute_text("BEGIN");  // Otherwise each cast has a transaction.
+    register_exact_decimal_casts(connection_.get(), required_scale_);
+    // The function that this hides changes the database, so it would outlast a connection.
+    execute_text("CREATE MACRO enable_logging() AS TABLE SELECT error('logging is disabled')");
+    execute_text("COMMIT");
+  }
   // Otherwise a result would depend on the machine that computes it.
-  execute_text("SET TimeZone = 'UTC'");
-  execute_text("SET Calendar = 'gregorian'");
+  execute_text("SET GLOBAL TimeZone = 'UTC'");
+  execute_text("SET GLOBAL Calendar = 'gregorian'");
+}
+
+/// Discards the views, the random seed and the settings of the previous connection.
+void Database::open_connection() {
+  Handle connection = nullptr;
+  const State state = get_api().connect(database_, &connection);
+  ALATE_CHECK(state == State::kSuccess);
+  connection_.reset(connection);
+  for (size_t index = 0; index < input_.tables.size(); ++index) {
+    execute_text(fmt::format("CREATE TEMP VIEW {} AS FROM {}({})",
+                             quote_identifier(input_.tables[index].name), kScanFunctionName,
+                             index));
+  }
 }
 
 void Database::set_thread_count(size_t thread_count) {
@@ -92,24 +134,69 @@ void Database::set_thread_count(size_t thread_count) {
 }
 
 QueryResult Database::execute_text(const std::string& query) {
-  return collect_result(
-      [&](duckdb::Result* result) { return get_api().query(connection_, query.c_str(), result); });
+  return collect_result([&](duckdb::Result* result) {
+    return get_api().query(connection_.get(), query.c_str(), result);
+  });
 }
 
 duckdb::Statement Database::prepare_statement(const std::string& query) {
   Handle handle = nullptr;
-  const State state = get_api().prepare(connection_, query.c_str(), &handle);
+  const State state = get_api().prepare(connection_.get(), query.c_str(), &handle);
   duckdb::Statement statement(handle);
   if (state != State::kSuccess) throw HelperError(get_api().prepare_error(handle));
   return statement;
 }
 
+/// DuckDB rounds an interpolation, and the subquery of IN, ANY or ALL, without a registered cast.
+/// For such a query, returns a scale that holds the product of any two of its decimals. Otherwise
+/// returns zero, because spare digits make long products overflow.
+uint8_t Database::select_initial_scale(const std::string& query, const TableView& parameters) {
+  constexpr size_t kMinSpareDigitCount = 4;
+  std::vector<size_t> scales;
+  append_decimal_scales(parameters, scales);
+  for (const NamedTable& table : input_.tables) append_decimal_scales(table.view, scales);
+  if (scales.empty()) return 0;
+  const QueryResult matches = execute_text(fmt::format(
+      R"sql(SELECT 1 WHERE regexp_matches(json_serialize_sql({}),
+        '(?i)"subquery_type":"ANY"|"function_name":"(median|mad|(qua|perce)ntile_cont)"'))sql",
+      format_string_literal(query)));
+  if (!duckdb::OwnedHandle<&duckdb::Api::destroy_data_chunk>(get_api().fetch_chunk(*matches)))
+    return 0;
+  for (size_t point = query.find('.'); point != std::string::npos;
+       point = query.find('.', point + 1))
+    scales.push_back(std::min(query.find_first_not_of("0123456789", point + 1), query.size()) -
+                     point - 1);
+  scales.push_back(0);
+  std::ranges::sort(scales, std::greater());
+  return std::min<size_t>(scales[0] + std::max(scales[1], kMinSpareDigitCount),
+                          kMaxDecimalDigitCount);
+}
+
 QueryResult Database::run_query(const std::string& query, const TableView& parameters) {
   if (query.find('\0') != std::string::npos) throw HelperError("the query has a null character");
+  input_.min_decimal_scale = 0;
+  open_connection();
   if (trust_ == Trust::kOwnQueries) return execute_text(query);
+  input_.min_decimal_scale = select_initial_scale(query, parameters);
+  required_scale_ = 0;
+  std::optional<HelperError> first_error;
+  while (true) {
+    try {
+      return execute_select(query, parameters);
+    } catch (const HelperError& error) {
+      if (!first_error) first_error = error;
+    }
+    if (required_scale_ <= input_.min_decimal_scale) throw HelperError(*first_error);
+    // If every input has that scale, the cast that failed drops only zeros.
+    input_.min_decimal_scale = required_scale_;
+  }
+}
+
+QueryResult Database::execute_select(const std::string& query, const TableView& parameters) {
   const duckdb::Statement statement = prepare_statement(query);
   if (get_api().prepared_statement_type(statement.get()) != duckdb::StatementType::kSelect)
-    throw HelperError("the query must be one SELECT");
+    throw HelperError(
+        "the query must be one SELECT, and a PIVOT in it must list its values with IN");
   const size_t parameter_count = get_api().nparams(statement.get());
   if (parameter_count != parameters.headers.size()) {
     throw HelperError(fmt::format("the query takes {} parameters, but got {}", parameter_count,
@@ -120,9 +207,11 @@ QueryResult Database::run_query(const std::string& query, const TableView& param
   const auto is_large = [](const NamedTable& table) {
     return table.view.row_count > kRowsPerThread;
   };
-  if (parameter_count == 0 && std::ranges::any_of(tables, is_large)) return execute_text(query);
+  if (parameter_count == 0 && std::ranges::any_of(input_.tables, is_large))
+    return execute_text(query);
   for (size_t index = 0; index < parameter_count; ++index) {
-    if (bind_parameter(statement.get(), parameters, index) != State::kSuccess)
+    if (bind_parameter(statement.get(), parameters, index, input_.min_decimal_scale) !=
+        State::kSuccess)
       throw HelperError(fmt::format("the query has no parameter {}", index + 1));
   }
   return collect_result(

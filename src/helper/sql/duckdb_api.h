@@ -80,6 +80,7 @@ struct String {
   X(destroy_config, void(Handle*)) \
   X(open_ext, State(const char*, Handle*, Handle, char**)) \
   X(connect, State(Handle, Handle*)) \
+  X(disconnect, void(Handle*)) \
   X(query, State(Handle, const char*, Result*)) \
   X(prepare, State(Handle, const char*, Handle*)) \
   X(prepare_error, const char*(Handle)) \
@@ -108,10 +109,10 @@ struct String {
   X(data_chunk_set_size, void(Handle, Index)) \
   X(data_chunk_get_vector, Handle(Handle, Index)) \
   X(destroy_data_chunk, void(Handle*)) \
+  X(vector_get_column_type, Handle(Handle)) \
   X(vector_get_data, void*(Handle)) \
   X(vector_get_validity, void*(Handle)) \
   X(vector_ensure_validity_writable, void(Handle)) \
-  X(create_int64, Handle(int64_t)) \
   X(get_int64, int64_t(Handle)) \
   X(destroy_value, void(Handle*)) \
   X(create_table_function, Handle()) \
@@ -138,9 +139,16 @@ struct String {
   X(init_set_max_threads, void(Handle, Index)) \
   X(function_get_init_data, void*(Handle)) \
   X(function_get_local_init_data, void*(Handle)) \
-  X(add_replacement_scan, void(Handle, void (*)(Handle, const char*, void*), void*, Deleter)) \
-  X(replacement_scan_set_function_name, void(Handle, const char*)) \
-  X(replacement_scan_add_parameter, void(Handle, Handle))
+  X(create_cast_function, Handle()) \
+  X(cast_function_set_source_type, void(Handle, Handle)) \
+  X(cast_function_set_target_type, void(Handle, Handle)) \
+  X(cast_function_set_implicit_cast_cost, void(Handle, int64_t)) \
+  X(cast_function_set_function, void(Handle, bool (*)(Handle, Index, Handle, Handle))) \
+  X(cast_function_set_extra_info, void(Handle, void*, Deleter)) \
+  X(cast_function_get_extra_info, void*(Handle)) \
+  X(cast_function_set_row_error, void(Handle, const char*, Index, Handle)) \
+  X(register_cast_function, State(Handle, Handle)) \
+  X(destroy_cast_function, void(Handle*))
 // clang-format on
 
 struct Api {

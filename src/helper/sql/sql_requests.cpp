@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string/replace.hpp>
 #include <numeric>
 #include <set>
 
@@ -21,12 +20,8 @@ template <Database::Trust kTrust>
 Database& prepare_database(ByteReader& request) {
   static Database database(kTrust);
   database.set_thread_count(request.read_varint());
-  database.tables.clear();
+  database.get_tables().clear();
   return database;
-}
-
-std::string quote_identifier(std::string_view name) {
-  return fmt::format("\"{}\"", boost::replace_all_copy(std::string(name), "\"", "\"\""));
 }
 
 /// SQL ignores the case of ASCII letters in a name.
@@ -45,7 +40,7 @@ void check_distinct_names(const std::vector<Entry>& entries, std::string_view no
 
 TableView& add_table(Database& database, std::string name, ByteReader& request) {
   TableView& table =
-      database.tables.emplace_back(NamedTable{std::move(name), read_table(request)}).view;
+      database.get_tables().emplace_back(NamedTable{std::move(name), read_table(request)}).view;
   if (table.headers.empty()) throw HelperError("a table needs at least one column");
   check_distinct_names(table.headers, "column");
   return table;
@@ -68,7 +63,7 @@ void answer_query(ByteReader& request, HelperChannel& channel) {
   const TableView parameters = read_table(request);
   for (size_t count = request.read_count(); count > 0; --count)
     add_table(database, std::string(request.read_bytes()), request);
-  check_distinct_names(database.tables, "table");
+  check_distinct_names(database.get_tables(), "table");
   write_query_result(database.run_query(query, parameters), channel, database.get_thread_count(),
                      "Cast it, as in CAST(column AS VARCHAR).");
 }
@@ -100,36 +95,83 @@ void visit_query_rows(Database& database, const std::string& query, const FileDe
   channel.truncate(start);
 }
 
-/// See list_duration_scales(). Empty if `file` has no Arrow schema.
-std::map<std::string, int> read_duration_scales(Database& database, const FileDescriptor& file,
-                                                HelperChannel& channel) {
+/// The key-value metadata of a file.
+struct FileMetadata {
+  std::map<std::string, ArrowField> arrow_fields;
+  Bytes pandas_json;
+};
+
+FileMetadata read_file_metadata(Database& database, const FileDescriptor& file,
+                                HelperChannel& channel) {
   const std::string query = fmt::format(
-      "SELECT hex(from_base64(decode(value))) FROM parquet_kv_metadata('{}') "
-      "WHERE key = 'ARROW:schema'",
+      "SELECT key = 'pandas', hex(if(key = 'pandas', value, from_base64(decode(value)))) "
+      "FROM parquet_kv_metadata('{}') WHERE key IN ('ARROW:schema', 'pandas')",
       get_descriptor_path(file));
-  std::map<std::string, int> scales;
+  FileMetadata metadata;
   try {
     visit_query_rows(database, query, file, channel, [&](Columns values, size_t row) {
-      scales = list_duration_scales(boost::algorithm::unhex(Bytes(values[0].get_string(row))));
+      Bytes value = boost::algorithm::unhex(Bytes(values[1].get_string(row)));
+      if (values[0].get_integer(row) != 0) {
+        metadata.pandas_json = std::move(value);
+      } else {
+        metadata.arrow_fields = list_arrow_fields(value);
+      }
     });
   } catch (const DecodeError& error) {
     throw HelperError(fmt::format("the file's ARROW:schema is malformed: {}", error.what()));
   }
-  return scales;
+  return metadata;
 }
 
 struct FileColumn {
   std::string name;
-  int64_t precision;
-  int duration_scale;  ///< Zero unless it is a duration in fractions of a second.
+  std::string expression;        ///< Reads it.
+  std::string unsupported_type;  ///< Empty unless DuckDB would return other values.
 };
 
-/// The top-level columns as the file has them. DuckDB changes a name that is empty or differs from
-/// another only in case, reads a decimal that it cannot hold as a float, and ignores the unit of a
-/// duration.
+/// `number` starts at 1. A duration becomes seconds.
+FileColumn describe_column(std::string name, size_t number, int64_t precision, bool is_integer,
+                           const ArrowField& field) {
+  FileColumn column{std::move(name), fmt::format("#{}", number)};
+  if (is_integer && field.duration_scale > 0)
+    column.expression += fmt::format("::DECIMAL(19, 0) * 0.{:0{}}", 1, field.duration_scale);
+  if (precision > kMaxDecimalDigitCount) column.unsupported_type = "decimals of over 38 digits";
+  if (!field.extension_name.empty() && field.extension_name != "arrow.json")
+    column.unsupported_type = "the unsupported type " + field.extension_name;
+  return column;
+}
+
+/// Applies pandas' metadata: a period is stored as a number, and an evenly spaced index only as its
+/// range. Like pandas, it ignores a range whose length is not the file's.
+void apply_pandas_metadata(Database& database, const FileDescriptor& file, HelperChannel& channel,
+                           const Bytes& json, std::vector<FileColumn>& columns) {
+  const std::string query = fmt::format(R"(
+      FROM (SELECT unnest(json_extract({}, '$.*[*]')) AS entry)
+      SELECT coalesce(entry->>'field_name', entry->>'name'), entry->>'numpy_type',
+             (entry->>'start')::BIGINT AS start, (entry->>'step')::BIGINT AS step
+      WHERE (entry->>'name') IS NOT NULL AND ((entry->>'numpy_type') LIKE 'period[%' OR
+        (entry->>'kind') = 'range' AND greatest(0, ceil(((entry->>'stop')::HUGEINT - start) / step)) =
+          (SELECT num_rows FROM parquet_file_metadata('{}'))))",
+                                        format_string_literal(json), get_descriptor_path(file));
+  visit_query_rows(database, query, file, channel, [&](Columns values, size_t row) {
+    const std::string name(values[0].get_string(row));
+    const auto column = std::ranges::find(columns, name, &FileColumn::name);
+    if (!values[1].is_null(row) && column != columns.end()) {
+      column->unsupported_type = fmt::format("the unsupported type {}", values[1].get_string(row));
+    } else if (values[1].is_null(row) && column == columns.end()) {
+      columns.push_back(
+          {name, fmt::format("{} + {} * (row_number() OVER () - 1)", values[2].get_integer(row),
+                             values[3].get_integer(row))});
+    }
+  });
+}
+
+/// The top-level columns as the file declares them. DuckDB changes a name that is empty or differs
+/// from another only in case, reads a decimal that it cannot hold as a float, and ignores the
+/// metadata of Arrow and pandas.
 std::vector<FileColumn> list_file_columns(Database& database, const FileDescriptor& file,
                                           HelperChannel& channel) {
-  std::map<std::string, int> duration_scales = read_duration_scales(database, file, channel);
+  FileMetadata metadata = read_file_metadata(database, file, channel);
   const std::string query = fmt::format(
       "SELECT name, precision, num_children, duckdb_type IS NOT DISTINCT FROM 'BIGINT' "
       "FROM parquet_schema('{}') OFFSET 1",
@@ -139,20 +181,23 @@ std::vector<FileColumn> list_file_columns(Database& database, const FileDescript
   visit_query_rows(database, query, file, channel, [&](Columns values, size_t row) {
     if (nested_count == 0) {
       const std::string name(values[0].get_string(row));
-      const bool is_integer = values[3].get_integer(row) != 0;
-      columns.push_back({name, values[1].get_integer(row), is_integer ? duration_scales[name] : 0});
+      columns.push_back(describe_column(name, columns.size() + 1, values[1].get_integer(row),
+                                        values[3].get_integer(row) != 0,
+                                        metadata.arrow_fields[name]));
     } else {
       --nested_count;
     }
     nested_count += values[2].get_integer(row);
   });
+  if (!metadata.pandas_json.empty())
+    apply_pandas_metadata(database, file, channel, metadata.pandas_json, columns);
   return columns;
 }
 
-/// The expression that reads `column`, whose `number` starts at 1. A duration becomes seconds.
-std::string format_column_read(const FileColumn& column, size_t number) {
-  if (column.duration_scale == 0) return fmt::format("#{}", number);
-  return fmt::format("#{}::DECIMAL(19, 0) * 0.{:0{}}", number, 1, column.duration_scale);
+/// `value` is the text after = in the name of a directory, as Hive escapes it.
+std::string format_partition_value(ByteView value) {
+  if (value == "__HIVE_DEFAULT_PARTITION__") return "NULL";
+  return fmt::format("url_decode(replace({}, '+', '%2B'))", format_string_literal(value));
 }
 
 void answer_parquet_read(ByteReader& request, HelperChannel& channel) {
@@ -160,18 +205,27 @@ void answer_parquet_read(ByteReader& request, HelperChannel& channel) {
       "Omit it from column-names, or cast it to a string when the file is written.";
   Database& database = prepare_database<Database::Trust::kOwnQueries>(request);
   const FileDescriptor file = open_source_file(request);
-  std::vector<std::string> names(request.read_count());
-  for (std::string& name : names) name = request.read_bytes();
-  const std::vector<FileColumn> columns = list_file_columns(database, file, channel);
+  std::vector<FileColumn> columns = list_file_columns(database, file, channel);
+  std::vector<std::string> names;
+  for (size_t count = request.read_count(); count > 0; --count) {
+    const bool is_partition = request.read_byte() != 0;
+    std::string name(request.read_bytes());
+    if (!is_partition) {
+      names.push_back(std::move(name));
+    } else if (const ByteView value = request.read_bytes();
+               std::ranges::count(columns, name, &FileColumn::name) == 0) {
+      columns.push_back({std::move(name), format_partition_value(value)});
+    }
+  }
   if (names.empty()) std::ranges::transform(columns, std::back_inserter(names), &FileColumn::name);
   std::vector<std::string> expressions;
   for (const std::string& name : names) {
     const auto column = std::ranges::find(columns, name, &FileColumn::name);
     if (column == columns.end()) throw HelperError("the file has no column named " + name);
-    if (column->precision > kMaxDecimalDigitCount)
+    if (!column->unsupported_type.empty())
       throw HelperError(
-          fmt::format("the column {} has decimals of over 38 digits. {}", name, kAdvice));
-    expressions.push_back(format_column_read(*column, column - columns.begin() + 1));
+          fmt::format("the column {} has {}. {}", name, column->unsupported_type, kAdvice));
+    expressions.push_back(column->expression);
   }
   const std::string query = fmt::format("SELECT {} FROM read_parquet('{}')",
                                         fmt::join(expressions, ", "), get_descriptor_path(file));
@@ -179,18 +233,45 @@ void answer_parquet_read(ByteReader& request, HelperChannel& channel) {
                      kAdvice, names);
 }
 
-/// With a `type`, a column that has only #f is null, not false.
+/// The text that converts to an SQL type exactly. DuckDB's casts also accept other text: they take
+/// 13/01/27 for the year 13, guess the zone of an abbreviation, and round.
+struct ExactText {
+  std::string_view type;
+  std::string_view pattern;
+  std::string_view description;
+};
+
+constexpr ExactText kExactTexts[] = {
+    {"DATE", R"(\d{4}-\d\d-\d\d([T ]00:00(:00(\.0+)?)?)?)",
+     "a date of the form YYYY-MM-DD, as parse-dates returns"},
+    {"TIMESTAMP_NS",
+     R"(\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,9}0*)?(Z| UTC|[+-]\d\d(:?\d\d)?)?)?)?)",
+     "a time as parse-dates returns, with a UTC offset or no zone"},
+    {"BIGINT", R"(-?\d+(\.0+)?)", "an integer"},
+    {"BOOLEAN", "true|false", "a boolean"}};
+
+/// With a `type` other than BOOLEAN, a column that has only #f is null, not false.
 std::string format_typed_column(const ColumnHeader& header, ByteView type) {
   std::string name = quote_identifier(header.name);
-  if (type.empty()) return name;
-  if (header.type != ColumnType::kBoolean) {
-    // A direct cast would ignore an offset from UTC.
-    const ByteView first_type = type == "TIMESTAMP_NS" ? "TIMESTAMPTZ_NS" : type;
-    return fmt::format("{0}::{1}::{2} AS {0}", name, first_type, type);
+  if (type.empty() || (type == "BIGINT" && header.type == ColumnType::kInteger)) return name;
+  const auto format_error = [&](std::string_view description) {
+    return fmt::format("error('the column ' || {} || ' has ' || {} || '; expected {}')",
+                       format_string_literal(header.name), name, description);
+  };
+  std::string value = name;
+  if (header.type == ColumnType::kBoolean && type != "BOOLEAN") {
+    value =
+        fmt::format("CASE WHEN {} THEN {} END", name, format_error("no boolean with that type"));
+  } else if (const auto* const text = std::ranges::find(kExactTexts, type, &ExactText::type);
+             text != std::end(kExactTexts)) {
+    value = fmt::format(
+        "CASE WHEN regexp_full_match({0}::VARCHAR, '{1}') THEN {0}::VARCHAR "
+        "WHEN {0}::VARCHAR != '' THEN {2} END",
+        name, text->pattern, format_error(text->description));
   }
-  return fmt::format(
-      "CAST(CASE WHEN {0} THEN error('a column with #t takes no type') END AS {1}) AS {0}", name,
-      type);
+  // A direct cast would ignore an offset from UTC.
+  const ByteView first_type = type == "TIMESTAMP_NS" ? "TIMESTAMPTZ_NS" : type;
+  return fmt::format("({})::{}::{} AS {}", value, first_type, type, name);
 }
 
 /// The memory that a sort and a parallel write of `table` may take. The measured peak is up to nine
@@ -238,6 +319,7 @@ void answer_parquet_encoding(ByteReader& request, HelperChannel& channel) {
   const bool is_parallel = database.get_thread_count() > 2 &&
                            table.row_count > 2 * kRowsPerThread &&
                            estimate_sort_bytes(table) <= free_bytes;
+  database.get_tables().back().is_unordered = is_parallel;
   const std::string order =
       is_parallel ? "ORDER BY " + quote_identifier(add_index_column(table)) : "";
   const FileDescriptor file = create_memory_file();

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/ascii.h"
 #include "base/check.h"
+#include "helper/sql/decimal_casts.h"
 
 namespace alate {
 namespace {
@@ -13,10 +13,14 @@ using duckdb::get_api;
 using duckdb::Handle;
 using duckdb::TypeId;
 
-constexpr const char* kFunctionName = "alate_table";
+struct BoundTable {
+  const NamedTable& table;
+  std::vector<Decimal> factors;  ///< For each column, from its units to those of its SQL type.
+};
 
 struct Scan {
   const TableView& table;
+  std::span<const Decimal> factors;
   std::vector<size_t> column_indexes;
   std::atomic<size_t> next_chunk_index = 0;
 };
@@ -41,35 +45,33 @@ duckdb::LogicalType create_type(const ColumnHeader& header) {
       get_api().create_logical_type(kTypeIds[static_cast<size_t>(header.type)]));
 }
 
-void find_table(Handle info, const char* name, void* data) {
-  const auto& tables = *static_cast<std::vector<NamedTable>*>(data);
-  const auto table = std::ranges::find_if(tables, [&](const NamedTable& entry) {
-    return std::ranges::equal(entry.name, ByteView(name), {}, downcase_ascii, downcase_ascii);
-  });
-  if (table == tables.end()) return;
-  get_api().replacement_scan_set_function_name(info, kFunctionName);
-  const duckdb::OwnedValue index(get_api().create_int64(table - tables.begin()));
-  get_api().replacement_scan_add_parameter(info, index.get());
-}
-
 void bind_table(Handle info) {
   const duckdb::Api& api = get_api();
-  auto& tables = *static_cast<std::vector<NamedTable>*>(api.bind_get_extra_info(info));
+  const auto& input = *static_cast<ScanInput*>(api.bind_get_extra_info(info));
   const size_t index = api.get_int64(duckdb::OwnedValue(api.bind_get_parameter(info, 0)).get());
-  if (index >= tables.size()) return api.bind_set_error(info, "no table has that index");
-  TableView& table = tables[index].view;
-  for (const ColumnHeader& header : table.headers)
+  if (index >= input.tables.size()) return api.bind_set_error(info, "no table has that index");
+  auto* const bound = new BoundTable{input.tables[index]};
+  api.bind_set_bind_data(info, bound, [](void* data) { delete static_cast<BoundTable*>(data); });
+  const TableView& table = bound->table.view;
+  for (size_t column_index = 0; column_index < table.headers.size(); ++column_index) {
+    ColumnHeader header = table.headers[column_index];
+    if (header.type == ColumnType::kDecimal)
+      header.scale = select_decimal_scale(table, column_index, input.min_decimal_scale);
+    bound->factors.push_back(
+        compute_power_of_ten(header.scale - table.headers[column_index].scale));
     api.bind_add_result_column(info, header.name.c_str(), create_type(header).get());
+  }
   api.bind_set_cardinality(info, table.row_count, /*is_exact=*/true);
-  api.bind_set_bind_data(info, &table, nullptr);
 }
 
 void start_scan(Handle info) {
   const duckdb::Api& api = get_api();
-  auto* const scan = new Scan{*static_cast<TableView*>(api.init_get_bind_data(info))};
+  const auto& [table, factors] = *static_cast<BoundTable*>(api.init_get_bind_data(info));
+  auto* const scan = new Scan{table.view, factors};
   for (size_t index = 0; index < api.init_get_column_count(info); ++index)
     scan->column_indexes.push_back(api.init_get_column_index(info, index));
-  api.init_set_max_threads(info, 1 + scan->table.row_count / kRowsPerThread);
+  api.init_set_max_threads(info,
+                           table.is_unordered ? 1 + table.view.row_count / kRowsPerThread : 1);
   api.init_set_init_data(info, scan, [](void* data) { delete static_cast<Scan*>(data); });
 }
 
@@ -78,13 +80,13 @@ void start_cursor(Handle info) {
                                [](void* data) { delete static_cast<ScanCursor*>(data); });
 }
 
-std::vector<Entry> load_dictionary(ColumnType type, const ColumnChunk& column) {
+std::vector<Entry> load_dictionary(ColumnType type, const ColumnChunk& column, Decimal factor) {
   if (!has_dictionary(type)) return {};
   std::vector<Entry> entries(std::max<size_t>(column.entry_count, 1));  // A null has index 0.
   for (size_t index = 0; index < column.entry_count; ++index) {
     entries[index] = type == ColumnType::kString
                          ? std::bit_cast<Entry>(duckdb::String::create(column.get_entry(index)))
-                         : column.get_number_entry<Entry>(index);
+                         : std::bit_cast<Entry>(column.get_number_entry<Decimal>(index) * factor);
   }
   return entries;
 }
@@ -126,7 +128,8 @@ void scan_vectors(Handle info, Handle output) {
     if (column_index >= scan.table.headers.size()) continue;
     const ColumnType type = scan.table.headers[column_index].type;
     const ColumnChunk& column = cursor.chunk->columns[column_index];
-    if (cursor.next_row == 0) cursor.dictionaries[index] = load_dictionary(type, column);
+    if (cursor.next_row == 0)
+      cursor.dictionaries[index] = load_dictionary(type, column, scan.factors[column_index]);
     fill_vector(api.data_chunk_get_vector(output, index), type, column,
                 cursor.dictionaries[index].data(), cursor.next_row, row_count);
   }
@@ -136,14 +139,14 @@ void scan_vectors(Handle info, Handle output) {
 
 }  // namespace
 
-void register_table_scan(Handle database, Handle connection, std::vector<NamedTable>& tables) {
+void register_table_scan(Handle connection, ScanInput& input) {
   const duckdb::Api& api = get_api();
   const duckdb::OwnedHandle<&duckdb::Api::destroy_table_function> function(
       api.create_table_function());
-  api.table_function_set_name(function.get(), kFunctionName);
+  api.table_function_set_name(function.get(), kScanFunctionName);
   api.table_function_add_parameter(function.get(),
                                    create_type({.type = ColumnType::kInteger}).get());
-  api.table_function_set_extra_info(function.get(), &tables, nullptr);
+  api.table_function_set_extra_info(function.get(), &input, nullptr);
   api.table_function_set_bind(function.get(), bind_table);
   api.table_function_set_init(function.get(), start_scan);
   api.table_function_set_local_init(function.get(), start_cursor);
@@ -151,7 +154,6 @@ void register_table_scan(Handle database, Handle connection, std::vector<NamedTa
   api.table_function_supports_projection_pushdown(function.get(), true);
   const duckdb::State state = api.register_table_function(connection, function.get());
   ALATE_CHECK(state == duckdb::State::kSuccess);
-  api.add_replacement_scan(database, find_table, &tables, nullptr);
 }
 
 }  // namespace alate

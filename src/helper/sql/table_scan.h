@@ -5,16 +5,27 @@
 
 namespace alate {
 
-/// A scan has a further thread for each multiple of this, which is the size of a row group.
+/// An unordered scan has a further thread for each multiple of this, which is the size of a row
+/// group.
 inline constexpr size_t kRowsPerThread = 60 * kVectorRowCount;
 
 struct NamedTable {
   std::string name;
   TableView view;
+  /// Whether several threads may scan it, which makes the order of its rows arbitrary.
+  bool is_unordered = false;
 };
 
-/// Makes the queries of `database` read an unknown table from `tables`, which must outlive it.
-void register_table_scan(duckdb::Handle database, duckdb::Handle connection,
-                         std::vector<NamedTable>& tables);
+/// What the table function reads.
+struct ScanInput {
+  std::vector<NamedTable> tables;
+  uint8_t min_decimal_scale = 0;  ///< See select_decimal_scale().
+};
+
+/// The table function, whose argument is an index in ScanInput::tables.
+inline constexpr const char* kScanFunctionName = "alate_table";
+
+/// `input` must outlive the database.
+void register_table_scan(duckdb::Handle connection, ScanInput& input);
 
 }  // namespace alate

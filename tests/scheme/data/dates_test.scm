@@ -2,7 +2,7 @@
 
 (for-each (lambda (date) (check-equal (parse-dates (list date)) '("2027-01-08")))
           '("2027-01-08" "2027/1/8" 20270108 "8.1.2027" "08-Jan-27" "January 8, 2027" "08JAN2027"))
-(check-equal (parse-dates #("1/2/2027 9:30" "" "1/13/99" #f)) #("2027-01-02 09:30" #f "1999-01-13" #f))
+(check-equal (parse-dates #("1/2/2027 9:30" "" "1/13/99" #f)) #("2027-01-02 09:30:00" #f "1999-01-13" #f))
 (check-equal (parse-dates '("1/2/2027") 'day-first) '("2027-02-01"))
 (check-error-message (parse-dates '("1/2/2027")) "ambiguous")
 (check-error-message (parse-dates '("1/13/2027" "13/1/2027")) "at index 1")
@@ -29,15 +29,15 @@
 (define (parse-timestamp text) (car (parse-dates (list text))))
 (check-equal (parse-dates '("2027-01-08 12:05 AM" "2027-01-08T9:30:15" "2027-01-08 12:30pm"
                             "2027-01-08 093015,5"))
-             '("2027-01-08 00:05" "2027-01-08 09:30:15" "2027-01-08 12:30" "2027-01-08 09:30:15.5"))
+             '("2027-01-08 00:05:00" "2027-01-08 09:30:15" "2027-01-08 12:30:00" "2027-01-08 09:30:15.5"))
 (check-equal (map parse-timestamp '("2027-01-08 1:30 p.m. EST" "2027-01-08 14:00 Europe/Amsterdam"))
-             '("2027-01-08 13:30 EST" "2027-01-08 14:00 Europe/Amsterdam"))
+             '("2027-01-08 13:30:00 EST" "2027-01-08 14:00:00 Europe/Amsterdam"))
 (check-error-message (parse-timestamp "2027-01-08 25:00") "\"25:00\" at index 0 is invalid")
 
 ;; Spaced and one-letter forms of AM and PM
 (check-equal (map parse-timestamp
                   '("2027-01-08 1:30:00 p. m." "2027-01-08 1:30p" "2027-01-08 12:30a MST" "2027-01-08 1:30 PST"))
-             '("2027-01-08 13:30:00" "2027-01-08 13:30" "2027-01-08 00:30 MST" "2027-01-08 01:30 PST"))
+             '("2027-01-08 13:30:00" "2027-01-08 13:30:00" "2027-01-08 00:30:00 MST" "2027-01-08 01:30:00 PST"))
 
 ;; Equal instants have equal texts, and a zone without an offset must not affect the order.
 (for-each (lambda (text) (check-equal (parse-timestamp text) "2026-12-31T23:30:00+00:00"))
@@ -49,7 +49,9 @@
                                  "time zones differ"))
           '("" "Z" " EST"))
 (check-equal (parse-dates '("2027-03-12 16:00 EST" "2027-03-15 16:00 EDT"))
-             '("2027-03-12 16:00 EST" "2027-03-15 16:00 EDT"))
+             '("2027-03-12 16:00:00 EST" "2027-03-15 16:00:00 EDT"))
+(for-each (lambda (text) (check-equal (parse-timestamp text) "2027-01-08"))
+          '("2027-01-08T00:00" "2027-01-08 00:00:00.000" "2027-01-07 24:00" "2027-01-08 12:00 AM"))
 
 ;; Random instants, in milliseconds, with random offsets and precisions.
 (let ((rng (make-rng 1)))

@@ -1,0 +1,40 @@
+# Exact conversions of tables
+
+## The problem
+
+Model testers found silent wrong answers wherever a table crossed into SQL, Parquet or Python. Each boundary handed unknown input to a lenient conversion of DuckDB or NumPy, and each reader formatted times itself.
+The rule is now: **an instant has one text, and a conversion is exact or raises.** `tests/dataframes/test_exact_conversions.py` checks it with seeded inputs against Python's integers and fractions.
+
+## Times
+
+| Option | Result |
+| --- | --- |
+| A date type in tables | It would remove the whole kind, but changes every stored table and every program that compares dates as text. |
+| Midnight is a date if the whole column is midnight | The old rule of Python. The text then depends on other rows, which was one of the bugs. |
+| Midnight always has `00:00:00` | pandas stores days as timestamps, so a daily frame would join no CSV file. |
+| **Each midnight without a zone is its date** | Chosen. Texts still sort by time. The bound `'2027-01-08 00:00:00'` in a comparison of text now excludes midnight; write the date, or cast. |
+
+`append_canonical_time` serves `parse-dates`, `read-csv`, SQL and Parquet. The Python package has the one other implementation.
+
+## Decimals
+
+DuckDB gives two decimals the common type of their integer and fractional digits. Over 38 digits, it drops fractional ones. Every sum and most products have 38 digits, so no declared width avoids that.
+
+| Option | Result |
+| --- | --- |
+| The least width that the values need | `sum(price)` is again `DECIMAL(38, s)`, and a UNION of two sums still rounds. |
+| One scale with spare digits for all columns | A product adds scales, so four factors of scale 8 leave 6 integer digits. Queries that worked would overflow. |
+| Find the rounding casts in `json_serialize_plan` | It refuses a table function of the C interface, and parameters. |
+| **Register casts that raise, and repeat the query with a larger scale** | Chosen. A query that needs no more digits keeps its types. The C interface has no generic decimal, so there are 9,880 casts. |
+
+A wrong guess: that every implicit cast goes through the registry. The seeded test showed that the subquery of `IN`, `ANY` and `ALL` does not. `median` and `quantile_cont` round without any cast.
+A query with one of those, found in its syntax tree, starts with a scale that holds the product of any two of its decimals.
+
+## Order
+
+A table function of the C interface cannot number its batches, so a parallel scan made `first`, `last`, `list` and some filters arbitrary. A list of the queries that depend on order would never be complete.
+One thread now scans each table of a user's query. Sorts, windows and the merging of groups still use all threads, as does `write-parquet`, which sorts by the row index.
+
+## Partitions
+
+Only the `name=value` directories directly above a file count, so that `/data/env=prod/trades/x.parquet` gets no column. Values stay strings: inferred integers would depend on which files a glob matches.
