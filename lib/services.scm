@@ -78,10 +78,11 @@
 
 ;;; Calls `read-blocks` in a task for each part of each shard, on its owner. Returns a list with the
 ;;; result of `combine` for each owner, which gets those of its parts. If an owner fails or a shard
-;;; moves, all are read again, for up to 30 s.
+;;; moves, all are read again, for up to 30 s. The tasks count as one child of the caller, so that
+;;; the random streams of its later children do not depend on the number of owners or retries.
 (define (%map-shard-parts name read-blocks combine)
   (%settle-service-sends)
-  (let retry ((deadline #f))
+  (let retry ((deadline #f) (position (%get-child-position)))
     (let ((parts-by-owner (%list-shard-parts name))
           (tasks (list '())))
       (define (start-task! owner-and-parts)
@@ -92,14 +93,17 @@
       ;; The frames that `guard` saves outlive it, and a task in them would prevent a checkpoint.
       (define (take-tasks!) (let ((started (car tasks))) (set-car! tasks '()) started))
       (guard (raised (#t (for-each task-cancel! (take-tasks!))
+                         (%skip-child! position)
                          (unless (and (node-down-error? raised)
                                       (not (dataset-error? raised))
                                       (or (not deadline) (< (current-jiffy) deadline)))
                            (raise raised))
                          (sleep 0.05)
-                         (retry (or deadline (+ (current-jiffy) (* 30 (jiffies-per-second)))))))
+                         (retry (or deadline (+ (current-jiffy) (* 30 (jiffies-per-second))))
+                                position)))
         (let ((results (map await (map start-task! parts-by-owner))))
           (take-tasks!)
+          (%skip-child! position)
           results)))))
 
 (define (%make-owner-reader shard-parts read-blocks combine)

@@ -1,4 +1,5 @@
-// The primitives under `%run-job-map` and `%resume-job`. See node/components/job_process.h.
+// The primitives under `%run-job-map` and `%resume-job`, and the position among a process's
+// children that they restore. See node/components/job_process.h.
 #include "builtins/data/random.h"
 #include "builtins/tasks/task_support.h"
 #include "node/components/job_process.h"
@@ -9,10 +10,25 @@ namespace alate {
 namespace {
 
 /// A position is (child count . child seeds), which determine the random streams of a map's tasks.
-Value get_job_position(CallContext& call) {
-  if (call.get_process_local(get_job_log_key()).is_false()) return kFalse;
+Value get_child_position(CallContext& call) {
   return call.get_heap().make_pair(Value::from_fixnum(get_process(call).child_count),
                                    copy_child_seeds(call));
+}
+
+void restore_child_position(CallContext& call, PairRef position) {
+  get_process(call).child_count = convert_argument<size_t>(position.get_car());
+  restore_child_seeds(call, position.get_cdr());
+}
+
+void skip_child(CallContext& call, PairRef position) {
+  restore_child_position(call, position);
+  restore_child_seeds(call, copy_child_seeds(call));  // So that `position` can be used again.
+  take_child_lineage();
+  advance_child_seed(call);
+}
+
+Value get_job_position(CallContext& call) {
+  return call.get_process_local(get_job_log_key()).is_false() ? kFalse : get_child_position(call);
 }
 
 void begin_job_map(CallContext& call, Value group) {
@@ -22,10 +38,8 @@ void begin_job_map(CallContext& call, Value group) {
 bool end_job_map(CallContext& call, PairRef position) {
   const bool is_resumed = call.get_process_local(get_job_map_key()) == kTrue;
   call.set_process_local(get_job_map_key(), kFalse);
-  if (!is_resumed) return false;
-  get_process(call).child_count = convert_argument<size_t>(position.get_car());
-  restore_child_seeds(call, position.get_cdr());
-  return true;
+  if (is_resumed) restore_child_position(call, position);
+  return is_resumed;
 }
 
 Value restore_job_process(CallContext& call, Value empty_group) {
@@ -38,6 +52,10 @@ Value restore_job_process(CallContext& call, Value empty_group) {
 }
 
 constexpr Builtin kCheckpointBuiltins[] = {
+    {"(%get-child-position)", "Returns what determines the random streams of later children.",
+     invoke_builtin<get_child_position>},
+    {"(%skip-child! position)", "Counts the children since `position` as exactly one.",
+     invoke_builtin<skip_child>},
     {"(%get-job-position)",
      "Returns what `%end-job-map!` needs to start the next map again, or #f unless the caller is "
      "the main process of a job.",

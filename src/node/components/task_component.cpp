@@ -79,7 +79,9 @@ class ChargedAccount final : public BatchAccount {
   }
 
   TaskLevel get_level() const override { return level_; }
-  double get_memory_pressure() const override { return owner.account->get_memory_pressure(); }
+  double get_memory_pressure() const override {
+    return owner.account->get_share().get_expected_pressure();
+  }
   bool has_computing_backlog() const override {
     size_t process_count = 0;
     size_t worker_count = 0;

@@ -37,7 +37,23 @@ bool may_enlarge_object(const BoundObject& object, const Operation& operation) {
           object.get_memory_size() > kSmallPortSize);
 }
 
-/// Applies a batch as one step, so only its final content is frozen.
+/// Leaves `state` unchanged if the result is an error.
+OperationResult apply_to_state(const MemorySharePtr& full_share, Heap& heap, const SharedCell& cell,
+                               const Operation& operation, CellState& state) {
+  try {
+    const CellTransition transition = compute_transition(heap, state, operation);
+    if (transition.state.content != state.content && transition.state.content.is_pointer())
+      check_growth(cell, full_share);
+    const Value result = make_shared_result(heap, operation.kind, transition);
+    state = transition.state;
+    return {result};
+  } catch (const SchemeError& error) {
+    return make_error_result(heap, error);
+  }
+}
+
+/// Applies a batch as one step. A content is frozen only if an operation returns it or if it is the
+/// final one, so that every result has the identity of what the cell holds.
 std::optional<Results> apply_to_cell(const MemorySharePtr& full_share, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
@@ -49,24 +65,21 @@ std::optional<Results> apply_to_cell(const MemorySharePtr& full_share, Heap& hea
   results.reserve(operations.size());
   if (!cell.try_begin_update()) return std::nullopt;
   CellState state = cell.get_state();
-  const Value old_content = state.content;
-  for (const Operation& operation : operations) {
-    try {
-      const CellTransition transition = compute_transition(heap, state, operation);
-      results.push_back({make_shared_result(heap, operation.kind, transition)});
-      state = transition.state;
-    } catch (const SchemeError& error) {
-      results.push_back(make_error_result(heap, error));
-    }
-  }
+  Value frozen_content = state.content;
+  const auto freeze_state = [&] {
+    if (state.content != frozen_content)
+      state.content = frozen_content = freeze_content(heap, state.content, cell);
+  };
   try {
-    if (state.content != old_content && state.content.is_pointer()) {
-      check_growth(cell, full_share);
-      state.content = freeze_content(heap, state.content, cell);
+    for (const Operation& operation : operations) {
+      if (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kSwap)
+        freeze_state();
+      results.push_back(apply_to_state(full_share, heap, cell, operation, state));
     }
+    freeze_state();
     cell.store_state(state);
   } catch (const SchemeError& error) {
-    std::ranges::fill(results, make_error_result(heap, error));
+    results.assign(operations.size(), make_error_result(heap, error));
   }
   cell.end_update();
   return results;

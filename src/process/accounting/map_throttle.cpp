@@ -36,12 +36,13 @@ bool MapThrottle::Member::wait_for_memory(Worker& worker) {
   is_waiting_ = false;
   Process& process = worker.get_process();
   const MemoryShare& share = process.get_account().get_share();
-  if (share.get_pressure() < kMinPressure || is_in_critical_section()) return false;
+  if (share.get_expected_pressure() < kMinPressure || is_in_critical_section()) return false;
   // The sender may be a larger task that awaits a reply.
   if (large_bytes_ != 0 && (process.has_incoming_messages() || process.mailbox.has_taken()))
     return false;
   MapThrottle& throttle = *throttle_;
-  const size_t free_bytes = share.get_limit() - std::min(share.get_limit(), share.get_used_bytes());
+  const size_t used_bytes = share.get_used_bytes() + share.unconfirmed_bytes;
+  const size_t free_bytes = share.get_limit() - std::min(share.get_limit(), used_bytes);
   const size_t worker_count = worker.get_runtime().pool.get_slots().size();
   const Instant now = Clock::now();
 

@@ -35,6 +35,7 @@ struct PayerName {
 /// Private memory (heaps, stacks, mailboxes) is charged as it changes. The shared space is charged
 /// by what the node collector's last Census found. What was allocated there since may be garbage,
 /// so it can start a review (see memory_review.h) but never causes an error by itself.
+/// What a process allocates while it speculates is charged only when it commits.
 class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
  public:
   /// Roughly one end of a link or monitor, with what the router keeps if the other is remote.
@@ -62,8 +63,9 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   size_t get_base_limit() const {
     const auto used_bytes = static_cast<int64_t>(get_used_bytes());
     const int64_t max_limit = std::min(budget_->max_bytes / 2, machine_limit.load(kOrder));
-    return std::max(budget_->compute_limit(used_bytes, max_limit, 2.0 / 3),
-                    std::min(reserved_bytes_.load(kOrder), used_bytes / 2 * 3));
+    return std::max(
+        budget_->compute_limit(used_bytes, max_limit, 2.0 / 3, unused_reserved_bytes_.load(kOrder)),
+        std::min(reserved_bytes_.load(kOrder), used_bytes / 2 * 3));
   }
   /// That plus the BacklogAllowances, as far as the node has memory for them.
   size_t get_limit() const {
@@ -74,6 +76,11 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   /// The fraction of get_limit that is in use.
   double get_pressure() const {
     return static_cast<double>(get_used_bytes()) / static_cast<double>(get_limit() + 1);
+  }
+  /// As get_pressure, if every speculating process committed. It may delay work, but not fail it.
+  double get_expected_pressure() const {
+    return static_cast<double>(get_used_bytes() + unconfirmed_bytes.load(kOrder)) /
+           static_cast<double>(get_limit() + 1);
   }
   /// Allocated in the shared space since the last census began.
   int64_t get_unverified_bytes() const { return unverified_bytes_.load(kOrder); }
@@ -134,10 +141,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
         std::min({static_cast<int64_t>(get_base_limit()), used_bytes / 2 * 3,
                   std::max(reserved_bytes_.load(kOrder), used_bytes) + max_added_bytes});
     reserved_bytes_.store(reserved_bytes, kOrder);
-    return std::max<int64_t>(reserved_bytes - used_bytes, 0);
+    return unused_reserved_bytes_ = std::max<int64_t>(reserved_bytes - used_bytes, 0);
   }
 
   std::atomic<int64_t> allowance_bytes = 0;  ///< See BacklogAllowance.
+  /// See Speculation::update_unconfirmed_bytes.
+  std::atomic<size_t> unconfirmed_bytes = 0;
   /// See Heap::share_allocation_limit.
   const std::shared_ptr<AllocationCounter> allocation_counter;
   /// See MachineLimit.
@@ -176,6 +185,7 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   std::atomic<int64_t> retained_bytes_ = 0;
   std::atomic<int64_t> unverified_bytes_ = 0;
   std::atomic<int64_t> reserved_bytes_ = 0;
+  std::atomic<int64_t> unused_reserved_bytes_ = 0;  ///< Its part of MemoryBudget::reserved_bytes.
 };
 
 using MemorySharePtr = std::shared_ptr<MemoryShare>;

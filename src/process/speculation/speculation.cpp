@@ -35,6 +35,7 @@ enum class Mode : uint8_t {
 Mode mode = Mode::kOff;
 Speculation::VersionQuery query_version;
 std::atomic<uint64_t> rollback_count = 0;
+std::atomic<int64_t> node_unconfirmed_bytes = 0;
 
 Mode read_mode() {
   const char* value = std::getenv("ALATE_SPECULATION");
@@ -73,8 +74,9 @@ int64_t measure_small_heap() {
 
 /// The checkpoint must leave room for the rest of the process's memory share.
 int64_t get_available_bytes(Worker& worker) {
-  const double free_part = 1 - worker.get_meter().get_memory_pressure();
-  const auto limit = static_cast<double>(worker.get_process().get_account().get_memory_limit());
+  const MemoryShare& share = worker.get_process().get_account().get_share();
+  const double free_part = 1 - share.get_expected_pressure();
+  const auto limit = static_cast<double>(share.get_limit());
   return static_cast<int64_t>(std::clamp<double>(free_part * limit / 8, 0, kMaxCheckpointBytes));
 }
 
@@ -258,6 +260,27 @@ void Speculation::settle_immediately() {
   apply_verdict(is_confirmed ? Verdict::kUnchanged : Verdict::kChanged);
 }
 
+void Speculation::set_unconfirmed_bytes(size_t byte_count) {
+  const auto growth =
+      static_cast<int64_t>(byte_count - std::exchange(unconfirmed_bytes_, byte_count));
+  if (growth == 0) return;
+  process_.get_account().get_share().unconfirmed_bytes += growth;
+  node_unconfirmed_bytes += growth;
+}
+
+bool Speculation::update_unconfirmed_bytes() {
+  if (!checkpoint_) return true;
+  const size_t previous_bytes = unconfirmed_bytes_;
+  const size_t size = process_.get_memory_size();
+  set_unconfirmed_bytes(size - std::min(size, process_.get_charged_bytes()));
+  if (unconfirmed_bytes_ <= previous_bytes ||
+      (process_.get_account().get_share().get_expected_pressure() <= 1 &&
+       node_unconfirmed_bytes <= get_runtime().owners.get_budget()->get_free_bytes()))
+    return true;
+  get_scheduler().run_on_process(process_.get_pid(), [](Machine* /*machine*/) {});
+  return false;
+}
+
 void Speculation::apply_verdict(Verdict verdict) {
   Machine& machine = Worker::get_current().get_machine();
   const auto byte_count = static_cast<int64_t>(checkpoint_->get_message().get_size());
@@ -272,6 +295,7 @@ void Speculation::apply_verdict(Verdict verdict) {
     budget_.record_rollback(byte_count);
     confirmation_interval_ = {};
   }
+  set_unconfirmed_bytes(0);
   checkpoint_.reset();
   reads_.clear();
   confirmation_.reset();

@@ -36,8 +36,9 @@ struct CachedRead {
 /// 3. Versions never decrease. So if each equals the cached one, every cached read has returned
 ///    what the home held at that moment, and the process *commits*.
 /// 4. Otherwise it *rolls back* to the checkpoint, as it does before it is inspected, moved,
-/// stopped
-///    or killed. Its next read goes to the home.
+///    stopped or killed. Its next read goes to the home.
+/// 5. What it allocates until it commits is not charged, and so causes no limit error or exit. It
+///    rolls back if that memory does not fit.
 ///
 /// Safety uses no clock. A periodic confirmation ends a loop that waits for a write, and bounds the
 /// work that a rollback discards.
@@ -84,6 +85,10 @@ class Speculation {
   bool is_confirmation_due(Instant now) const;
   /// Commits if that needs no wait, and otherwise rolls back.
   void settle_immediately();
+  /// Stands in for the memory charge, and also works on a detached process. Records the growth
+  /// since the last charge in MemoryShare::unconfirmed_bytes. If the share or the node has no
+  /// memory for it, interrupts the process, which settles it, and returns false.
+  bool update_unconfirmed_bytes();
 
   void visit_roots(const Scheduler::RootVisitor& visitor) const;
 
@@ -96,6 +101,7 @@ class Speculation {
   CachedRead* add_cached_read(BoundObject& cell);
   /// Says whether the Machine is about to run the process while it is active.
   void set_running(bool is_running);
+  void set_unconfirmed_bytes(size_t byte_count);
   void take_checkpoint();
   void start_confirmation();
   Verdict get_verdict() const;
@@ -113,6 +119,7 @@ class Speculation {
   std::optional<Checkpoint> checkpoint_;
   boost::container::small_vector<CachedRead, 2> reads_;
   std::shared_ptr<Confirmation> confirmation_;  ///< The one that the process waits for.
+  size_t unconfirmed_bytes_ = 0;
   Instant checkpoint_time_;
   /// From the checkpoint to the periodic confirmation. It grows while those succeed.
   Duration confirmation_interval_{};

@@ -196,7 +196,9 @@ RunStatus Worker::run_machine(Process& process) {
 
 [[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
   if (uncharged_shared_bytes > meter_.get_max_uncharged_bytes()) charge_shared_allocations(*this);
-  if (update_memory_charge() && meter_.get_memory_pressure() > 1 && !is_reclaim_due_) {
+  if (process_->flags.is_speculating) [[unlikely]] {
+    is_reclaim_due_ |= !get_speculation(*process_).update_unconfirmed_bytes();
+  } else if (update_memory_charge() && meter_.get_memory_pressure() > 1 && !is_reclaim_due_) {
     is_reclaim_due_ = enforce_memory_quota(*this);
   }
 }
@@ -228,7 +230,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   check_quotas();
   if (is_reclaim_due_) return reclaim_detached_process(process);
   if (auto* member = find_any_throttle_member(process))
-    member->record_state(process.get_charged_bytes(), is_preempted);
+    member->record_state(process.get_memory_size(), is_preempted);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;

@@ -33,6 +33,18 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   EXPECT_EQ(steady.get_limit(), 3150);
 }
 
+TEST(MemoryShareTest, OwnReservationDoesNotLowerLimit) {
+  const auto budget = std::make_shared<MemoryBudget>();
+  budget->max_bytes = 6400;
+  MemoryShare share(budget, 2, {});
+  const MemoryShare other(budget, 3, {});
+  share.charge_memory(1800);
+  budget->reserved_bytes = share.update_reservation(INT32_MAX);
+  EXPECT_EQ(other.get_limit(), 1666);
+  share.charge_memory(1200);
+  EXPECT_EQ(share.get_limit(), 3200);
+}
+
 TEST(MemoryShareTest, ManyClientsStayWithinTheBudget) {
   const auto budget = std::make_shared<MemoryBudget>();
   budget->max_bytes = 1 << 30;
