@@ -33,6 +33,11 @@ Forgetting the version removed the restoration of values, its cell sharing, and 
 `tests/integration/test_rebinding.py` stores procedures in 13 kinds of container and makes 9 kinds of copy, between imports, reloads, failed reloads, definitions and assignments. Before the change, 59 of 60 sessions had a wrong result.
 They then found, in turn: aliases that a failed version had left; users of replaced aliases that were not expanded again (7 of 300); a [partial view](bug-partial-view-uses-intermediate-lambda.md) (5 of 600); and a recompiled lambda without a stamp (1 of 1,200).
 
+## Left as it is
+
+- A whole program that redefines a name through a received `eval` raises if its node has ever had a shared cell, also another user's. A test per process would miss a cell that the program's tasks have made, and so turn a permitted error into an old value.
+- A task that fetches a registry by `call` still raises after a redefinition. Carrying the new definitions with every task would mark them as sent, so any task between a `define` and a `set!` would make that `set!` raise.
+
 ## Costs
 
 - After an unchanged file is loaded again, its definitions count as new. A call of a stored procedure raises if it needs one that was not sent: one of over 64 KB for a remote cell, or any for a cell that a task fetches.

@@ -21,15 +21,37 @@
 ;;; An entry is #(result arguments fingerprint). The arguments are not copied, so the fingerprint
 ;;; shows whether they have been modified since the call began. It does not cover their *sources*:
 ;;; cells, parameters and top-level data. An entry with sources has a fourth element, a list of
-;;; #(sources contents fingerprint). An entry whose fingerprint is #f is never used.
+;;; #(sources contents fingerprint), or #f if they cannot be compared. Its fifth is its *recursion*,
+;;; #(procedure is-running has-effect), which stands for the outermost call. Once a nested call has
+;;; changed its own sources, such as a counter, the entries of a running recursion count as current.
 (define (%make-memo-entry-procedure procedure)
   (lambda arguments
     (let* ((fingerprint (%compute-fingerprint arguments))
-           (source-states (%read-cell-states (%list-argument-cells arguments fingerprint)))
-           (result (apply procedure arguments)))
-      (cond ((null? source-states) (vector result arguments fingerprint))
-            (source-states (vector result arguments fingerprint source-states))
-            (else (vector result arguments #f))))))
+           (states (%read-cell-states (%list-argument-cells arguments fingerprint))))
+      (if (null? states)
+          (let ((result (apply procedure arguments))) (vector result arguments fingerprint))
+          (%call-in-memo-recursion
+           procedure
+           (lambda (recursion)
+             (let ((result (apply procedure arguments)))
+               (unless (or (vector-ref recursion 2) (%source-states-current? states))
+                 (vector-set! recursion 2 #t))
+               (vector result arguments fingerprint states recursion))))))))
+
+(define (%call-in-memo-recursion procedure receiver)
+  (unless (assq '%memo-recursions (%get-process-locals))
+    (%set-process-locals! (alist-cons '%memo-recursions '() (%get-process-locals))))
+  (let* ((local (assq '%memo-recursions (%get-process-locals)))
+         (outer (find (lambda (recursion) (eq? (vector-ref recursion 0) procedure)) (cdr local))))
+    (if outer
+        (receiver outer)
+        (let ((recursion (vector procedure #t #f)))
+          (set-cdr! local (cons recursion (cdr local)))
+          (dynamic-wind (lambda () #f)
+                        (lambda () (receiver recursion))
+                        (lambda ()
+                          (vector-set! recursion 1 #f)
+                          (set-cdr! local (delete recursion (cdr local) eq?))))))))
 
 (define (%read-memo-source source)
   (cond ((%memo-cell? source) (%variable-load source))
@@ -67,17 +89,21 @@
 
 (define (%memo-entry-current? entry arguments)
   (and (%fingerprinted-values-current? entry arguments)
-       (or (= (vector-length entry) 3) (%source-states-current? (vector-ref entry 3)))))
+       (or (= (vector-length entry) 3)
+           (let ((recursion (vector-ref entry 4)))
+             (and (vector-ref recursion 1) (vector-ref recursion 2)))
+           (%source-states-current? (vector-ref entry 3)))))
 
 (define (%fingerprinted-values-current? entry arguments)
   (and (%refresh-memo-state! entry) (equal? (vector-ref entry 1) arguments)))
 
 (define (%source-states-current? states)
-  (every (lambda (state)
-           (and (every (lambda (source content) (%same-content? content (%read-memo-source source)))
-                       (vector-ref state 0) (vector-ref state 1))
-                (%refresh-memo-state! state)))
-         states))
+  (define (is-unchanged? source content) (%same-content? content (%read-memo-source source)))
+  (and states
+       (every (lambda (state)
+                (and (every is-unchanged? (vector-ref state 0) (vector-ref state 1))
+                     (%refresh-memo-state! state)))
+              states)))
 
 ;;; Returns whether the list in `state`, an entry or a state of sources, is unmodified.
 (define (%refresh-memo-state! state)

@@ -9,6 +9,7 @@
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
+#include "heap/differentiated.h"
 #include "objects/shared_cell.h"
 
 namespace alate {
@@ -18,9 +19,20 @@ bool is_bound_value(Value value) {
   return is_private_bound_value(value) || BoundObject::matches(value);
 }
 
+/// The Reach of a dataset is only an upper bound. The first call scans `segment`.
+bool has_ref(const SegmentInstance& segment) {
+  auto& cached = segment.obtain_extension().has_ref;
+  if (const std::optional<bool> result = cached.load()) return *result;
+  bool is_found = false;
+  scan_slots(segment.get_words(), [&](Value slot) { is_found |= slot.is_ref(); });
+  cached = is_found;
+  return is_found;
+}
+
 bool may_segment_reach_source(Value object) {
   const SegmentInstance* segment = SegmentInstance::find_containing(object);
   if (segment == nullptr) return false;
+  if (segment->get_kind() == SegmentKind::kDataset) return has_ref(*segment);
   const SegmentInstance::Reach reach = segment->get_reach();
   return reach.has_shared_cell || reach.has_stub || reach.has_port_or_ref;
 }
@@ -95,6 +107,26 @@ bool may_reach_source(Value object) {
   // The ref of a parameter stands for the parameter.
   return object.is_ref() || is_bound_value(object) || EnvironmentRef::matches(object) ||
          may_segment_reach_source(object);
+}
+
+bool reaches_differentiated_value(Value value) {
+  boost::unordered_flat_set<Value> visited;
+  std::vector<Value> pending;
+  const auto add_object = [&](Value object) {
+    if (object.is_pointer() && visited.insert(object).second) pending.push_back(object);
+  };
+  for (add_object(value); !pending.empty();) {
+    const Value object = pending.back();
+    pending.pop_back();
+    if (is_differentiated(object)) return true;
+    const SegmentInstance* segment = SegmentInstance::find_containing(object);
+    if (is_active_stub(object)) {
+      add_object(resolve_stub(object));
+    } else if (segment != nullptr ? segment->is_writable() : !is_in_shared_space(object)) {
+      std::ranges::for_each(get_sent_slots(object), add_object);
+    }
+  }
+  return false;
 }
 
 std::vector<Value> list_segment_sources(const SegmentInstance& segment, Value root) {

@@ -21,6 +21,9 @@ std::optional<std::vector<Value>> list_mutable_sources(Value value);
 /// Whether a value may have a source if its fingerprint counts `object` by identity.
 bool may_reach_source(Value object);
 
+/// Whether `value` reaches a differentiated number or vector, also through top-level variables.
+bool reaches_differentiated_value(Value value);
+
 /// Returns the node-bound values, parameters and active stubs that `root`, an object of the
 /// read-only `segment`, reaches. It enters none of them.
 std::vector<Value> list_segment_sources(const SegmentInstance& segment, Value root);

@@ -35,7 +35,8 @@ SETUP = """
 (define server (spawn 'n0 serve-thunks))
 (define (make-remote-box content)
   (let ((cell (await (async 'n0 (lambda () (box #f)))))) (set-box! cell content) cell))
-(define (make-weak-entry key value) (let ((table (make-weak-table))) (weak-table-set! table key value) table))
+(define (make-weak-entry key value)
+  (let ((table (make-weak-table))) (weak-table-set! table key value) table))
 (define (echo value) (await (async 'n0 (lambda () value))))
 (define key (list 'key))
 (define (own x) 0)
@@ -43,8 +44,8 @@ SETUP = """
 
 RUNNERS = ["(try {})", "(await (async (lambda () (try {}))))", "(call server {})"]
 
-# How the variable `u` holds the procedure `p`, how to get it, and its reach. Only its owner can call
-# one with the reach "owner". If it is "opaque", a send may leave out a definition that it needs.
+# How the variable `u` holds the procedure `p`, how to get it, and its reach. Only its owner can
+# call one with the reach "owner". If it is "opaque", a send may omit a definition that it needs.
 CONTAINERS = [
     ("{p}", "{u}", "all"),
     ("(list {p})", "(car {u})", "all"),
@@ -92,7 +93,8 @@ class Session:
         self.write_library("core")
         self.write_library("base")
         self.write_file("mid.sld", """(define-library (mid) (export ma)
-          (import (except (alate) square) (base)) (begin (define (ma x) (list (fa 1) (square 1)))))""")
+          (import (except (alate) square) (base))
+          (begin (define (ma x) (list (fa 1) (square 1)))))""")
         for name in ["core", "base", "mid"]:
             self.forms.append(f'(load "{directory}/{name}.sld")')
         self.forms.append(SETUP)

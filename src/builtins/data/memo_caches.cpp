@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "builtins/data/memo_redefinitions.h"
+#include "codec/mutable_sources.h"
 #include "codec/segments/freeze.h"
 #include "data/lists.h"
 #include "heap/tape.h"
@@ -18,8 +19,8 @@ namespace {
 enum CacheSlot : uint8_t {
   kResults,
   kDefinitionMark,
-  kGradientResults,
-  kGradientId,  ///< That of the call of `gradient` to which kGradientResults belongs, or #f.
+  kGradientResults,  ///< #f if that call uses kResults.
+  kGradientId,       ///< That of the call of `gradient` to which kGradientResults belongs, or #f.
 };
 
 /// An ephemeron keeps a read-only key alive. Without this limit per ref, a process would keep every
@@ -100,10 +101,14 @@ HashTableRef obtain_memo_cache(CallContext& call, PairRef owner) {
   const Tape* tape = heap.registers.tape;
   const Value gradient_id = tape ? Value::from_fixnum(tape->initial_young_epoch) : kFalse;
   if (load_slot(cache, kGradientId) != gradient_id) {
-    heap.store_slot(cache, kGradientResults, tape ? make_result_table(heap) : kFalse);
+    const bool needs_own_table =
+        tape != nullptr && reaches_differentiated_value(heap.make_pair(
+                               owner, call.get_dynamic(DynamicRegister::kParameters)));
+    heap.store_slot(cache, kGradientResults, needs_own_table ? make_result_table(heap) : kFalse);
     heap.store_slot(cache, kGradientId, gradient_id);
   }
-  return HashTableRef(load_slot(cache, tape ? kGradientResults : kResults));
+  const Value gradient_results = load_slot(cache, kGradientResults);
+  return HashTableRef(gradient_results.is_false() ? load_slot(cache, kResults) : gradient_results);
 }
 
 }  // namespace alate

@@ -12,8 +12,9 @@ namespace alate {
 /// The key of the process-local table that reaches the caches.
 Value get_memo_caches_key();
 
-/// Returns the table of the results of `owner` for the present definitions. Each call of `gradient`
-/// has a table of its own, because a result from outside it has no derivatives.
+/// Returns the table of the results of `owner` for the present definitions. A call of `gradient`
+/// has a table of its own if, at its first use, the procedure or a parameter binding reaches a
+/// differentiated value. A result from outside it has no derivatives.
 HashTableRef obtain_memo_cache(CallContext& call, PairRef owner);
 
 }  // namespace alate

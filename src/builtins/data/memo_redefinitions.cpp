@@ -9,6 +9,8 @@
 #include "codec/segments/segment_instance.h"
 #include "codec/segments/stub_insertion.h"
 #include "objects/ephemeron_table.h"
+#include "objects/shared_cell.h"
+#include "objects/weak_table.h"
 #include "value/symbol.h"
 
 // A mark is (generation of the own namespace . KnownDefinitions::get_version).
@@ -22,7 +24,7 @@ constexpr int64_t kUnknownGeneration = Value::kMaxFixnum;
 /// Finds the latest generation at which a definition that a value reaches has changed.
 class RedefinitionSearch {
  public:
-  explicit RedefinitionSearch(KnownDefinitions known) : known_(known) {}
+  RedefinitionSearch(Heap& heap, KnownDefinitions known) : heap_(heap), known_(known) {}
 
   int64_t find_latest_generation(Value root) {
     for (add_object(root); !pending_.empty();) {
@@ -32,9 +34,13 @@ class RedefinitionSearch {
       if (!is_in_shared_space(object) ||
           (segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite)) {
         visit_own_object(object, is_relinked);
-      } else if (segment != nullptr && segment->get_reach().has_stub) {
+      } else if (is_active_stub(object)) {
+        add_object(resolve_stub(object), /*is_relinked=*/true);
+      } else if (is_shared_container(object)) {
+        visit_container(object);
+      } else if (segment != nullptr && segment->may_reach_stub_or_cell()) {
         for (const Value source : list_segment_sources(*segment, object)) {
-          if (is_active_stub(source)) add_object(resolve_stub(source), /*is_relinked=*/true);
+          if (!ParameterRef::matches(source)) add_object(source);
         }
       }
     }
@@ -45,6 +51,20 @@ class RedefinitionSearch {
   void add_object(Value object, bool is_relinked = false) {
     if (object.is_pointer() && visited_.insert(object).second)
       pending_.emplace_back(object, is_relinked);
+  }
+
+  /// A container on another node may hold any procedure that has been sent.
+  void visit_container(Value container) {
+    if (!known_.find_message_views(heap_, container).is_null()) generation_ = kUnknownGeneration;
+    BoundObject& target = BoundObject::from_value(container).resolve_moves();
+    if (target.is_proxy()) {
+      if (const std::optional<BindingTable> bindings = known_.find_own_bindings())
+        generation_ = std::max(generation_, bindings->get_view().get_generation());
+    } else if (is_shared_cell(container)) {
+      add_object(static_cast<SharedCell&>(target).get_content());
+    } else {
+      for (const Value value : static_cast<WeakTable&>(target).list_values()) add_object(value);
+    }
   }
 
   void visit_own_object(Value object, bool is_relinked) {
@@ -62,6 +82,7 @@ class RedefinitionSearch {
     }
   }
 
+  Heap& heap_;
   KnownDefinitions known_;
   boost::unordered_flat_set<Value> visited_;
   std::vector<std::pair<Value, bool>> pending_;  ///< With whether it is part of a relinked copy.
@@ -82,7 +103,7 @@ int64_t obtain_latest_generation(CallContext& call, Value object) {
   if (const Value result = results.find_value(heap, object); result != kAbsent)
     return result.get_fixnum();
   const int64_t generation =
-      RedefinitionSearch(obtain_known_definitions(call)).find_latest_generation(object);
+      RedefinitionSearch(heap, obtain_known_definitions(call)).find_latest_generation(object);
   results.set_value(heap, object, Value::from_fixnum(generation));
   return generation;
 }

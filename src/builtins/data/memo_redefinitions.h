@@ -13,7 +13,7 @@ Value make_definition_mark(CallContext& call);
 /// Whether the process has learned of any redefinition since `mark` was made.
 bool has_any_redefinition(const CallContext& call, Value mark);
 
-/// Whether a procedure that `object` reaches, other than through a shared cell, uses a definition
+/// Whether a procedure that `object` reaches may use a definition
 /// that has changed since `mark` was made.
 bool reaches_redefinition(CallContext& call, Value object, Value mark);
 

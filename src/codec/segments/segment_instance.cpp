@@ -190,7 +190,7 @@ SegmentInstance::Reach SegmentInstance::get_reach() const {
   const auto load_reach = [](const SegmentInstance& segment) {
     const Reach reach = segment.primary_->reach_;
     return !reach.is_known && segment.get_kind() == SegmentKind::kDataset
-               ? Reach{.is_known = true, .has_closure = true}
+               ? Reach{.is_known = true, .has_closure = true, .has_port_or_ref = true}
                : reach;
   };
   if (const Reach reach = load_reach(*this); reach.is_known) return reach;

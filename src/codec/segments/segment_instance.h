@@ -142,6 +142,7 @@ class alignas(16) SegmentInstance final : public Segment {
     size_t hashed_size = 0;
     // A cache of codec/mutable_sources.cpp, which has its lock.
     std::map<uint64_t, std::vector<Value>> reached_sources;
+    std::atomic<std::optional<bool>> has_ref;
     // A process that receives a graph while it holds the previous receipt alternates between two
     // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
     std::atomic<const SegmentInstance*> spare = nullptr;  // Dangles after the deadline.

@@ -141,7 +141,7 @@ std::optional<BindingRef> BindingTable::find_binding(size_t index) const {
 
 void BindingTable::set_content(Heap& heap, BindingRef binding, Value content) const {
   binding.ensure_dependents_writable();
-  if (binding.get_content() != kUnbound && !is_eqv(binding.get_content(), content)) {
+  if (!is_eqv(binding.get_content(), content)) {
     record_change(heap);
     heap.store_slot(binding, BindingRef::kChangeGeneration, load_slot(value_, kChangeGeneration));
   }

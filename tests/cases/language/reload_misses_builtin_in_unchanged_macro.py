@@ -1,6 +1,6 @@
-# LANG3: if a library starts to define the name of a built-in that its unchanged macro uses, existing
-# procedures use that definition: at top level, in a shared box and in an importing library. In the
-# control, the first version defines the name too.
+# LANG3: if a library starts to define the name of a built-in that its unchanged macro uses,
+# existing procedures use that definition: at top level, in a shared box and in an importing
+# library. In the control, the first version defines the name too.
 # case: severity=1
 from harness import IS_CONTROL, check_equal, run_alate, write_file
 
@@ -8,8 +8,8 @@ LIBRARY = """(define-library (money) (export round-price) (import {})
   (begin (define-syntax round-price (syntax-rules () ((_ price) (round price)))) {}))"""
 OWN_IMPORT = "(except (scheme base) round)"
 
-write_file("money.sld", LIBRARY.format(OWN_IMPORT, "(define (round x) (floor x))") if IS_CONTROL else
-           LIBRARY.format("(scheme base)", ""))
+write_file("money.sld", LIBRARY.format(OWN_IMPORT, "(define (round x) (floor x))") if IS_CONTROL
+           else LIBRARY.format("(scheme base)", ""))
 write_file("next.txt", LIBRARY.format(OWN_IMPORT, "(define (round x) (floor (+ x 0.5)))"))
 write_file("desk.sld", """(define-library (desk) (export quote-price) (import (scheme base) (money))
   (begin (define (quote-price price) (round-price price))))""")

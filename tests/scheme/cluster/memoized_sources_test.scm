@@ -119,3 +119,20 @@
               (check-equal (car (reader)) fee)))
           (list (make-fee-reader) (unbox stored-reader))
           '(2 3))
+
+;; A recursion that restores the state is compared exactly. One that counts is compared once its
+;; outermost call has returned, also by an error.
+(define (get-setting) (unbox setting))
+(define (count-and-get-setting) (set! assigned-rate (+ assigned-rate 1)) (unbox setting))
+(define explore
+  (memoize (lambda (reader step)
+             (case step
+               ((leaf) (reader))
+               ((raise) (explore reader 'leaf) (error "the recursion has failed"))
+               (else (let* ((old (box-swap! setting step)) (result (explore reader 'leaf)))
+                       (box-swap! setting old)
+                       (if (= step 3) (list result) (cons result (explore reader (+ step 1))))))))))
+(check-equal (explore get-setting 1) '(1 2 3))
+(check-error-message (explore count-and-get-setting 'raise) "the recursion has failed")
+(box-swap! setting 7)
+(check-equal (explore count-and-get-setting 'leaf) 7)
