@@ -21,6 +21,8 @@ Above three machines no disk has all the data, so a backup needed a full stop, a
 
 The order of first puts is a revision of the old catalog, which would sort after every put of the new one. A restore replaces those revisions by their ranks, which precede any cluster's own.
 
+[A fence](restore-fence.md) has since replaced that use of the quota.
+
 ## Costs
 
 The watch of all keys is one more etcd stream in the gateway that served the backup, and gateways never close a stream. The client holds the catalog in memory. A restore commits one batch at a time: at most 62 small records or 12 files.

@@ -129,6 +129,9 @@ enum class Safeguard : uint8_t {
   kRetirementResumption,  ///< A store leader completes a retirement that its caller has left.
   kBackupHold,            ///< No replica is removed during a backup.
   kBackupRevision,        ///< A backup applies the changes that overlap its listing.
+  kRestoreFence,          ///< No request sees or changes the records of an incomplete restore.
+  kDurableRelease,        ///< A replica is deleted only once a recovery would see its release.
+  kServiceAdoptionCheck,  ///< A recovery adopts only a log that a live shard has not passed.
   kRestoredJobFailure,    ///< A restored job runs again only if it is idempotent.
   kRetirementOverride,    ///< A recovery adopts no dataset that a final retirement covers.
   kLoadBalancing,         ///< A task goes to the less loaded node.

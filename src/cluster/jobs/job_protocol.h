@@ -13,7 +13,7 @@ class JobProtocol {
   /// The arguments must outlive it.
   JobProtocol(const ClusterServices& services, StorageService& storage, TaskDispatcher& dispatcher,
               JobHost& host)
-      : store_(services.catalog, services.files),
+      : store_(storage.get_context().catalog, services.files),
         services_{services,
                   storage.get_cluster_quota(),
                   storage.get_adoption_registry(),

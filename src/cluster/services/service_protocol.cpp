@@ -5,13 +5,13 @@
 namespace alate {
 
 ServiceProtocol::ServiceProtocol(Endpoint& endpoint, Membership& membership,
-                                 RequestService& requests, Catalog& catalog,
-                                 StorageService& storage, StorageQuota& quota, ServiceHost& host)
+                                 RequestService& requests, StorageService& storage,
+                                 StorageQuota& quota, ServiceHost& host)
     : context_{endpoint,
                membership,
                requests,
                storage.get_server_view(),
-               catalog,
+               storage.get_context().catalog,
                storage.get_files(),
                quota,
                storage.get_cluster_quota(),

@@ -16,8 +16,7 @@ class ServiceProtocol final : public Service {
  public:
   /// The arguments must outlive it.
   ServiceProtocol(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                  Catalog& catalog, StorageService& storage, StorageQuota& quota,
-                  ServiceHost& host);
+                  StorageService& storage, StorageQuota& quota, ServiceHost& host);
 
   ServiceRegistry& get_registry() { return registry_; }
   ShardOwner& get_owner() { return owner_; }

@@ -10,6 +10,7 @@
 //
 //   service/NAME                        a ServiceRecord, which is never deleted
 //   shard/ID/INDEX                      a ShardRecord
+//   shard/ID/INDEX/adoption             which former cluster's log a ServiceAdopter has adopted
 //   file/service/ID/initial             the initial state
 //   file/service/ID/handler/HANDLER_ID  the handler
 //   file/service/ID/INDEX/FIRST-LAST    the changes of a shard's commits FIRST to LAST

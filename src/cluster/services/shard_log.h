@@ -17,8 +17,7 @@ struct ShardFile {
   static std::optional<ShardFile> parse_name(std::string_view name);
 };
 
-/// The files of a shard. Their names alone define its content, so a forced recovery that adopts
-/// files from the commit markers extends it.
+/// The files of a shard. Their names alone define its content.
 class ShardLog {
  public:
   ShardLog() = default;

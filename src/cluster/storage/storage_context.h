@@ -50,12 +50,18 @@ struct StorageContext {
   Membership& membership;
   RequestService& requests;
   PayloadRequests& payload_requests;
-  Catalog& catalog;
+  Catalog& catalog;  ///< A RestoreFence.
   Disk& disk;
   StorageHost& host;
   Placement& placement;
   StorageQuota& quota;
+  Catalog& unfenced_catalog;
 
+  /// For the maintenance of replicas, which continues during a restore.
+  StorageContext remove_fence() const {
+    return {endpoint, membership, requests, payload_requests, unfenced_catalog, disk,
+            host,     placement,  quota,    unfenced_catalog};
+  }
   StoreId get_store() const { return get_member_store(membership.get_self()); }
 };
 

@@ -14,9 +14,10 @@ constexpr std::chrono::milliseconds kTickInterval{500};
 StorageService::StorageService(Endpoint& endpoint, Membership& membership, RequestService& requests,
                                PayloadRequests& payload_requests, Catalog& catalog, Disk& disk,
                                StorageQuota& quota, StorageHost& host)
-    : placement_(endpoint, membership), context_{endpoint, membership, requests, payload_requests,
-                                                 catalog,  disk,       host,     placement_,
-                                                 quota} {
+    : placement_(endpoint, membership),
+      restore_fence_(catalog),
+      context_{endpoint, membership, requests, payload_requests, restore_fence_, disk,
+               host,     placement_, quota,    catalog} {
   endpoint.register_service(ServiceId::kDatasets, *this);
   placement_.set_catalog_member_source([&host] { return host.get_catalog_members(); });
   requests.register_method<FindMarkerRequest>([this](const auto& request, auto respond) {
@@ -71,7 +72,8 @@ void StorageService::handle_tick() {
   server_registry_.update_record();
   update_leadership();
   if (leader_) leader_->handle_tick();
-  if (leader_ && leader_->get_index().is_synchronized()) adoption_registry_.record_adoption();
+  if (leader_ && leader_->get_index().is_synchronized())
+    adoption_registry_.record_adoption(leader_->get_index().has_former_markers());
   context_.host.report_store_usage(get_store_usage());
 }
 
@@ -79,8 +81,8 @@ void StorageService::update_leadership() {
   if (context_.host.get_cluster_id() == 0) return;
   if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
     if (!leader_)
-      leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_, history_, locator_,
-                                              holder_);
+      leader_ = std::make_unique<StoreLeader>(context_.remove_fence(), files_, cluster_quota_,
+                                              history_, locator_, holder_);
   } else if (leader_) {
     leader_->get_index().release_entries();
     leader_.reset();

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/storage/backup/restore_fence.h"
 #include "cluster/storage/datasets/dataset_store.h"
 #include "cluster/storage/recovery/adoption_registry.h"
 #include "cluster/storage/replicas/server_registry.h"
@@ -54,6 +55,7 @@ class StorageService final : public Service {
   void update_leadership();
 
   Placement placement_;
+  RestoreFence restore_fence_;
   StorageContext context_;
   FileStore files_{context_};
   ServerRegistry server_registry_{context_, files_.get_store_table()};

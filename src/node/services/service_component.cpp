@@ -21,7 +21,6 @@ constexpr int64_t kMaxUnconfirmedSize = 32 << 20;
 
 ServiceComponent::ServiceComponent(Node& node)
     : protocol_(node.get_endpoint(), node.get_membership(), node.get_requests(),
-                node.get_component<CatalogComponent>().get_catalog(),
                 get_storage_component().get_service(), get_storage_component().get_quota(), *this),
       max_size_(std::min(kMaxUnconfirmedSize,
                          get_storage_component().get_quota().get_max_bytes() / 16)) {}

@@ -45,7 +45,8 @@ void SimulatedCatalog::list_entries(CatalogRange range, Callback callback) {
 void SimulatedCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
   send_request({.apply = [this, transaction] { return state_.commit_transaction(transaction); },
                 .callback = std::move(callback),
-                .is_write = true});
+                .is_write = true,
+                .needs_second_disk = transaction.needs_second_disk});
 }
 
 void SimulatedCatalog::send_request(Request request) {
@@ -61,7 +62,9 @@ void SimulatedCatalog::deliver_request(const Request& request) {
   }
   if (has_access && !network_.draw_boolean(quorum_.failure_probability)) {
     const CatalogResult result = request.apply();
-    if (network_.draw_boolean(quorum_.failure_probability)) return fail_request(request, true);
+    if (network_.draw_boolean(quorum_.failure_probability) ||
+        (request.needs_second_disk && quorum_.is_second_disk_stalled))
+      return fail_request(request, true);
     return complete_request(request, result, draw_delay());
   }
   const bool was_sent = network_.draw_boolean(0.6);

@@ -29,6 +29,8 @@ class SimulatedQuorum {
   Duration request_timeout = kCatalogTimeout - std::chrono::seconds(1);
   /// That a request or its reply is lost although the node has access.
   double failure_probability = 0;
+  /// Transactions with `needs_second_disk` are applied, but then fail.
+  bool is_second_disk_stalled = false;
   /// When the caller of the last request that was lost in that way sees it fail.
   Instant last_failure_time;
 
@@ -60,6 +62,7 @@ class SimulatedCatalog final : public Catalog {
     std::function<CatalogResult()> apply;
     Callback callback;
     bool is_write = false;
+    bool needs_second_disk = false;
     Instant deadline;
   };
   struct Watch {

@@ -2,23 +2,20 @@
 
 #include <algorithm>
 
-#include "cluster/storage/files/cluster_quota.h"
+#include "cluster/storage/backup/restore_fence.h"
 
 namespace alate {
 namespace {
 
-constexpr char kProgressKey[] = "restore";
-constexpr uint64_t kCompleteCount = UINT64_MAX;
 constexpr size_t kMaxBatchBytes = kMaxTransactionBytes / 2;
 constexpr uint64_t kMaxBatchUploadBytes = uint64_t{256} << 20;
 /// The most conditions and writes that a record needs.
 constexpr size_t kUploadKeyCount = 10;
 constexpr size_t kInlineKeyCount = 2;
 
-struct Progress {
-  ContentHash manifest_hash{};
-  uint64_t record_count = kCompleteCount;
-};
+Failure make_conflict_failure() {
+  return {FailureKind::kNodeDownNotApplied, "the catalog has changed"};
+}
 
 /// At least one, unless `records` is empty.
 size_t count_batch_records(std::span<const RestoredRecord> records) {
@@ -84,16 +81,17 @@ void BackupRestorer::verify_files(const DiskResult& manifest_file) {
 }
 
 void BackupRestorer::read_progress() {
-  context_.catalog.get_entry(kProgressKey, [this](const CatalogResult& result) {
+  context_.catalog.get_entry(RestoreProgress::kKey, [this](const CatalogResult& result) {
     if (result.failure) return end_attempt(make_catalog_failure("restore", *result.failure));
     const CatalogEntry& entry = result.entries.front();
-    const Progress progress = entry.value.size() < sizeof(Progress)
-                                  ? Progress()
-                                  : ByteReader(entry.value).read_fixed<Progress>();
+    const RestoreProgress progress = RestoreProgress::decode(entry.value);
     const bool is_same_backup = progress.manifest_hash == manifest_hash_;
     progress_revision_ = entry.revision;
-    if (progress.record_count == kCompleteCount)
-      return has_started_ && is_same_backup ? end_attempt(std::nullopt) : check_emptiness(0);
+    if (progress.is_complete()) {
+      if (has_started_ && is_same_backup) return end_attempt(std::nullopt);
+      return check_emptiness(0, /*is_locked=*/false);
+    }
+    if (progress.record_count == 0) return check_emptiness(0, /*is_locked=*/true);
     if (!is_same_backup || progress.record_count > plan_->size()) {
       return end_attempt(make_final_failure(
           "the cluster has a part of another backup; finish that restore, or reset the cluster"));
@@ -104,19 +102,38 @@ void BackupRestorer::read_progress() {
   });
 }
 
-void BackupRestorer::check_emptiness(size_t prefix_index) {
+// The check without the lock leaves a cluster that is in use undisturbed. The one with it decides.
+void BackupRestorer::check_emptiness(size_t prefix_index, bool is_locked) {
   if (prefix_index == kBackedUpPrefixes.size()) {
+    if (!is_locked)
+      return update_progress({manifest_hash_, 0}, [this] { check_emptiness(0, true); });
     has_started_ = true;
     next_index_ = 0;
-    return commit_batch({});
+    return upload_batch();
   }
   const auto check_page = [=, this](const CatalogResult& page) {
     if (page.failure) return end_attempt(make_catalog_failure("restore", *page.failure));
     const auto entry = std::ranges::find_if(page.entries, is_backed_up_key, &CatalogEntry::key);
-    if (entry == page.entries.end()) return check_emptiness(prefix_index + 1);
-    end_attempt(make_final_failure("the cluster is not empty: it has the record " + entry->key));
+    if (entry == page.entries.end()) return check_emptiness(prefix_index + 1, is_locked);
+    const auto refuse_restore = [this, key = entry->key] {
+      end_attempt(make_final_failure("the cluster is not empty: it has the record " + key));
+    };
+    if (is_locked) return update_progress({}, refuse_restore);
+    refuse_restore();
   };
-  context_.catalog.list_entries({std::string(kBackedUpPrefixes[prefix_index])}, check_page);
+  context_.unfenced_catalog.list_entries({std::string(kBackedUpPrefixes[prefix_index])},
+                                         check_page);
+}
+
+void BackupRestorer::update_progress(const RestoreProgress& progress,
+                                     const std::function<void()>& on_committed) {
+  context_.catalog.commit_transaction(
+      progress.make_update(progress_revision_), [=, this](const CatalogResult& result) {
+        if (result.failure) return end_attempt(make_catalog_failure("restore", *result.failure));
+        if (!result.is_committed) return end_attempt(make_conflict_failure());
+        progress_revision_ = result.revision;
+        on_committed();
+      });
 }
 
 void BackupRestorer::upload_batch() {
@@ -153,11 +170,9 @@ void BackupRestorer::upload_file(const FileRecord& record, UploadPtr& upload,
 void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads) {
   const size_t end_index = next_index_ + uploads.size();
   const bool is_last = end_index == plan_->size();
-  const Progress progress{manifest_hash_, is_last ? kCompleteCount : end_index};
-  CatalogTransaction transaction{{{kProgressKey, progress_revision_}},
-                                 {{kProgressKey, Bytes(view_as_bytes(&progress))}},
-                                 /*needs_second_disk=*/true};
-  if (is_last || next_index_ == 0) ClusterQuota::add_restore_lock(transaction, !is_last);
+  CatalogTransaction transaction =
+      RestoreProgress{manifest_hash_, is_last ? RestoreProgress::kCompleteCount : end_index}
+          .make_update(progress_revision_);
   for (size_t index = 0; index < uploads.size(); ++index) {
     const RestoredRecord& record = (*plan_)[next_index_ + index];
     transaction.conditions.push_back({record.key});
@@ -174,8 +189,8 @@ void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads) {
         return current.exists() && is_backed_up_key(current.key);
       });
       if (entry == result.entries.end() || result.entries.front().revision != progress_revision_)
-        return end_attempt(Failure{FailureKind::kNodeDownNotApplied, "the catalog has changed"});
-      return end_attempt(make_final_failure("a client has written " + entry->key +
+        return end_attempt(make_conflict_failure());
+      return end_attempt(make_final_failure("a recovery has adopted " + entry->key +
                                             " during the restore; reset the cluster"));
     }
     for (const UploadPtr& upload : uploads) {

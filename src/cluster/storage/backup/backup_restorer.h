@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/storage/backup/archive_operation.h"
+#include "cluster/storage/backup/restore_fence.h"
 #include "cluster/storage/backup/restore_plan.h"
 
 namespace alate {
@@ -9,7 +10,7 @@ namespace alate {
 ///
 /// The key `restore` has the manifest's hash and the count of restored records. Each transaction
 /// advances it by compare-and-set, so each record is written once, whatever fails or runs beside
-/// it. Until the last one, ClusterQuota refuses additions.
+/// it. Until the last one, RestoreFence hides the records.
 class BackupRestorer final : public ArchiveOperation {
  public:
   using ArchiveOperation::ArchiveOperation;
@@ -19,7 +20,8 @@ class BackupRestorer final : public ArchiveOperation {
   void read_manifest(const DiskResult& listing);
   void verify_files(const DiskResult& manifest_file);
   void read_progress();
-  void check_emptiness(size_t prefix_index);
+  void check_emptiness(size_t prefix_index, bool is_locked);
+  void update_progress(const RestoreProgress& progress, const std::function<void()>& on_committed);
   void upload_batch();
   void upload_file(const FileRecord& record, UploadPtr& upload, const CompletionCallback& on_done);
   /// `uploads` has an element for each record of the batch, which is null for an inline one.

@@ -1,6 +1,7 @@
 #include "cluster/storage/backup/backup_writer.h"
 
 #include "cluster/storage/backup/catalog_snapshot.h"
+#include "cluster/storage/backup/restore_fence.h"
 
 namespace alate {
 namespace {
@@ -38,13 +39,16 @@ void BackupWriter::check_last_manifest(const DiskResult& listing) {
 void BackupWriter::commit_hold() {
   const auto read_snapshot = [this](const CatalogResult& result) {
     if (result.failure) return release_hold(make_catalog_failure("start", *result.failure));
-    read_catalog_snapshot(context_, result.revision, [this](auto snapshot) {
+    if (!result.is_committed)
+      return release_hold(make_catalog_failure("start", RestoreFence::make_failure()));
+    // It fails if a restore begins after that revision.
+    read_catalog_snapshot(context_.remove_fence(), result.revision, [this](auto snapshot) {
       if (const auto* failure = std::get_if<Failure>(&snapshot)) return release_hold(*failure);
       copy_files(std::get<BackupManifest>(std::move(snapshot)));
     });
   };
-  context_.catalog.commit_transaction({.writes = {{get_hold_key(*hold_), hold_->record.encode()}}},
-                                      read_snapshot);
+  context_.catalog.commit_transaction(
+      {{{kRestoreLockKey}}, {{get_hold_key(*hold_), hold_->record.encode()}}}, read_snapshot);
 }
 
 void BackupWriter::copy_files(const BackupManifest& manifest) {

@@ -1,6 +1,7 @@
 #include "cluster/storage/backup/catalog_snapshot.h"
 
 #include "cluster/safeguards.h"
+#include "cluster/storage/backup/restore_fence.h"
 #include "cluster/storage/files/file_index.h"
 
 namespace alate {
@@ -51,6 +52,8 @@ class SnapshotReader : public std::enable_shared_from_this<SnapshotReader> {
 
   void apply_update(const WatchUpdate& update) {
     for (const CatalogChange& change : update.changes) {
+      if (change.key == kRestoreLockKey && change.value)
+        return fail_reading(RestoreFence::make_failure());
       manifest_.revision = change.revision;
       if (is_backed_up_key(change.key) && is_enabled(Safeguard::kBackupRevision))
         changes_.push_back(change);

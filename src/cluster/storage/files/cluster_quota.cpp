@@ -1,12 +1,12 @@
 #include "cluster/storage/files/cluster_quota.h"
 
+#include "cluster/storage/backup/restore_fence.h"
+
 namespace alate {
 namespace {
 
 /// One entry for each user who exceeds a limit.
 constexpr char kExceededKeyPrefix[] = "quota/";
-/// No user has this name.
-constexpr char kRestoreLockName[] = "";
 
 }  // namespace
 
@@ -15,26 +15,21 @@ ClusterQuota::ClusterQuota(const StorageContext& context)
                 {.prefix = kExceededKeyPrefix,
                  .on_change =
                      [this](const CatalogChange& change) {
-                       exceeding_users_.erase(change.key);
-                       if (change.value) exceeding_users_[change.key] = *change.value;
+                       if (kExceededKeyPrefix + change.key == kRestoreLockKey) return;
+                       auto& users = listed_users_ ? *listed_users_ : exceeding_users_;
+                       users.erase(change.key);
+                       if (change.value) users[change.key] = *change.value;
                      },
-                 .on_listing_start = [this] { exceeding_users_.clear(); }}) {}
+                 .on_listing_start = [this] { listed_users_.emplace(); },
+                 .on_listing_end =
+                     [this] { exceeding_users_ = *std::exchange(listed_users_, std::nullopt); }}) {}
 
 std::optional<Failure> ClusterQuota::check_addition(const std::string& subject,
                                                     const std::string& user) const {
-  if (exceeding_users_.contains(kRestoreLockName)) {
-    return Failure{FailureKind::kNodeDownNotApplied,
-                   "cannot store " + subject + " until `alate restore` has been completed"};
-  }
   const auto entry = exceeding_users_.find(user);
   if (entry == exceeding_users_.end()) return std::nullopt;
   return Failure{FailureKind::kMemoryLimit,
                  "cannot store " + subject + ": user " + user + " has filled " + entry->second};
-}
-
-void ClusterQuota::add_restore_lock(CatalogTransaction& transaction, bool is_locked) {
-  transaction.writes.push_back({std::string(kExceededKeyPrefix) + kRestoreLockName,
-                                is_locked ? std::optional<Bytes>("restore") : std::nullopt});
 }
 
 QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex& index,
@@ -78,7 +73,7 @@ void QuotaAccounting::handle_tick() {
   for (const auto& [user, byte_count] : tombstone_bytes_) usages[user].catalog_bytes += byte_count;
   const auto& published = quota_.get_exceeding_users();
   for (const auto& entry : published) usages.try_emplace(entry.first);
-  usages.erase(kRestoreLockName);
+  usages.erase("");  // Its key would be kRestoreLockKey.
 
   int64_t disk_capacity = 0;
   bool has_free_space = false;  // Otherwise a write fails with an error that names the full disks.

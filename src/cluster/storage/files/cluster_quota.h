@@ -18,13 +18,12 @@ class ClusterQuota {
   void start_following() { follower_.start_following(); }
   /// Returns a Failure if `user` may not add `subject`, such as "dataset prices".
   std::optional<Failure> check_addition(const std::string& subject, const std::string& user) const;
-  /// Makes `transaction` begin or end the refusal of all additions.
-  static void add_restore_lock(CatalogTransaction& transaction, bool is_locked);
   /// A description of what each has filled, by user.
   const std::map<std::string, std::string>& get_exceeding_users() const { return exceeding_users_; }
 
  private:
   std::map<std::string, std::string> exceeding_users_;
+  std::optional<std::map<std::string, std::string>> listed_users_;  // During a listing.
   CatalogFollower follower_;
 };
 

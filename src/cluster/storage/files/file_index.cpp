@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cluster/jobs/job_adoption.h"
+#include "cluster/services/service_adopter.h"
 #include "cluster/storage/datasets/dataset_record.h"
 #include "cluster/storage/job_keys.h"
 #include "cluster/storage/retirement/retirement_record.h"
@@ -73,6 +74,7 @@ FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& histor
     : context_(context),
       history_(history),
       content_adopter_(context, verifier),
+      service_adopter_(std::make_unique<ServiceAdopter>(context, history)),
       markers_(context.disk, context.host.get_cluster_id()),
       follower_(context.endpoint, context.catalog,
                 {.prefix = kFileKeyPrefix,
@@ -100,10 +102,23 @@ FileIndex::FileIndex(const StorageContext& context, const CatalogHistory& histor
                         [this] { finish_loading(); });
 }
 
+FileIndex::~FileIndex() = default;
+
+bool FileIndex::is_stalled() const {
+  return follower_.is_stalled() || service_adopter_->is_stalled();
+}
+
 void FileIndex::finish_loading() {
   has_loaded_markers_ = true;
   if (markers_.is_incomplete()) marked_revision_ = 0;
-  follower_.start_following();
+  for (auto entry = entries_.lower_bound(std::string(ServiceAdopter::kFilePrefix));
+       entry != entries_.end() && entry->first.starts_with(ServiceAdopter::kFilePrefix); ++entry) {
+    const std::string& key = entry->first;
+    if (entry->second.needs_adoption)
+      service_adopter_->add_marker(key, find_record(key).value(), entry->second.marker_cluster_id);
+  }
+  // The listing replaces the markers whose keys the catalog has, perhaps for other content.
+  service_adopter_->adopt_files([this] { follower_.start_following(); });
   for (const auto& answer_lookup : std::exchange(waiting_lookups_, {})) answer_lookup();
 }
 
@@ -128,8 +143,7 @@ void FileIndex::find_marker(const std::string& key,
   using enum MarkerReply::Freshness;
   if (!has_loaded_markers_)
     return waiting_lookups_.push_back([=, this] { find_marker(key, on_done); });
-  MarkerReply reply{follower_.is_stalled() ? kOutdated : kUnchecked, marked_revision_,
-                    find_record(key)};
+  MarkerReply reply{is_stalled() ? kOutdated : kUnchecked, marked_revision_, find_record(key)};
   if (is_synchronized()) {
     reply.freshness = context_.placement.may_be_outside_quorum() ? kOutdated : kCurrent;
     reply.revision = get_revision();
@@ -179,6 +193,7 @@ bool FileIndex::flush_markers() {
 }
 
 void FileIndex::apply_marker(const CatalogChange& marker, uint64_t cluster_id) {
+  has_former_markers_ |= cluster_id != context_.host.get_cluster_id();
   if (marker.key == kBarrierKey) {
     marked_revision_ = cluster_id == context_.host.get_cluster_id() ? marker.revision : 0;
     return;
@@ -273,7 +288,7 @@ void FileIndex::remove_if_unlisted(const std::string& key) {
   Entry& entry = entries_.at(key);
   if (is_listing_ || entry.listing_number == listing_number_) return;
   entry.listing_number = listing_number_;
-  if (entry.needs_adoption) return adopt_file(key);
+  if (entry.needs_adoption && !key.starts_with(ServiceAdopter::kFilePrefix)) return adopt_file(key);
   apply_change({key, std::nullopt, entry.revision + 1});
 }
 

@@ -18,6 +18,8 @@
 
 namespace alate {
 
+class ServiceAdopter;
+
 /// Roughly what the catalog needs for an entry.
 inline int64_t estimate_catalog_bytes(std::string_view key, ByteView value) {
   constexpr size_t kOverheadBytes = 128;
@@ -42,7 +44,7 @@ struct MarkerReply {
 /// catalog lacks are committed again from them, before anything is collected, unless their name has
 /// been dropped, retired or used again. A record in the catalog is never replaced, except that of a
 /// job whose end the catalog has missed, or of a pending retirement. That of a dataset may get
-/// other content: see ContentAdopter.
+/// other content: see ContentAdopter. ServiceAdopter decides about the files of services.
 class FileIndex {
  public:
   struct Entry {
@@ -63,6 +65,7 @@ class FileIndex {
 
   FileIndex(const StorageContext& context, const CatalogHistory& history,
             ReplicaVerifier& verifier);
+  ~FileIndex();
 
   /// Listeners also get the markers, and the changes that precede is_synchronized().
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
@@ -70,6 +73,8 @@ class FileIndex {
   /// For a node that is stopping: starts to write every known commit to disk, and returns whether
   /// that has ended.
   bool flush_markers();
+  /// See MarkerLog::sync_markers().
+  void sync_markers(std::function<void()> on_done) { markers_.sync_markers(std::move(on_done)); }
   /// Call before destruction while the node keeps running.
   void release_entries();
 
@@ -79,7 +84,9 @@ class FileIndex {
            content_adoption_keys_.empty();
   }
   /// Whether the entries are as recent as they can be: synchronized, or the catalog is unavailable.
-  bool is_loaded() const { return is_synchronized() || follower_.is_stalled(); }
+  bool is_loaded() const { return is_synchronized() || is_stalled(); }
+  /// Whether the store had markers of a cluster before a forced recovery.
+  bool has_former_markers() const { return has_former_markers_; }
   Revision get_revision() const { return follower_.get_revision(); }
   /// Whether `record` is known to be of a dataset that no cluster before a forced recovery had.
   bool is_dataset_of_this_cluster(const FileRecord& record) const {
@@ -110,6 +117,7 @@ class FileIndex {
   static CatalogTransaction make_barrier();
 
  private:
+  bool is_stalled() const;
   void finish_loading();
   void apply_marker(const CatalogChange& marker, uint64_t cluster_id);
   void apply_change(const CatalogChange& change);
@@ -127,6 +135,7 @@ class FileIndex {
   StorageContext context_;
   const CatalogHistory& history_;
   ContentAdopter content_adopter_;
+  std::unique_ptr<ServiceAdopter> service_adopter_;
   std::set<std::string> content_adoption_keys_;  // Their former markers must stay on disk.
   EntryMap entries_;
   std::map<std::string, FileRecord> announced_records_;
@@ -140,6 +149,7 @@ class FileIndex {
   Instant next_compaction_time_;
   Revision marked_revision_ = 0;  // The markers have every change up to this one.
   bool has_loaded_markers_ = false;
+  bool has_former_markers_ = false;
   std::vector<std::function<void()>> waiting_lookups_;
   uint32_t listing_number_ = 0;
   size_t adoption_count_ = 0;

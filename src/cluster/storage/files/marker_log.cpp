@@ -98,6 +98,16 @@ void MarkerLog::flush_markers() {
   if (!buffer_.empty() && pending_write_count_ == 0) write_segment();
 }
 
+void MarkerLog::sync_markers(std::function<void()> on_done) {
+  sync_callbacks_.push_back(std::move(on_done));
+  if (!buffer_.empty()) write_segment();
+  if (pending_write_count_ == 0) run_sync_callbacks();
+}
+
+void MarkerLog::run_sync_callbacks() {
+  for (const auto& callback : std::exchange(sync_callbacks_, {})) callback();
+}
+
 void MarkerLog::write_segment_after_listing() {
   if (pending_write_count_ > 0) return;  // The pending listing is followed by a write of `buffer_`.
   ++pending_write_count_;
@@ -106,7 +116,7 @@ void MarkerLog::write_segment_after_listing() {
     if (result.failure) {
       buffer_.clear();
       is_incomplete_ = true;
-      return;
+      return run_sync_callbacks();
     }
     has_listing_failed_ = false;
     // Like unreadable segments, they are removed once a compaction has succeeded.
@@ -140,6 +150,7 @@ void MarkerLog::finish_write(const DiskEntry& segment, bool has_failed) {
     segments_.push_back(segment);
   }
   if (--pending_write_count_ > 0) return;
+  run_sync_callbacks();
   if (is_compacting_ || is_incomplete_) return;
   for (const DiskEntry& obsolete : std::exchange(obsolete_segments_, {})) {
     disk_.remove_file(obsolete.path, [](const DiskResult&) {});

@@ -25,6 +25,8 @@ class MarkerLog {
 
   void append_marker(const CatalogChange& change);
   void flush_markers();
+  /// `on_done` runs once the write of every appended marker has ended, perhaps during the call.
+  void sync_markers(std::function<void()> on_done);
   bool is_flushed() const { return buffer_.empty() && pending_write_count_ == 0; }
 
   /// Whether a segment could not be read or written since the last compaction, or there was none.
@@ -40,6 +42,7 @@ class MarkerLog {
   void load_segment(size_t index, const Visitor& visit, const std::function<void()>& on_done);
   void write_segment_after_listing();
   void write_segment();
+  void run_sync_callbacks();
   void finish_write(const DiskEntry& segment, bool has_failed);
 
   Disk& disk_;
@@ -47,6 +50,7 @@ class MarkerLog {
   std::vector<DiskEntry> segments_;
   std::vector<DiskEntry> obsolete_segments_;
   Bytes buffer_;
+  std::vector<std::function<void()>> sync_callbacks_;  // They wait for the pending writes.
   uint64_t last_sequence_number_ = 0;
   size_t pending_write_count_ = 0;
   bool has_listing_failed_ = false;  // The disk may have segments after `last_sequence_number_`.

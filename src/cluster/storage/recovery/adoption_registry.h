@@ -17,11 +17,12 @@ class AdoptionRegistry {
       : context_(context), history_(history), stores_(stores) {}
 
   /// Call it periodically on a store leader whose FileIndex is synchronized.
-  void record_adoption();
+  void record_adoption(bool has_former_markers);
 
   /// Updates the results of the getters. `on_done` may run during the call.
   void read_records(const std::function<void(bool has_failed)>& on_done);
-  /// The labels under which no store has been adopted. Empty if there has been no recovery.
+  /// The labels of the stores that are neither adopted nor replaced. A store that was already lost
+  /// in the former cluster is replaced by any with its label. Empty if there has been no recovery.
   const std::set<std::string>& get_pending_machines() const { return pending_machines_; }
   const CatalogHistory& get_history() const { return history_; }
   Revision get_recovery_revision() const { return history_.get_recovery_revision(); }

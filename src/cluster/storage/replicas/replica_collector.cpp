@@ -42,6 +42,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   if (old_path == new_path) return;
   if (!new_path.empty()) {
     replicas_[new_path] = {key, new_record->size, sweep_number_, sweep_number_};
+    remover_.get_deleter().cancel_deletion(new_path);
     used_bytes_ += new_record->size;
   }
   if (old_path.empty()) return;
@@ -49,7 +50,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   used_bytes_ -= old_record->size;
   if (!index_.allows_replica_removal()) return;
   if (new_record != nullptr) return remover_.remove_replaced_replica(old_path, key);
-  context_.disk.remove_file(old_path, [](const DiskResult&) {});
+  remover_.get_deleter().delete_replica(old_path);
 }
 
 void ReplicaCollector::handle_tick() {

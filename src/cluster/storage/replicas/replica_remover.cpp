@@ -4,11 +4,12 @@
 
 namespace alate {
 
-ReplicaRemover::ReplicaRemover(const StorageContext& context, const FileIndex& index,
+ReplicaRemover::ReplicaRemover(const StorageContext& context, FileIndex& index,
                                ReplicaVerifier& verifier, LastCopyCallback on_last_copy)
     : context_(context),
       index_(index),
       verifier_(verifier),
+      deleter_(context, index),
       on_last_copy_(std::move(on_last_copy)),
       matching_scan_(context.endpoint, index.get_entries(),
                      std::bind_front(&ReplicaRemover::match_file, this),
@@ -65,8 +66,7 @@ void ReplicaRemover::check_next_candidate() {
   };
   Candidate& candidate = candidates_.front();
   if (candidate.keys.empty()) {
-    if (index_.allows_replica_removal())
-      context_.disk.remove_file(candidate.path, [](const DiskResult&) {});
+    if (index_.allows_replica_removal()) deleter_.delete_replica(candidate.path);
     candidates_.pop_front();
     return finish_step();
   }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/storage/files/file_index.h"
+#include "cluster/storage/replicas/replica_deleter.h"
 #include "cluster/storage/replicas/replica_verifier.h"
 
 namespace alate {
@@ -19,13 +19,14 @@ class ReplicaRemover {
   /// Gets a replica that stays, because it may be the last intact copy of the file `key`.
   using LastCopyCallback = std::function<void(const std::string& key, const UploadId& id)>;
 
-  ReplicaRemover(const StorageContext& context, const FileIndex& index, ReplicaVerifier& verifier,
+  ReplicaRemover(const StorageContext& context, FileIndex& index, ReplicaVerifier& verifier,
                  LastCopyCallback on_last_copy);
 
   /// For a replica that the record of `key` has listed until now.
   void remove_replaced_replica(const std::string& path, const std::string& key);
   /// For replicas of unknown files. Call it again only after `on_done`.
   void remove_unreferenced_replicas(std::vector<std::string> paths, std::function<void()> on_done);
+  ReplicaDeleter& get_deleter() { return deleter_; }
 
  private:
   struct Candidate {
@@ -42,6 +43,7 @@ class ReplicaRemover {
   StorageContext context_;
   const FileIndex& index_;
   ReplicaVerifier& verifier_;
+  ReplicaDeleter deleter_;
   LastCopyCallback on_last_copy_;
   std::vector<std::string> unhashed_paths_;
   std::multimap<ContentHash, Candidate> hashed_candidates_;

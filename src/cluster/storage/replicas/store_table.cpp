@@ -48,7 +48,10 @@ void StoreTable::read_marked_stores(std::string_view prefix, bool Store::*mark,
   const auto ids = std::make_shared<std::set<StoreId>>();
   visit_catalog_entries(
       context_.catalog, {std::string(prefix)},
-      [ids](const CatalogEntry& entry) { ids->insert(parse_store_key(entry.key)); },
+      [=, this](const CatalogEntry& entry) {
+        const StoreId id = *ids->insert(parse_store_key(entry.key)).first;
+        if (prefix == kLostPrefix) stores_[id].loss_revision = entry.revision;
+      },
       [=, this](const std::optional<CatalogFailure>& failure) {
         if (failure) return on_done(failure);
         for (const StoreId id : *ids) stores_.try_emplace(id);
@@ -98,6 +101,12 @@ uint64_t StoreTable::update_states() {
 StoreState StoreTable::get_state(StoreId store) const {
   const auto entry = stores_.find(store);
   return entry == stores_.end() ? StoreState::kLost : entry->second.state;
+}
+
+bool StoreTable::was_lost_before(StoreId store, Revision revision) const {
+  const auto entry = stores_.find(store);
+  return entry != stores_.end() && entry->second.is_recorded_as_lost &&
+         entry->second.loss_revision != kAbsentRevision && entry->second.loss_revision < revision;
 }
 
 size_t StoreTable::get_target_replica_count() const {

@@ -27,6 +27,7 @@ class StoreTable {
     bool is_decommissioned = false;
     bool is_registered = false;
     bool is_recorded_as_lost = false;
+    Revision loss_revision = kAbsentRevision;  ///< Of that record, as last read.
     StoreState state = StoreState::kLost;
     std::optional<Instant> last_contact_time;
   };
@@ -47,6 +48,8 @@ class StoreTable {
   StoreState get_state(StoreId store) const;
   /// Whether `store` is reachable, or is expected to return.
   bool is_lasting(StoreId store) const { return get_state(store) <= StoreState::kUnreachable; }
+  /// Whether the catalog has recorded `store` as lost since before `revision`.
+  bool was_lost_before(StoreId store, Revision revision) const;
   size_t get_target_replica_count() const;
   /// The machines on which a write must sync: three, or a majority of those that are not lost if
   /// that is fewer, but never one of several.

@@ -85,7 +85,7 @@ class TaskNode final : private TaskHost {
   FakeJobHost job_host{node.endpoint, process_counts};
   JobProtocol jobs{services, storage, dispatcher, job_host};
   FakeServiceHost service_host{node.endpoint};
-  ServiceProtocol service_protocol{node.endpoint, node.membership, node.requests, catalog,
+  ServiceProtocol service_protocol{node.endpoint, node.membership, node.requests,
                                    storage,       quota,           service_host};
   std::string nested_dataset_name;  ///< The dataset of the nested tasks that start here.
   /// Shared by all accounts.

@@ -1,0 +1,180 @@
+#include "cluster/services/service_adopter.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/completion_barrier.h"
+#include "base/log.h"
+#include "cluster/safeguards.h"
+#include "cluster/storage/catalog_follower.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryDelay{100};
+/// Each commit changes a record of the first two, on which an adoption is conditional. So they are
+/// listed before the files.
+constexpr std::array kListedPrefixes{kServiceKeyPrefix, "shard/", "file/service/"};
+
+template <typename Map>
+auto select_prefix(const Map& map, const std::string& prefix) {
+  return std::ranges::subrange(map.lower_bound(prefix), map.lower_bound(prefix + '\xFF'));
+}
+
+/// Returns the default record if `entry` is absent, and nothing if it has a later format.
+template <typename Record>
+std::optional<Record> try_decode_entry(const CatalogEntry& entry) {
+  try {
+    ByteReader reader(entry.value);
+    return entry.exists() ? read_service_record<Record>(reader) : Record();
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+ShardLog make_log(const std::map<std::string, FileRecord>& records) {
+  std::vector<ShardFile> files;
+  for (const auto& [key, record] : records) {
+    if (const auto file = ShardFile::parse_name(key.substr(key.rfind('/') + 1)))
+      files.push_back(*file);
+  }
+  return ShardLog(std::move(files));
+}
+
+}  // namespace
+
+void ServiceAdopter::add_marker(const std::string& key, const FileRecord& record,
+                                uint64_t cluster_id) {
+  markers_[kFileKeyPrefix + key] = {record, cluster_id};
+}
+
+void ServiceAdopter::adopt_files(std::function<void()> on_done) {
+  if (markers_.empty()) return on_done();
+  on_done_ = std::move(on_done);
+  read_entries(0);
+}
+
+void ServiceAdopter::schedule_retry() {
+  context_.endpoint.start_timer(kRetryDelay, guard_.wrap([this] { read_entries(0); }));
+}
+
+void ServiceAdopter::read_entries(size_t prefix_index) {
+  if (prefix_index == 0) entries_.clear();
+  if (prefix_index == kListedPrefixes.size())
+    return history_.get_start_revision() == kAbsentRevision ? schedule_retry() : commit_adoptions();
+  visit_catalog_entries(
+      context_.catalog, {kListedPrefixes[prefix_index]},
+      guard_.wrap([this](const CatalogEntry& entry) { entries_[entry.key] = entry; }),
+      guard_.wrap([=, this](const std::optional<CatalogFailure>& failure) {
+        is_stalled_ = failure.has_value();
+        failure ? schedule_retry() : read_entries(prefix_index + 1);
+      }));
+}
+
+CatalogEntry ServiceAdopter::get_entry(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? CatalogEntry{key} : entry->second;
+}
+
+void ServiceAdopter::commit_adoptions() {
+  std::vector<CatalogTransaction> transactions;
+  for (const auto& [key, entry] : select_prefix(entries_, kServiceKeyPrefix)) {
+    const auto service = try_decode_entry<ServiceRecord>(entry);
+    if (!service || service->state != ServiceState::kLive) continue;
+    const auto add_transaction = [&, &entry = entry](CatalogTransaction transaction) {
+      transaction.conditions.push_back({entry.key, entry.revision});
+      if (!transaction.writes.empty()) transactions.push_back(std::move(transaction));
+    };
+    add_transaction(plan_definition(*service));
+    for (uint8_t index = 0; index < kShardCount; ++index)
+      add_transaction(plan_shard({.service_id = service->id, .index = index}));
+  }
+  if (transactions.empty()) {
+    markers_.clear();
+    entries_.clear();
+    return std::exchange(on_done_, nullptr)();
+  }
+  // The next listing shows what remains.
+  const auto arrive = make_completion_barrier(transactions.size(), [this] { schedule_retry(); });
+  for (const CatalogTransaction& transaction : transactions) {
+    context_.catalog.commit_transaction(
+        transaction,
+        guard_.wrap([arrive, key = transaction.writes.front().key](const CatalogResult& result) {
+          if (result.is_committed)
+            log_info("file_adopted", {{"key", key.substr(std::strlen(kFileKeyPrefix))}});
+          arrive();
+        }));
+  }
+}
+
+// The recovery may have removed a corrupt record.
+CatalogTransaction ServiceAdopter::plan_definition(const ServiceRecord& service) const {
+  CatalogTransaction transaction;
+  for (const std::string& file : {get_initial_state_key(service.id), get_handler_key(service)}) {
+    const auto marker = markers_.find(kFileKeyPrefix + file);
+    if (marker == markers_.end() || entries_.contains(marker->first)) continue;
+    transaction.conditions.push_back({marker->first});
+    transaction.writes.push_back({marker->first, marker->second.record.encode()});
+  }
+  return transaction;
+}
+
+CatalogTransaction ServiceAdopter::plan_shard(const ShardAddress& shard) const {
+  const std::string prefix = kFileKeyPrefix + get_shard_file_prefix(shard);
+  FileMap offered_files;
+  Revision end_revision = kAbsentRevision;  // Of the cluster that has written the markers.
+  for (const auto& [key, marker] : select_prefix(markers_, prefix)) {
+    offered_files[key] = marker.record;
+    end_revision = std::max(end_revision, history_.get_end_revision(marker.cluster_id));
+  }
+  const CatalogEntry shard_entry = get_entry(get_shard_key(shard));
+  const std::optional<ShardRecord> record = try_decode_entry<ShardRecord>(shard_entry);
+  const bool has_continued =
+      shard_entry.revision > end_revision && is_enabled(Safeguard::kServiceAdoptionCheck);
+  if (offered_files.empty() || !record || has_continued) return {};
+  FileMap current_files;
+  for (const auto& [key, entry] : select_prefix(entries_, prefix)) {
+    const std::optional<FileRecord> file = FileRecord::decode(entry.value, entry.revision);
+    if (!file) return {};
+    current_files[key] = *file;
+  }
+
+  // After two recoveries, followers can offer the logs of both former clusters. The later prevails.
+  const CatalogEntry adoption = get_entry(get_shard_key(shard) + "/adoption");
+  const Revision adopted_end_revision =
+      adoption.revision > end_revision && adoption.value.size() == sizeof(Revision)
+          ? ByteReader(adoption.value).read_fixed<Revision>()
+          : end_revision;
+  // Segments of the markers may have been lost.
+  if (adopted_end_revision == end_revision && make_log(offered_files).has_gap())
+    offered_files.insert(current_files.begin(), current_files.end());
+  const ShardLog offered_log = make_log(offered_files);
+  const ShardLog current_log = make_log(current_files);
+  const uint64_t last_number = offered_log.get_last_number();
+  const auto order = std::pair(end_revision, last_number) <=>
+                     std::pair(adopted_end_revision, current_log.get_last_number());
+  if (offered_log.has_gap() || last_number < std::max<uint64_t>(record->commit_number, 1) ||
+      order < 0 || (order == 0 && !current_log.has_gap()) ||
+      (last_number == record->commit_number && current_log.get_last_number() > last_number))
+    return {};
+
+  // If the writes need several transactions, each leaves a complete log, and the last extends it.
+  CatalogTransaction transaction{
+      .conditions = {{shard_entry.key, shard_entry.revision}, {adoption.key, adoption.revision}}};
+  auto& writes = transaction.writes;
+  for (const ShardFile& file : offered_log.get_files()) {
+    const std::string key = prefix + file.format_name();
+    const auto current = current_files.extract(key);
+    if (!current || current.mapped().id != offered_files.at(key).id)
+      writes.push_back({key, offered_files.at(key).encode()});
+  }
+  if (writes.empty()) return {};
+  for (const auto& [key, file] : current_files) writes.insert(writes.end() - 1, {key});
+  const bool is_last = writes.size() < kMaxTransactionKeyCount;
+  if (!is_last) writes.resize(kMaxTransactionKeyCount - 1);
+  writes.push_back({adoption.key, encode_fields(is_last ? end_revision : adopted_end_revision)});
+  return transaction;
+}
+
+}  // namespace alate
