@@ -14,4 +14,5 @@
   restore, and starts a and b too early. They run the same commands on the same files. The first is promised that machines with different
   cluster ids refuse each other, so the second cannot get a merge. Merging only a cluster without puts does not help: it has jobs, processes
   and clients, and has answered that the names are unused. Only the documented order, or c in `--join`, states the intent.
+- **Fixed later:** by requiring [another command](lone-machine-restart.md) for a fresh start.
 - **Test:** `reset_machines_ignore_restored_cluster.py` and `restored_copy_disturbs_original.py` in `tests/cases/catalog`.

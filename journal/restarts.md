@@ -113,6 +113,8 @@ member, as on a first machine that is started without it, and if all the stores 
 
 ### Without `--join`, no rule exists
 
+This section assumes that both histories use one command. [A later decision](lone-machine-restart.md) gave that up, and fixed both cases.
+
 `disk_from_before_growth_without_join` shows the second value. In both histories below, `a` is started with no `--join`, runs alone and stops, and its disk is then D.
 
 1. Nothing else happens. `a` starts again with the same command, and a client puts the unused name `rate`. This is every restart of a cluster of one machine, which must confirm the put with no operator.

@@ -30,7 +30,7 @@ struct ClusterCommandOptions {
 };
 
 int run_cluster_start(const ClusterCommandOptions& options) {
-  check_ephemeral_options(options.configuration.server, ClusterDirectory(options.directory));
+  check_server_options(options.configuration.server, ClusterDirectory(options.directory));
   // One new session detaches the nodes from the terminal and puts them in one scheduler autogroup,
   // within which thread priorities apply. A process group leader must fork to create it.
   if (::setsid() < 0) {

@@ -14,7 +14,8 @@ namespace alate {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerOptions, join_addresses, thread_count,
                                                 max_memory_bytes, load_file, http_address, machine,
-                                                drain_timeout_seconds, is_ephemeral)
+                                                drain_timeout_seconds, is_ephemeral,
+                                                is_single_machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, router_id, node_count,
                                                 name_prefix, base_port, listen_host,
                                                 advertised_host, batch_microseconds,
@@ -38,6 +39,10 @@ std::string ServerOptions::get_machine_label() const {
 
 std::string ClusterConfiguration::get_node_address(int index) const {
   return format_host_port(advertised_host, base_port + index);
+}
+
+bool ClusterConfiguration::is_loopback_only() const {
+  return is_loopback_host(listen_host) && is_loopback_host(advertised_host);
 }
 
 int ClusterConfiguration::get_node_index(const std::string& name) const {

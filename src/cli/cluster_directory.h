@@ -22,6 +22,7 @@ struct ServerOptions {
   std::string machine;
   int drain_timeout_seconds = -1;  ///< Negative if it was not given.
   bool is_ephemeral = false;
+  bool is_single_machine = false;
 
   std::string get_machine_label() const;
 };
@@ -48,6 +49,8 @@ struct ClusterConfiguration {
 
   std::string get_node_name(int index) const { return name_prefix + std::to_string(index); }
   std::string get_node_address(int index) const;
+  /// Whether only this host can dial the nodes.
+  bool is_loopback_only() const;
   /// Throws if no node has `name`.
   int get_node_index(const std::string& name) const;
 };

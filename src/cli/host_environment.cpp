@@ -1,5 +1,6 @@
 #include "cli/host_environment.h"
 
+#include <arpa/inet.h>
 #include <pwd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -35,6 +36,13 @@ std::string get_host_name() {
   char name[HOST_NAME_MAX + 1] = {};
   ::gethostname(name, HOST_NAME_MAX);
   return name[0] != '\0' ? name : "localhost";
+}
+
+bool is_loopback_host(const std::string& host) {
+  in_addr address{};
+  if (::inet_pton(AF_INET, host.c_str(), &address) == 1)
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  return host == "localhost" || host == "::1";
 }
 
 std::string get_default_advertised_host(const std::string& listen_host) {

@@ -12,6 +12,9 @@ std::string get_login_name();
 
 std::string get_host_name();
 
+/// Whether `host` is "localhost" or a numeric loopback address.
+bool is_loopback_host(const std::string& host);
+
 /// The host for peers to dial: `listen_host`, or the host name if that is a wildcard.
 std::string get_default_advertised_host(const std::string& listen_host);
 

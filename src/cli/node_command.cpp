@@ -13,6 +13,7 @@
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 #include "cli/startup_program.h"
+#include "cli/store_commands.h"
 #include "cluster/catalog/store_registry.h"
 #include "cluster/membership/membership.h"
 #include "compiler/syntax/source_files.h"
@@ -133,6 +134,13 @@ void await_voter_target(Node& node) {
            (is_catching_up ? kLearnerCatchUpTimeout : kCatalogSettleTimeout);
   };
   wait_until(has_wait_ended, kCatalogSettleTimeout + 2 * kLearnerCatchUpTimeout);
+  CatalogStatus last_status;
+  {
+    const NodeLock lock;
+    last_status = status;
+  }
+  const std::string notice = describe_catalog_wait(last_status, node.get_options().state_directory);
+  if (!notice.empty()) log_warning("catalog_waiting", {{"reason", notice}});
 }
 
 /// Throws if this node has been cut off from a cluster that was recovered since. It would serve the
@@ -209,7 +217,7 @@ int run_standalone_node(const NodeCommandOptions& options) {
       options.state_directory.empty()
           ? ClusterDirectory::get_default_node_path(options.name, listener.port)
           : std::filesystem::path(options.state_directory));
-  check_ephemeral_options(options.server, directory);
+  check_server_options(options.server, directory);
   std::optional<FileDescriptor> store_lock;
   if (!options.server.is_ephemeral) {
     store_lock = directory.lock_store();
@@ -220,11 +228,15 @@ int run_standalone_node(const NodeCommandOptions& options) {
   std::unique_ptr<CatalogSupervisor> supervisor;
   if (store_lock) {
     node_options.state_directory = directory.get_path();
-    supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
-                                            .secret = secret,
-                                            .machine = node_options.machine,
-                                            .address = address,
-                                            .join_addresses = node_options.join_addresses});
+    supervisor = create_catalog_supervisor(
+        {.state_directory = directory.get_path(),
+         .secret = secret,
+         .machine = node_options.machine,
+         .address = address,
+         .join_addresses = node_options.join_addresses,
+         .is_single_machine = options.server.is_single_machine,
+         .is_loopback_only =
+             is_loopback_host(listener.host) && is_loopback_host(parse_host_port(address).host)});
   }
   auto transport = create_standalone_transport({.secret = secret,
                                                 .listen_address = options.listen_address,

@@ -90,11 +90,14 @@ void serve_cluster(const ClusterDirectory& directory) {
   std::unique_ptr<CatalogSupervisor> supervisor;
   std::optional<CatalogStopper> stopper;
   if (configuration.client_pid == 0 && !configuration.server.is_ephemeral) {
-    supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
-                                            .secret = options.router.secret,
-                                            .machine = configuration.server.get_machine_label(),
-                                            .address = configuration.get_node_address(0),
-                                            .join_addresses = configuration.server.join_addresses});
+    supervisor =
+        create_catalog_supervisor({.state_directory = directory.get_path(),
+                                   .secret = options.router.secret,
+                                   .machine = configuration.server.get_machine_label(),
+                                   .address = configuration.get_node_address(0),
+                                   .join_addresses = configuration.server.join_addresses,
+                                   .is_single_machine = configuration.server.is_single_machine,
+                                   .is_loopback_only = configuration.is_loopback_only()});
     options.router.catalog_port = supervisor.get();
     stopper.emplace(directory, *supervisor);
   }

@@ -35,9 +35,13 @@ void add_server_options(Command command, ServerOptions& options) {
       .set_value_name("SECONDS");
   command.add_flag("--ephemeral", options.is_ephemeral,
                    "Only run tasks and cache data, so that the machine may vanish at any time");
+  command.add_flag("--single-machine", options.is_single_machine,
+                   "No other machine has joined or may join, so a restart waits for none");
 }
 
-void check_ephemeral_options(const ServerOptions& options, const ClusterDirectory& directory) {
+void check_server_options(const ServerOptions& options, const ClusterDirectory& directory) {
+  if (options.is_single_machine && !options.join_addresses.empty())
+    throw UsageError("--single-machine excludes --join");
   if (!options.is_ephemeral) return;
   if (options.join_addresses.empty()) throw UsageError("--ephemeral requires --join");
   if (!options.load_file.empty())

@@ -15,7 +15,7 @@ inline constexpr int kMaxNodesPerMachine = 2000;
 void add_secret_option(Command command, std::string& secret_file);
 void add_resource_options(Command command, int& thread_count, uint64_t& max_memory_bytes);
 void add_server_options(Command command, ServerOptions& options);
-/// Throws if `options` has --ephemeral, and the other options or `directory` do not allow that.
-void check_ephemeral_options(const ServerOptions& options, const ClusterDirectory& directory);
+/// Throws if `options` conflict with each other, or with what `directory` stores.
+void check_server_options(const ServerOptions& options, const ClusterDirectory& directory);
 
 }  // namespace alate

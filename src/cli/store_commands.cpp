@@ -139,6 +139,14 @@ class OwnerRestorer {
 
 }  // namespace
 
+std::string describe_catalog_wait(const CatalogStatus& catalog, const fs::path& state_directory) {
+  if (catalog.cluster_id != 0 || state_directory.empty() ||
+      !StoreDirectory(state_directory).awaits_recovery())
+    return describe_awaited_members(catalog);
+  return "this machine was reset, and waits for a running or recovered cluster; to make a new "
+         "one, start one machine once without --join";
+}
+
 std::string describe_store(const ClusterDirectory& directory, ordered_json& status) {
   status["catalog"] = nullptr;
   status["storage"] = nullptr;
@@ -146,7 +154,8 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
       fetch_gateway_status(StoreDirectory(directory.get_path()));
   if (!catalog) return "";
   std::string text = describe_catalog(*catalog, status["catalog"]);
-  if (const std::string notice = describe_awaited_members(*catalog); !notice.empty())
+  if (const std::string notice = describe_catalog_wait(*catalog, directory.get_path());
+      !notice.empty())
     text += "No quorum: " + notice + ".\n";
   if (catalog->usage) text += describe_usage(*catalog->usage, status["storage"]);
   for (const CatalogStatus::Member& member : catalog->members) {
@@ -161,8 +170,15 @@ std::string describe_store(const ClusterDirectory& directory, ordered_json& stat
 
 void warn_of_awaited_members(const ClusterDirectory& directory) {
   const auto catalog = fetch_gateway_status(StoreDirectory(directory.get_path()));
-  if (const std::string notice = catalog ? describe_awaited_members(*catalog) : ""; !notice.empty())
+  if (!catalog) return;
+  const ClusterConfiguration configuration = directory.read_configuration();
+  const ServerOptions& server = configuration.server;
+  if (const auto notice = describe_catalog_wait(*catalog, directory.get_path()); !notice.empty()) {
     fmt::print("The catalog has no quorum yet: {}.\n", notice);
+  } else if (catalog->members.size() == 1 && server.join_addresses.empty() &&
+             !server.is_single_machine && !configuration.is_loopback_only()) {
+    fmt::print("Unless other machines join, its next start needs --single-machine.\n");
+  }
 }
 
 void resume_catalog(const ClusterDirectory& directory, const std::vector<std::string>& machines) {
@@ -229,10 +245,9 @@ void recover_store(const ClusterDirectory& directory, bool follows_recovery) {
   if (!report.corrupt_keys.empty())
     fmt::print("Those of datasets and ended jobs are restored from the commit markers.\n");
   fmt::print(
-      "This machine is now the only voter of the new cluster {}. Start it without --join.\n"
+      "This machine is now the only voter of a new cluster. Start it without --join.\n"
       "On each other machine, run `alate cluster recover --follow` and then start it with "
-      "--join.\n",
-      format_id(store.read_identity().cluster_id));
+      "--join.\n");
 }
 
 }  // namespace alate

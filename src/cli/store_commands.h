@@ -5,8 +5,13 @@
 #include <vector>
 
 #include "cli/cluster_directory.h"
+#include "cluster/catalog/catalog_status.h"
 
 namespace alate {
+
+/// Tells the operator why the store in `state_directory` has no catalog yet, or is empty.
+std::string describe_catalog_wait(const CatalogStatus& catalog,
+                                  const std::filesystem::path& state_directory);
 
 // The parts of `alate cluster` that concern a directory's stored data.
 

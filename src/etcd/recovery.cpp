@@ -139,6 +139,17 @@ RecoveryReport recover_catalog(const StoreDirectory& directory) {
   return report;
 }
 
+bool try_renew_recovered_cluster(const StoreDirectory& directory, SupervisorState& state) {
+  const LocalMemberState& member = state.member;
+  if (state.identity.previous_cluster_id == 0 || member.stop_digest == 0 ||
+      member.runs.size() != 1 || member.member_list.term != 0 || !member.address.empty())
+    return false;
+  const SupervisorState saved_state = state;
+  state.identity.cluster_id = generate_random_id();
+  directory.save_state(state, saved_state);
+  return true;
+}
+
 void prepare_to_follow_recovery(const StoreDirectory& directory) {
   const StoreIdentity identity = directory.read_identity();
   if (identity.cluster_id == 0) return;

@@ -23,4 +23,8 @@ RecoveryReport recover_catalog(const StoreDirectory& directory);
 /// Ends the store's membership and keeps its files. It then joins only a recovery of its cluster.
 void prepare_to_follow_recovery(const StoreDirectory& directory);
 
+/// If `state` is that of a recovered store that has not run yet, gives it another cluster id and
+/// returns true. So a copy of such a disk starts a cluster of its own, not a fork of this one.
+bool try_renew_recovered_cluster(const StoreDirectory& directory, SupervisorState& state);
+
 }  // namespace alate

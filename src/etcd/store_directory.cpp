@@ -147,6 +147,7 @@ void StoreDirectory::delete_data() const {
   const fs::path data_path = get_data_path();
   if (!fs::exists(data_path)) return;
   const StoreIdentity identity = read_optional_identity(get_identity_path());
+  const bool is_decommissioned = read_optional_member().is_decommissioned;
   // What an interrupted deletion leaves has no identity, so no node starts with it.
   fs::remove(get_identity_path());
   sync_path(data_path);
@@ -158,7 +159,9 @@ void StoreDirectory::delete_data() const {
   ::rmdir(data_path.c_str());
   if (identity.cluster_id == 0) return;
   try {
+    fs::remove(get_decommissioned_path());
     replace_file_durably(get_former_identity_path(), encode_checked_json(identity));
+    if (is_decommissioned) replace_file_durably(get_decommissioned_path(), "");
   } catch (const std::system_error& error) {  // The disk may still be full.
     log_error("catalog_state_not_saved", {{"reason", error.what()}});
   }
@@ -166,6 +169,11 @@ void StoreDirectory::delete_data() const {
 
 StoreId StoreDirectory::read_former_store_id() const {
   return read_optional_identity(get_former_identity_path()).store_id;
+}
+
+bool StoreDirectory::awaits_recovery() const {
+  return !has_joined_cluster() && read_former_store_id() != 0 &&
+         !fs::exists(get_decommissioned_path());
 }
 
 SupervisorState StoreDirectory::load_state() const {

@@ -16,6 +16,7 @@ namespace alate {
 ///   data/etcd.former/     that of its previous membership, until the new member has caught up
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
+///   decommissioned        exists if that store had been decommissioned
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
@@ -43,6 +44,8 @@ class StoreDirectory {
   void delete_data() const;
   /// The id of the last store with a cluster id that delete_data() deleted, or zero.
   StoreId read_former_store_id() const;
+  /// Whether the store has no cluster, and the last one that it had did not decommission it.
+  bool awaits_recovery() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
   /// stop. Throws after an
   /// I/O error on the member file, which may be intact and must not be overwritten.
@@ -81,6 +84,7 @@ class StoreDirectory {
  private:
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
   std::filesystem::path get_former_identity_path() const { return root_ / "former_identity.json"; }
+  std::filesystem::path get_decommissioned_path() const { return root_ / "decommissioned"; }
   std::filesystem::path get_former_etcd_path() const { return get_data_path() / "etcd.former"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
   /// Throws if they are damaged. After an I/O error, the last stop of `member` counts as a crash.

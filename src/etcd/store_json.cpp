@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster
                                                 previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
                                                 stop_digest, runs, member_list, records, address,
-                                                former_addresses, waived_keys)
+                                                former_addresses, waived_keys, is_decommissioned)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogState, term, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogEntry, position, content)
@@ -28,7 +28,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, sess
                                                 machine, address, key, phase, is_disk_full,
                                                 is_draining, is_joining, health, runs, member_list,
                                                 records, settled_tokens, is_inactive,
-                                                is_member_list_saved, waived_keys, restart)
+                                                is_member_list_saved, waived_keys, restart,
+                                                awaits_recovery, decommissioned_stores)
 
 namespace {
 
@@ -49,7 +50,9 @@ void remove_unused_fields(json& content) {
     if (content.value(name, json()).empty()) content.erase(name);
   }
   if (content.value("address", "").empty()) content.erase("address");
-  if (!content.value("is_inactive", false)) content.erase("is_inactive");
+  for (const char* name : {"is_inactive", "is_decommissioned"}) {
+    if (!content.value(name, false)) content.erase(name);
+  }
   if (!content.contains("records")) return;
   for (json& entry : content["records"]) {  // Pairs of a store id and a PeerRecord.
     if (!entry[1].value("is_inactive", false)) entry[1].erase("is_inactive");

@@ -8,6 +8,7 @@
 #include "etcd/catalog_gateway.h"
 #include "etcd/local_etcd.h"
 #include "etcd/log_segment.h"
+#include "etcd/recovery.h"
 #include "etcd/resume_request.h"
 #include "net/reactor_thread.h"
 
@@ -47,13 +48,15 @@ bool differs_only_in_progress(SupervisorStatus status, const SupervisorStatus& p
 /// leader, of VoterPlanner.
 class Supervisor final : public CatalogSupervisor {
  public:
-  Supervisor(const SupervisorOptions& options, const SupervisorState& state)
+  Supervisor(const SupervisorOptions& options, const SupervisorState& state, bool is_new_cluster)
       : directory_(options.state_directory),
         join_addresses_(options.join_addresses),
+        is_single_machine_(options.is_single_machine),
         lineage_(state.identity.get_lineage()),
         connector_(reactor_, options.secret, kWireVersion, this),
         member_({options.machine, options.address, join_addresses_, generate_random_id,
-                 directory_.read_former_store_id()},
+                 directory_.read_former_store_id(), directory_.awaits_recovery(),
+                 !is_new_cluster && !options.is_single_machine && !options.is_loopback_only},
                 state, Clock::now()) {}
 
   ~Supervisor() override { stop_threads(StopReason::kFailure); }
@@ -82,6 +85,8 @@ class Supervisor final : public CatalogSupervisor {
     const std::lock_guard lock(lineage_mutex_);
     return lineage_;
   }
+
+  bool is_single_machine() const override { return is_single_machine_; }
 
   void handle_descendant_peer() override {
     descendant_expiry_ = Clock::now() + kDescendantRetention;
@@ -139,6 +144,8 @@ class Supervisor final : public CatalogSupervisor {
     if (!member_.is_verified() && observation_.health.is_serving) verify_records();
     for (const StoreId store_id : observation_.decommissioned_stores)
       member_.forget_address(store_id);
+    if (observation_.decommissioned_stores.contains(member_.get_state().identity.store_id))
+      member_.record_decommission();
     member_.set_waived_stores(resume_listener_.list_waived_stores());
     member_.update_state(now);
     {
@@ -270,8 +277,12 @@ class Supervisor final : public CatalogSupervisor {
     return change.kind == ChangeKind::kAddLearner || change.kind == ChangeKind::kRemove;
   }
 
-  /// Also fills in the settled tokens of `status`.
+  /// Also fills in the settled tokens and the decommissioned stores of `status`.
   MemberChange plan_change(SupervisorStatus& status, Instant now) {
+    for (const StoreId store_id : observation_.decommissioned_stores) {
+      if (member_.get_live_peers().contains(store_id))
+        status.decommissioned_stores.insert(store_id);
+    }
     const MemberChange change = planner_.plan_change(status, member_.get_live_peers(),
                                                      observation_.decommissioned_stores, now);
     if (replaces_replica(change) && !verify_records()) return {ChangeKind::kWait};
@@ -364,6 +375,7 @@ class Supervisor final : public CatalogSupervisor {
   Reactor& reactor_ = thread_.get_reactor();
   const StoreDirectory directory_;
   const std::vector<std::string> join_addresses_;
+  const bool is_single_machine_;
   mutable std::mutex lineage_mutex_;
   ClusterLineage lineage_;
   std::atomic<Instant> descendant_expiry_;
@@ -400,7 +412,18 @@ std::unique_ptr<CatalogSupervisor> create_catalog_supervisor(const SupervisorOpt
   EtcdProcess::check_server_version();
   const StoreDirectory directory(options.state_directory);
   directory.create_store();
-  return std::make_unique<Supervisor>(options, directory.load_state());
+  SupervisorState state = directory.load_state();
+  const auto is_other_store = [&](const CatalogMember& member) {
+    return member.store_id != state.identity.store_id;
+  };
+  if (options.is_single_machine &&
+      std::ranges::any_of(state.member.member_list.list_required_members(), is_other_store)) {
+    throw std::runtime_error(
+        "--single-machine is given, but the catalog has other members; omit it, or decommission "
+        "them first");
+  }
+  const bool is_new_cluster = try_renew_recovered_cluster(directory, state);
+  return std::make_unique<Supervisor>(options, state, is_new_cluster);
 }
 
 }  // namespace alate

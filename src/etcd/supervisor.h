@@ -15,6 +15,9 @@ struct SupervisorOptions {
   std::string machine;
   std::string address;  ///< Of a port whose router passes streams to this supervisor.
   std::vector<std::string> join_addresses;
+  /// The operator has declared that no other machine has joined. No store may join.
+  bool is_single_machine = false;
+  bool is_loopback_only = false;  ///< No other host can dial `address`.
 };
 
 /// Runs a store's etcd member and catalog gateway on threads of its own, in the OS process of the

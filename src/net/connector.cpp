@@ -136,6 +136,7 @@ void Connector::send_hello(Connection& connection, const RouterHello& hello) con
   writer.write_fixed(cluster.id);
   writer.write_varint(cluster.ancestor_ids.size());
   for (const uint64_t id : cluster.ancestor_ids) writer.write_fixed(id);
+  writer.write_byte(catalog_port_ != nullptr && catalog_port_->is_single_machine());
   writer.write_fixed(hello.router);
   writer.write_fixed(hello.node);
   writer.write_byte(hello.lane == TransportLane::kBulk);
@@ -155,7 +156,7 @@ RouterHello Connector::parse_hello(const RoutedFrame& frame) const {
   ClusterLineage cluster{.id = reader.read_fixed<uint64_t>()};
   for (size_t count = reader.read_count(); count > 0; --count)
     cluster.ancestor_ids.push_back(reader.read_fixed<uint64_t>());
-  check_cluster(cluster);
+  check_cluster(cluster, reader.read_byte() != 0);
   return {.router = reader.read_fixed<RouterId>(),
           .node = reader.read_fixed<NodeId>(),
           .lane = reader.read_byte() != 0 ? TransportLane::kBulk : TransportLane::kNormal,
@@ -164,9 +165,15 @@ RouterHello Connector::parse_hello(const RoutedFrame& frame) const {
           .cluster = std::move(cluster)};
 }
 
-void Connector::check_cluster(const ClusterLineage& peer) const {
-  if (catalog_port_ == nullptr || peer.id == 0) return;
+void Connector::check_cluster(const ClusterLineage& peer, bool is_single_machine) const {
+  if (catalog_port_ == nullptr) return;
   const ClusterLineage own = catalog_port_->get_lineage();
+  if (is_single_machine && own.id == 0 && !catalog_port_->is_single_machine()) {
+    throw IncompatiblePeerError(
+        "the peer was started with --single-machine; to add machines, start it without that "
+        "option");
+  }
+  if (peer.id == 0) return;
   if (own.accepts_cluster(peer)) return;
   if (peer.has_ancestor(own.id)) catalog_port_->handle_descendant_peer();
   throw IncompatiblePeerError(fmt::format(

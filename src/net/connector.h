@@ -33,6 +33,8 @@ class CatalogPort {
 
   /// A connection to a cluster that the result does not accept fails permanently.
   virtual ClusterLineage get_lineage() const = 0;
+  /// If so, a store without a cluster id fails permanently to connect to this one.
+  virtual bool is_single_machine() const { return false; }
   /// A peer belongs to a forced recovery of this store's cluster.
   virtual void handle_descendant_peer() = 0;
   /// Takes over an authenticated connection from another machine's supervisor.
@@ -84,7 +86,7 @@ class Connector {
                               ErrorCallback on_error);
   void finish_handshake(HandshakeIterator handshake, const RoutedFrame& frame);
   RouterHello parse_hello(const RoutedFrame& frame) const;
-  void check_cluster(const ClusterLineage& peer) const;
+  void check_cluster(const ClusterLineage& peer, bool is_single_machine) const;
   void log_rejection(const CloseReason& reason);
   void evict_oldest_inbound_handshake();
   void expire_handshakes();

@@ -18,6 +18,8 @@ from typing import Any
 COMMAND_TIMEOUT = 180
 # A thread that waits for a hung disk takes no SIGSTOP, so its process may never stop.
 HUNG_DISK_TIMEOUT = 1
+RESUME_TIMEOUT = 10
+UNLISTED_MACHINES_LABEL = "unlisted-machines"
 PORT_BLOCK_SIZE = 200
 PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.
 
@@ -115,15 +117,37 @@ class NodeGroup:
         self._command = command
         self._environment = environment
         self._has_started = False
+        self.awaits_unlisted_machines = False  # After the last start_nodes().
+
+    def _make_cluster_command(self, action: str, *arguments: str) -> list[str]:
+        return [*self._command, "cluster", action, f"--dir={self.directory}", *arguments]
 
     def _run_cluster_command(self, action: str, *arguments: str) -> bytes:
-        command = [*self._command, "cluster", action, f"--dir={self.directory}", *arguments]
+        command = self._make_cluster_command(action, *arguments)
         return subprocess.check_output(command, env=self._environment, timeout=COMMAND_TIMEOUT)
 
     def start_nodes(self, node_count: int, base_port: int, *options: str) -> None:
         self._has_started = True
-        self._run_cluster_command("start", f"--nodes={node_count}", f"--base-port={base_port}",
-                                  *options)
+        output = self._run_cluster_command("start", f"--nodes={node_count}",
+                                           f"--base-port={base_port}", *options)
+        self.awaits_unlisted_machines = UNLISTED_MACHINES_LABEL.encode() in output
+
+    def resume_alone(self) -> None:
+        """Confirms to a restarted machine without --join that no other has joined.
+
+        On a full disk no quorum follows, so the command is ended once the machine has its waiver.
+        """
+        command = self._make_cluster_command("resume", UNLISTED_MACHINES_LABEL)
+        with subprocess.Popen(command, env=self._environment, stdout=subprocess.DEVNULL) as process:
+            while process.poll() is None:
+                try:
+                    process.wait(RESUME_TIMEOUT)
+                except subprocess.TimeoutExpired:
+                    members = self.get_status()["catalog"]["members"]
+                    if not any(member["awaited"] for member in members):
+                        return process.terminate()
+        if process.returncode != 0:
+            raise subprocess.CalledProcessError(process.returncode, command)
 
     def get_status(self) -> Any:
         """Returns the output of `alate cluster status --json`."""

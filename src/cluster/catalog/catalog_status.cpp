@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "cluster/catalog/restart_barrier.h"
+
 namespace alate {
 
 const std::string* find_majority_machine(std::span<const CatalogStatus::Member> members) {
@@ -42,6 +44,13 @@ std::string describe_awaited_members(const CatalogStatus& status) {
     if (member.is_awaited) machines.insert(member.machine);
   }
   if (machines.empty()) return "";
+  if (machines.contains(kUnlistedMachinesLabel)) {
+    return fmt::format(
+        "the restarted machine has no --join, and its disk may be from before others joined; if "
+        "any has, start it with --join; otherwise start it with --single-machine, or run `alate "
+        "cluster resume {}`",
+        kUnlistedMachinesLabel);
+  }
   return fmt::format(
       "the restarted machines wait for {}, which may have newer data; to continue without that "
       "data, run `alate cluster resume {}`",

@@ -50,6 +50,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   StoreIdentity& identity = state_.identity;
   const StoreId peer_id = status.identity.store_id;
   if (!dialed_address.empty()) identities_by_address_[dialed_address] = status.identity;
+  if (status.awaits_recovery) stores_awaiting_recovery_.insert(peer_id);
   if (status.identity.cluster_id != 0) forget_former_address(dialed_address);
   if (peer_id == identity.store_id || status.identity.cluster_id == 0) return;
   if (!identity.get_lineage().accepts_cluster(status.identity.get_lineage())) return;
@@ -65,6 +66,7 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   if (contact.session_id == status.session_id && contact.sequence > status.sequence) return;
   contact = {status.session_id, status.sequence, now};
 
+  if (status.decommissioned_stores.contains(identity.store_id)) record_decommission();
   if (const auto own = status.records.find(identity.store_id); own != status.records.end())
     check_own_record(own->second.last_run);
   const auto record = state_.member.records.find(peer_id);
@@ -196,6 +198,19 @@ std::vector<std::string> LocalMember::list_silent_join_addresses() const {
   return addresses;
 }
 
+std::vector<std::string> LocalMember::list_awaited_addresses() const {
+  std::vector<std::string> addresses = list_silent_join_addresses();
+  const auto names_other_store = [this](const std::string& address) {
+    const auto entry = identities_by_address_.find(address);
+    return entry != identities_by_address_.end() &&
+           entry->second.store_id != state_.identity.store_id;
+  };
+  if (options_.may_have_unlisted_members && addresses.empty() &&
+      std::ranges::none_of(options_.join_addresses, names_other_store))
+    addresses.emplace_back(kUnlistedMachinesLabel);
+  return addresses;
+}
+
 bool LocalMember::should_read_log(Instant now) const {
   return phase_ != MemberPhase::kRunning && has_usable_log() &&
          (!is_log_read_ || (!log_ && now >= next_log_read_time_));
@@ -246,8 +261,7 @@ void LocalMember::update_state(Instant now) {
   const bool is_log_known = phase_ == MemberPhase::kRunning || is_log_read_ || !has_usable_log();
   if (should_run_etcd() && log_ && !log_repair_.entries.empty())
     log_->position = std::max(log_->position, log_repair_.entries.back().position);
-  if (is_log_known)
-    barrier_.update_barrier(state_.member, log_, peers_, list_silent_join_addresses());
+  if (is_log_known) barrier_.update_barrier(state_.member, log_, peers_, list_awaited_addresses());
   merge_waived_keys(barrier_.get_waived_keys());
   if (phase_ == MemberPhase::kRunning) {
     const LogRepair& repair = barrier_.get_log_repair();
@@ -335,11 +349,12 @@ bool LocalMember::may_bootstrap(Instant now) const {
   if (!is_empty(state_.identity)) return false;
   const auto is_known_empty = [&](const std::string& address) {
     const auto entry = identities_by_address_.find(address);
-    return entry != identities_by_address_.end() && is_empty(entry->second);
+    return entry != identities_by_address_.end() && is_empty(entry->second) &&
+           !stores_awaiting_recovery_.contains(entry->second.store_id);
   };
   const std::vector<std::string>& addresses = options_.join_addresses;
   if (addresses.empty()) return true;
-  return now >= earliest_start_time_ + kBootstrapDelay &&
+  return !options_.awaits_recovery && now >= earliest_start_time_ + kBootstrapDelay &&
          std::ranges::all_of(addresses, is_known_empty) &&
          identities_by_address_.at(addresses.front()) == state_.identity;
 }
@@ -413,6 +428,8 @@ bool LocalMember::may_replicate_with(StoreId store_id) const {
 
 SupervisorStatus LocalMember::make_status() const {
   const bool is_run_unsaved = phase_ == MemberPhase::kRunning && !should_run_etcd();
+  // The first member of a cluster starts without a log.
+  const bool is_waiting = has_usable_log() || phase_ == MemberPhase::kWaiting;
   return {.identity = saved_state_.identity,
           .session_id = session_id_,
           .machine = options_.machine,
@@ -433,11 +450,12 @@ SupervisorStatus LocalMember::make_status() const {
                       .stop_answers = stop_answers_,
                       .commit_answers = commit_answers_,
                       .awaited_stores =
-                          has_usable_log() ? barrier_.get_awaited_stores() : std::set<StoreId>{},
+                          is_waiting ? barrier_.get_awaited_stores() : std::set<StoreId>{},
                       .awaited_addresses = barrier_.get_awaited_addresses(),
                       .log_tail = select_log_tail(),
                       .waived_stores = waived_stores_},
-          .is_inactive = is_inactive_};
+          .is_inactive = is_inactive_,
+          .awaits_recovery = options_.awaits_recovery && state_.identity.cluster_id == 0};
 }
 
 bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) const {

@@ -17,14 +17,18 @@ struct LocalMemberOptions {
   std::vector<std::string> join_addresses;
   std::function<uint64_t()> generate_random;  ///< Never returns zero.
   StoreId former_store_id = 0;                ///< That of the same directory before it was reset.
+  /// The store was reset while it belonged to a cluster, which may be restored on another machine.
+  bool awaits_recovery = false;
+  /// Machines that the disk does not list may have joined since it was written.
+  bool may_have_unlisted_members = false;
 };
 
 /// Decides which cluster a store belongs to, and when its etcd may run and with whom. It does no
 /// I/O: after any input, its owner calls update_state() and then makes the world match the getters.
 ///
 /// 1. An empty store bootstraps only if it has no join address, or if it is the first one and every
-///    other one has reported no cluster id, and no member has dialed it for some seconds. A store
-///    never changes its cluster id.
+///    other one has reported no cluster id, and no member has dialed it for some seconds. None of
+///    those stores may await a recovery. A store never changes its cluster id.
 /// 2. A run is durable on its store before etcd starts, and on a peer before that peer exchanges
 ///    Raft messages with it. So a disk that lacks a run or progress that a peer recorded is old.
 /// 3. A disk that is known to be old or corrupt never runs etcd again under the same key.
@@ -61,6 +65,7 @@ class LocalMember {
   /// For a decommissioned store, whose machine may now start another cluster. The address stays
   /// while the store is live or a member.
   void forget_address(StoreId store_id);
+  void record_decommission() { state_.member.is_decommissioned = true; }
   /// The store at `address` has a cluster id, so it cannot bootstrap a cluster.
   void forget_former_address(const std::string& address);
   void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
@@ -117,6 +122,8 @@ class LocalMember {
   bool may_join_dialing_peer(const SupervisorStatus& peer, Instant now) const;
   bool has_usable_log() const;
   std::vector<std::string> list_silent_join_addresses() const;
+  /// Those that the barrier needs if its newest list names only this store.
+  std::vector<std::string> list_awaited_addresses() const;
   RestartStatus::Sessions list_unanswered_sessions(const RestartStatus::Sessions& answers) const;
   LogTail select_log_tail() const;
   void answer_restarted_peers(Instant now);
@@ -167,6 +174,7 @@ class LocalMember {
   };
   std::map<StoreId, Contact> contacts_;
   std::map<std::string, StoreIdentity> identities_by_address_;
+  std::set<StoreId> stores_awaiting_recovery_;
 };
 
 /// Whether a disk with `runs` is older than the one on which a peer saw `recorded_run`.

@@ -8,6 +8,9 @@
 
 namespace alate {
 
+/// Stands for the join addresses of a store that has none but its own.
+inline constexpr char kUnlistedMachinesLabel[] = "unlisted-machines";
+
 /// What a member adds to its log before it starts etcd.
 struct LogRepair {
   uint64_t min_term = 0;  ///< It starts in at least this term, as having voted in it.

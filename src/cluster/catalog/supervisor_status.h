@@ -108,6 +108,7 @@ struct LocalMemberState {
   /// Those of the members before a forced recovery of this store, until a cluster answers there.
   std::map<StoreId, std::string> former_addresses;
   std::set<MemberKey> waived_keys;  ///< Of the members without which the others have resumed.
+  bool is_decommissioned = false;
 
   bool operator==(const LocalMemberState&) const = default;
 };
@@ -201,7 +202,9 @@ struct SupervisorStatus {
   RestartStatus restart;
   /// From a leader with no change to make: get_token() of each status that it has considered.
   std::vector<uint64_t> settled_tokens;
-  bool is_inactive = false;  ///< The operator has drained or stopped it. A crash is neither.
+  bool is_inactive = false;      ///< The operator has drained or stopped it. A crash is neither.
+  bool awaits_recovery = false;  ///< See LocalMemberOptions.
+  std::set<StoreId> decommissioned_stores;  ///< From a leader: those that are live.
 
   /// True also for a store that is not a member.
   bool is_healthy() const {

@@ -1,6 +1,6 @@
 # A machine that returns with a disk from the time when it was the only one confirms no second value
-# for a name, also if it has no --join and no other machine reaches it. It cannot tell that from the
-# restart of a cluster of one; see journal/restarts.md. In the control, its --join names the others.
+# for a name, also if it has no --join and no other machine reaches it. In the control, its --join
+# names the others.
 # case: timeout=90 severity=1
 import shutil
 

@@ -119,6 +119,7 @@ class ModelCluster {
     const std::string label = std::to_string(index);
     LocalMemberOptions options{label, label, {}, [this] { return random_() | 1; }};
     if (index != 0) options.join_addresses = {"0"};
+    options.may_have_unlisted_members = true;
     store.member = std::make_unique<LocalMember>(options, store.disk.state, now_);
     store.planner = {};
   }
@@ -147,8 +148,8 @@ class ModelCluster {
 
   void take_snapshot() {
     Store& store = stores_[faulty_index_];
-    // A disk from before a second machine joined names nobody who could contradict it.
-    if (store.disk.state.member.member_list.list_required_members().size() < 2) return;
+    // An empty directory is no rollback.
+    if (store.disk.state.member.member_list.members.empty()) return;
     store.snapshot = {store.disk.state, store.etcd ? store.etcd->get_synced_log() : store.disk.log};
   }
 
@@ -269,6 +270,12 @@ class ModelCluster {
   void reconcile_store(size_t index) {
     Store& store = stores_[index];
     store.member->set_draining(store.is_draining);
+    // The operator resumes a machine whose disk is right to list no other.
+    for (const StoreId awaited : store.member->list_awaited_stores()) {
+      if (store.member->find_awaited_address(awaited) == kUnlistedMachinesLabel && index == 0 &&
+          (faulty_index_ != 0 || rollback_count_ == 0))
+        store.member->set_waived_stores({awaited});
+    }
     store.member->update_state(now_);
     if (!store.member->should_run_etcd()) return stop_etcd(index);
     if (store.etcd) return;
