@@ -28,6 +28,13 @@ The offered log replaces the catalog's in one transaction, which is conditional 
 later cluster has used the shard, and the offer is refused. A takeover counts even without a commit, since its owner has answered from that state. Otherwise the longer log wins. After two recoveries, followers
 of both former clusters can offer logs, so `shard/ID/INDEX/adoption` records whose log is there, and the later cluster's wins. A log of over 127 changes takes several transactions, of which each leaves a complete log.
 
+## Starts and upgrades
+
+A start or an upgrade commits the service's record and its handler together. The handler's record now has the name as its metadata, and its key has both ids, so a marker has the whole record. The revision of that commit orders it
+against the catalog's. It is adopted if it is later, and no later cluster has changed the record or taken over a shard. If it is of another id, the service that it replaces was dropped, and its files are removed.
+
+A drop alone leaves no marker, so a recovery can still miss it. The service then exists with its last states, or raises that its files are gone, and can be dropped again. No confirmed state is lost by that.
+
 ## Stores that share a label
 
 Services wait until each store has offered its markers. That was counted by label, so the first of two stores on a machine released both. It is now counted by store. Only a store without

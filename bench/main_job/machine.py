@@ -70,6 +70,8 @@ def start_server(options: argparse.Namespace, stack: ExitStack) -> None:
     if options.index > 0:
         wait_for_nodes(options, 1)
         arguments.append(f"--join={options.servers[0]}")
+    if len(options.servers) == 1:
+        arguments.append("--single-machine")
     options.data_directory.mkdir(0o700, parents=True, exist_ok=True)
     if options.nodes > len(options.servers):
         group = NodeGroup([options.alate], options.data_directory)

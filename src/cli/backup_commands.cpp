@@ -1,6 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <future>
 
@@ -27,17 +27,38 @@ struct BackupOptions {
   std::string directory;
 };
 
+/// The root of a new file system counts as empty.
+bool is_unused_directory(const fs::path& directory) {
+  return std::ranges::all_of(fs::directory_iterator(directory),
+                             [](const fs::path& path) { return path.filename() == "lost+found"; });
+}
+
 FileDescriptor lock_directory(const fs::path& directory, bool is_writing) {
   if (is_writing) create_private_directory(directory);
-  if (!fs::exists(directory / kLockName) && !(is_writing && fs::is_empty(directory))) {
+  if (!fs::exists(directory / kLockName) && !(is_writing && is_unused_directory(directory))) {
     throw std::runtime_error(directory.string() +
                              (is_writing ? " is not empty, and has no backup" : " has no backup"));
   }
   FileDescriptor lock =
       open_private_file(directory / kLockName, is_writing ? O_RDWR | O_CREAT : O_RDONLY);
-  if (::flock(lock.get(), (is_writing ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0)
+  // Copies by `cp -al` share the file, so each directory locks the byte at its inode number. A lock
+  // on the directory itself would not exclude other NFS clients.
+  struct stat status {};
+  ::stat(directory.c_str(), &status);
+  const struct flock range = {.l_type = static_cast<int16_t>(is_writing ? F_WRLCK : F_RDLCK),
+                              .l_start = static_cast<off_t>(status.st_ino % INT64_MAX),
+                              .l_len = 1};
+  if (::fcntl(lock.get(), F_OFD_SETLK, &range) != 0)
     throw std::runtime_error("another backup or restore uses " + directory.string());
   return lock;
+}
+
+/// This command may have created `directory`, and a killed one may have left unsynced names in it.
+void sync_directories(const fs::path& directory) {
+  for (const char* name : {kArchiveFileDirectory, kManifestDirectory}) {
+    if (fs::exists(directory / name)) sync_path(directory / name);
+  }
+  sync_directory_and_ancestors(directory);
 }
 
 template <typename Operation>
@@ -47,6 +68,7 @@ int run_operation(const BackupOptions& options) {
   if (options.directory.empty()) throw UsageError("DIRECTORY is empty");
   const fs::path directory = fs::weakly_canonical(fs::absolute(options.directory));
   const FileDescriptor lock = lock_directory(directory, kIsBackup);
+  if (kIsBackup) sync_directories(directory);
   // These outlive the node, which has their callbacks.
   std::optional<Operation> operation;
   std::optional<DirectoryDisk> archive;

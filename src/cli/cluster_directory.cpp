@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <atomic>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -30,6 +31,14 @@ namespace fs = std::filesystem;
 constexpr const char* kConfigurationFileName = "cluster.json";
 
 fs::path get_user_state_directory() { return get_user_directory("XDG_STATE_HOME", ".local/state"); }
+
+/// All fields are zero unless another process holds a lock on `path`.
+struct flock read_lock(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+  return lock;
+}
 
 }  // namespace
 
@@ -101,11 +110,20 @@ FileDescriptor ClusterDirectory::lock_store() const {
 
 bool ClusterDirectory::has_held_store() const { return fs::exists(get_lock_path(kStoreName)); }
 
+// The count is the offset at which the lock begins.
+std::function<void()> ClusterDirectory::make_progress_reporter(const FileDescriptor& store_lock) {
+  return [descriptor = store_lock.get(), count = std::make_shared<std::atomic<off_t>>()] {
+    const struct flock range = {.l_type = F_UNLCK, .l_len = ++*count};
+    ::fcntl(descriptor, F_SETLK, &range);
+  };
+}
+
+uint64_t ClusterDirectory::read_progress_count() const {
+  return read_lock(get_lock_path(kStoreName)).l_start;
+}
+
 pid_t ClusterDirectory::find_running_process(const std::string& name) const {
-  const FileDescriptor file(::open(get_lock_path(name).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  const bool is_locked = ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  return is_locked ? std::max(lock.l_pid, 0) : 0;
+  return std::max(read_lock(get_lock_path(name)).l_pid, 0);
 }
 
 std::vector<int> ClusterDirectory::find_running_nodes(

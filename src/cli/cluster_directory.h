@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -90,6 +91,10 @@ class ClusterDirectory {
   std::optional<FileDescriptor> try_lock(const std::string& name) const;
   /// Creates the directory if necessary, and takes the lock kStoreName or throws.
   FileDescriptor lock_store() const;
+  /// Returns a thread-safe function by which the holder of `store_lock` reports progress.
+  static std::function<void()> make_progress_reporter(const FileDescriptor& store_lock);
+  /// The number of those reports, for another process. It needs no access to the disk's data.
+  uint64_t read_progress_count() const;
   /// Whether lock_store() was ever called for this directory.
   bool has_held_store() const;
   /// The process that holds the lock `name`, or zero.

@@ -27,6 +27,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kExitCheckInterval = 100ms;
+/// Since the signal, or since the store last reported progress.
 constexpr Duration kStopTimeout = 3s;
 /// Nodes are rarely all at their limit, so each may use this multiple of an equal share.
 constexpr uint64_t kMemoryOvercommitFactor = 2;
@@ -179,9 +180,13 @@ void stop_processes(const ClusterDirectory& directory, std::vector<std::string> 
   const auto has_exited = [&](const auto& name) {
     return directory.find_running_process(name) == 0;
   };
-  for (const Instant deadline = Clock::now() + kStopTimeout; Clock::now() < deadline;) {
+  uint64_t progress_count = 0;
+  for (Instant deadline = Clock::now() + kStopTimeout; Clock::now() < deadline;) {
     std::erase_if(names, has_exited);
     if (names.empty()) return;
+    if (const uint64_t count = directory.read_progress_count();
+        std::exchange(progress_count, count) < count)
+      deadline = Clock::now() + kStopTimeout;
     std::this_thread::sleep_for(2ms);
   }
   if (signal_number != SIGKILL) stop_processes(directory, std::move(names), SIGKILL);

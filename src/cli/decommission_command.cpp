@@ -8,9 +8,11 @@
 #include "cli/client_session.h"
 #include "cli/commands.h"
 #include "cluster/catalog/store_registry.h"
+#include "cluster/services/service_records.h"
 #include "cluster/storage/catalog_follower.h"
 #include "cluster/storage/files/file_record.h"
 #include "node/components/catalog_component.h"
+#include "node/storage/storage_component.h"
 
 namespace alate {
 namespace {
@@ -19,6 +21,7 @@ namespace {
 constexpr std::chrono::milliseconds kCheckInterval{2500};
 /// A machine that has the only replicas of some files may be restarting.
 constexpr std::chrono::seconds kUnavailabilityTimeout{20};
+constexpr std::chrono::seconds kVerificationTimeout{10};
 
 struct DecommissionOptions {
   ClientOptions client;
@@ -123,38 +126,74 @@ std::set<StoreId> list_running_stores() {
 /// What still depends on some stores.
 struct RemainingState {
   std::string description;  ///< Empty if nothing does.
-  /// Of the files that have no replica in a running store, if no other file remains.
-  std::vector<std::string> unavailable_keys;
+  /// By file key. A record of a later release has no value.
+  std::map<std::string, std::optional<FileRecord>> files;
 };
 
 RemainingState read_remaining_state(const std::set<StoreId>& stores) {
-  const std::set<StoreId> running_stores = list_running_stores();
-  const auto has_replica_in = [](const FileRecord& record, const std::set<StoreId>& candidates) {
-    return std::ranges::any_of(record.replicas, [&](const Replica& replica) {
-      return candidates.contains(replica.store);
-    });
-  };
-  size_t file_count = 0;
-  std::vector<std::string> unavailable_keys;
+  RemainingState remaining;
+  const auto is_leaving = [&](const Replica& replica) { return stores.contains(replica.store); };
   try {
     visit_prefix(kFileKeyPrefix, [&](const CatalogEntry& entry) {
       if (entry.value.empty()) return;  // The key of FileIndex::make_barrier().
-      const std::optional<FileRecord> record = FileRecord::decode(entry.value, entry.revision);
-      if (record && !has_replica_in(*record, stores)) return;
-      ++file_count;
-      if (record && !has_replica_in(*record, running_stores))
-        unavailable_keys.push_back(entry.key.substr(std::string_view(kFileKeyPrefix).size()));
+      std::optional<FileRecord> record = FileRecord::decode(entry.value, entry.revision);
+      if (!record || std::ranges::any_of(record->replicas, is_leaving))
+        remaining.files[entry.key.substr(std::strlen(kFileKeyPrefix))] = std::move(record);
     });
   } catch (const std::runtime_error& error) {
     return {error.what()};
   }
-  if (unavailable_keys.size() < file_count) unavailable_keys.clear();
-  if (file_count > 0) return {"it holds " + format_count(file_count, "file"), unavailable_keys};
+  if (!remaining.files.empty()) {
+    remaining.description = "it holds " + format_count(remaining.files.size(), "file") +
+                            ", such as " + remaining.files.begin()->first;
+    return remaining;
+  }
   const NodeLock lock;
   for (const auto& member : get_node().get_component<CatalogComponent>().get_status().members) {
     if (stores.contains(member.store_id)) return {"it is a member of the catalog"};
   }
   return {};
+}
+
+bool has_intact_replica(const std::string& key, const FileRecord& record) {
+  const auto completion = std::make_shared<std::promise<bool>>();
+  {
+    const NodeLock lock;
+    get_storage_component().get_service().get_files().get_verifier().verify_replicas(
+        key, record, 1, [completion](bool is_verified) { completion->set_value(is_verified); });
+  }
+  return completion->get_future().get();
+}
+
+/// Returns the keys of `remaining` of which no running store has an intact replica, as far as it
+/// gets in kVerificationTimeout. It adds the others to `verified_keys`, and skips those.
+std::set<std::string> find_unavailable_keys(const RemainingState& remaining,
+                                            std::set<std::string>& verified_keys) {
+  std::set<std::string> keys;
+  const Instant deadline = Clock::now() + kVerificationTimeout;
+  for (const auto& [key, record] : remaining.files) {
+    if (Clock::now() >= deadline) break;
+    if (!record || verified_keys.contains(key)) continue;
+    (has_intact_replica(key, *record) ? verified_keys : keys).insert(key);
+  }
+  return keys;
+}
+
+/// The key of a service's file has only its id, so this adds the name.
+std::vector<std::string> describe_files(const std::set<std::string>& keys) {
+  std::map<std::string, std::string> names_by_prefix;
+  visit_prefix(kServiceKeyPrefix, [&](const CatalogEntry& entry) {
+    if (const auto service = try_decode_service_record<ServiceRecord>(entry.value)) {
+      names_by_prefix[get_service_file_prefix(service->id)] =
+          entry.key.substr(std::strlen(kServiceKeyPrefix));
+    }
+  });
+  std::vector<std::string> lines;
+  for (const std::string& key : keys) {
+    const auto name = names_by_prefix.find(key.substr(0, get_service_file_prefix(0).size()));
+    lines.push_back(name == names_by_prefix.end() ? key : key + " of the service " + name->second);
+  }
+  return lines;
 }
 
 /// A running store may be the replacement of a lost one with its label. It is selected only after
@@ -169,25 +208,31 @@ std::set<StoreId> select_leaving_stores(const std::set<StoreId>& stores) {
 /// Throws if something still depends on `stores` at the timeout, or cannot move.
 void await_move(const std::set<StoreId>& stores, const DecommissionOptions& options) {
   const Instant start_time = Clock::now();
+  std::set<std::string> verified_keys;
+  size_t previous_count = SIZE_MAX;
   for (Instant progress_time = start_time;;) {
     std::this_thread::sleep_for(kCheckInterval);
     const RemainingState remaining = read_remaining_state(stores);
     if (remaining.description.empty()) return;
     const Instant now = Clock::now();
-    if (remaining.unavailable_keys.empty()) progress_time = now;
-    if (now - start_time < Seconds(options.timeout_seconds) &&
-        now - progress_time < kUnavailabilityTimeout)
-      continue;
-    if (remaining.unavailable_keys.empty()) {
+    const bool has_timed_out = now - start_time >= Seconds(options.timeout_seconds);
+    const bool has_progressed =
+        std::exchange(previous_count, remaining.files.size()) != remaining.files.size();
+    const std::set<std::string> unavailable_keys =
+        has_progressed && !has_timed_out ? std::set<std::string>()
+                                         : find_unavailable_keys(remaining, verified_keys);
+    if (unavailable_keys.empty()) progress_time = now;
+    if (!has_timed_out && now - progress_time < kUnavailabilityTimeout) continue;
+    if (unavailable_keys.empty()) {
       throw std::runtime_error(fmt::format(
           "{} is not decommissioned yet: {}. The move continues; run this command again",
           options.machine, remaining.description));
     }
     throw std::runtime_error(fmt::format(
         "{} is not decommissioned yet: no running machine has a replica of these files:\n  {}\n"
-        "Start a machine that has them, or drop those datasets and jobs, and run this command "
-        "again",
-        options.machine, fmt::join(remaining.unavailable_keys, "\n  ")));
+        "Start a machine that has them, or drop those datasets, jobs and services, and run this "
+        "command again",
+        options.machine, fmt::join(describe_files(unavailable_keys), "\n  ")));
   }
 }
 

@@ -90,14 +90,15 @@ void serve_cluster(const ClusterDirectory& directory) {
   std::unique_ptr<CatalogSupervisor> supervisor;
   std::optional<CatalogStopper> stopper;
   if (configuration.client_pid == 0 && !configuration.server.is_ephemeral) {
-    supervisor =
-        create_catalog_supervisor({.state_directory = directory.get_path(),
-                                   .secret = options.router.secret,
-                                   .machine = configuration.server.get_machine_label(),
-                                   .address = configuration.get_node_address(0),
-                                   .join_addresses = configuration.server.join_addresses,
-                                   .is_single_machine = configuration.server.is_single_machine,
-                                   .is_loopback_only = configuration.is_loopback_only()});
+    supervisor = create_catalog_supervisor(
+        {.state_directory = directory.get_path(),
+         .secret = options.router.secret,
+         .machine = configuration.server.get_machine_label(),
+         .address = configuration.get_node_address(0),
+         .join_addresses = configuration.server.join_addresses,
+         .is_single_machine = configuration.server.is_single_machine,
+         .is_loopback_only = configuration.is_loopback_only(),
+         .on_progress = ClusterDirectory::make_progress_reporter(store_lock)});
     options.router.catalog_port = supervisor.get();
     stopper.emplace(directory, *supervisor);
   }
@@ -165,10 +166,14 @@ void start_router_process(const ClusterDirectory& directory) {
   const pid_t pid = launcher.spawn_child({"cluster", "router", "--dir", directory.get_path()},
                                          directory.get_log_path(ClusterDirectory::kRouterName));
   launcher.finish_spawning();
-  const std::string report = launcher.read_report(kStartTimeout).value_or("");
+  std::optional<std::string> report;
+  for (uint64_t progress_count = 0; !(report = launcher.read_report(kStartTimeout));) {
+    const uint64_t previous_count = std::exchange(progress_count, directory.read_progress_count());
+    if (progress_count == previous_count) break;
+  }
   ::waitpid(pid, nullptr, 0);
   if (report == kReadyReport) return;
-  throw std::runtime_error(report.empty() ? "the router did not start" : report);
+  throw std::runtime_error(report.value_or("").empty() ? "the router did not start" : *report);
 }
 
 std::unique_ptr<Transport> attach_to_router_process(const ClusterDirectory& directory,

@@ -112,10 +112,7 @@ void StoreDirectory::create_store() const {
   if (has_store()) return;
   replace_file_durably(get_identity_path(),
                        encode_checked_json(StoreIdentity{.store_id = generate_random_id()}));
-  for (fs::path path = root_; path.has_relative_path() && ::access(path.c_str(), R_OK | W_OK) == 0;
-       path = path.parent_path()) {
-    sync_path(path);  // Any of them may be new.
-  }
+  sync_directory_and_ancestors(root_);
 }
 
 bool StoreDirectory::has_identity() const { return fs::exists(get_identity_path()); }
@@ -297,6 +294,7 @@ void StoreDirectory::rewrite_etcd_files() const {
     for (off_t offset = 0; offset == 0 || !is_database; offset += kBlockBytes) {
       const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
       if (size == 0) break;
+      on_progress_();
       const bool is_unused = size > 0 && block.find_first_not_of('\0') == Bytes::npos;
       if (size < 0 || (!is_unused && ::pwrite(file.get(), block.data(), size, offset) != size))
         throw std::system_error(errno, std::generic_category(), "cannot rewrite " + path.string());
@@ -329,8 +327,10 @@ uint64_t StoreDirectory::seal_etcd_files() const {
   for (const fs::path& path : list_etcd_files()) {
     sync_path(path);
     std::ifstream file(path, std::ios::binary);
-    while (file.read(buffer.data(), std::ssize(buffer)).gcount() > 0)
+    while (file.read(buffer.data(), std::ssize(buffer)).gcount() > 0) {
       digest = XXH3_64bits_withSeed(buffer.data(), file.gcount(), digest);
+      on_progress_();
+    }
     if (file.bad() || !file.eof())
       throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
     sync_path(path.parent_path());

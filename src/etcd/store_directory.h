@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -20,8 +21,10 @@ namespace alate {
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
-  explicit StoreDirectory(std::filesystem::path state_directory)
-      : root_(std::move(state_directory)) {}
+  /// `on_progress` runs for each block that a pass over etcd's files has processed.
+  explicit StoreDirectory(
+      std::filesystem::path state_directory, std::function<void()> on_progress = [] {})
+      : root_(std::move(state_directory)), on_progress_(std::move(on_progress)) {}
 
   std::filesystem::path get_data_path() const { return root_ / "data"; }
   std::filesystem::path get_etcd_path() const { return get_data_path() / "etcd"; }
@@ -92,6 +95,7 @@ class StoreDirectory {
   bool are_etcd_files_intact(const LocalMemberState& member) const;
 
   std::filesystem::path root_;
+  std::function<void()> on_progress_;
 };
 
 /// A nonzero number from the operating system's generator.

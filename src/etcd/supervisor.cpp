@@ -49,7 +49,7 @@ bool differs_only_in_progress(SupervisorStatus status, const SupervisorStatus& p
 class Supervisor final : public CatalogSupervisor {
  public:
   Supervisor(const SupervisorOptions& options, const SupervisorState& state, bool is_new_cluster)
-      : directory_(options.state_directory),
+      : directory_(options.state_directory, options.on_progress),
         join_addresses_(options.join_addresses),
         is_single_machine_(options.is_single_machine),
         lineage_(state.identity.get_lineage()),
@@ -410,7 +410,7 @@ class Supervisor final : public CatalogSupervisor {
 
 std::unique_ptr<CatalogSupervisor> create_catalog_supervisor(const SupervisorOptions& options) {
   EtcdProcess::check_server_version();
-  const StoreDirectory directory(options.state_directory);
+  const StoreDirectory directory(options.state_directory, options.on_progress);
   directory.create_store();
   SupervisorState state = directory.load_state();
   const auto is_other_store = [&](const CatalogMember& member) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ struct SupervisorOptions {
   /// The operator has declared that no other machine has joined. No store may join.
   bool is_single_machine = false;
   bool is_loopback_only = false;  ///< No other host can dial `address`.
+  /// Runs on any thread while a start or a stop reads etcd's files.
+  std::function<void()> on_progress = [] {};
 };
 
 /// Runs a store's etcd member and catalog gateway on threads of its own, in the OS process of the

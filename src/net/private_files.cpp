@@ -62,6 +62,12 @@ void sync_path(const fs::path& path) {
   if (::fsync(open_private_file(path, O_RDONLY).get()) != 0) throw_file_error("sync", path);
 }
 
+void sync_directory_and_ancestors(fs::path directory) {
+  for (; directory.has_relative_path() && ::access(directory.c_str(), R_OK | W_OK) == 0;
+       directory = directory.parent_path())
+    sync_path(directory);
+}
+
 void replace_file_durably(const fs::path& path, ByteView content) {
   const fs::path temporary_path = path.string() + ".new";
   write_private_file(temporary_path, content);

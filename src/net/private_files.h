@@ -23,6 +23,8 @@ void overwrite_private_file(const std::filesystem::path& path, ByteView content)
 
 /// Makes the content of the file or directory `path` survive a power loss.
 void sync_path(const std::filesystem::path& path);
+/// Syncs `directory`, and each ancestor that this user may have created or added an entry to.
+void sync_directory_and_ancestors(std::filesystem::path directory);
 /// Atomically replaces `path`, and returns once that survives a power loss.
 void replace_file_durably(const std::filesystem::path& path, ByteView content);
 

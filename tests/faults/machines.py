@@ -47,19 +47,20 @@ class Machine(NodeGroup):
             self.expected_router_start_count += 1
         super().restart_node(name)
 
-    def join_cluster(self, base_port, secret_file, join_addresses):
+    def join_cluster(self, base_port, secret_file, join_addresses, *options):
         self.expected_router_start_count += 1
         self.address = f"{self.host}:{base_port}"
         self.start_nodes(
             len(self.node_names), base_port, f"--listen-host={self.host}", "--threads=2",
             f"--name-prefix={self.name}n", f"--machine={self.name}", f"--secret-file={secret_file}",
-            *(f"--join={address}" for address in join_addresses))
+            *(f"--join={address}" for address in join_addresses), *options)
 
 
 class SimulatedCluster:
     def __init__(self, network, directory, base_port):
         self.network = network
         self.machines = []
+        self.is_single_machine = False
         self.secret_file = create_secret_file(directory)
         self._base_port = base_port
 
@@ -69,7 +70,8 @@ class SimulatedCluster:
             self.machines.append(machine)
         base_port = self._base_port + self.machines.index(machine) * len(machine.node_names)
         machine.join_cluster(base_port, self.secret_file,
-                             [other.address for other in self.machines if other is not machine])
+                             [other.address for other in self.machines if other is not machine],
+                             *["--single-machine"] * self.is_single_machine)
 
     def start_pool(self, machine):
         """Starts as many ephemeral nodes as `machine` has, on its host, and returns their group."""

@@ -111,6 +111,7 @@ def record_simulated_cluster(options, stack):
     network = stack.enter_context(
         closing(NamespaceNetwork() if needs_namespaces else LoopbackNetwork()))
     cluster = stack.enter_context(closing(SimulatedCluster(network, directory, options.base_port)))
+    cluster.is_single_machine = options.machines == 1
     for index in range(options.machines):
         machine = Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network)
         if has_disk_faults(options):

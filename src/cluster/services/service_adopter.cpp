@@ -25,12 +25,12 @@ auto select_prefix(const Map& map, const std::string& prefix) {
 /// Returns the default record if `entry` is absent, and nothing if it has a later format.
 template <typename Record>
 std::optional<Record> try_decode_entry(const CatalogEntry& entry) {
-  try {
-    ByteReader reader(entry.value);
-    return entry.exists() ? read_service_record<Record>(reader) : Record();
-  } catch (const DecodeError&) {
-    return std::nullopt;
-  }
+  return entry.exists() ? try_decode_service_record<Record>(entry.value) : Record();
+}
+
+/// The revision of the start or upgrade that has committed `handler`.
+Revision get_commit_revision(const FileRecord& handler) {
+  return handler.first_revision % kRevisionsPerHistory;
 }
 
 ShardLog make_log(const std::map<std::string, FileRecord>& records) {
@@ -47,6 +47,12 @@ ShardLog make_log(const std::map<std::string, FileRecord>& records) {
 void ServiceAdopter::add_marker(const std::string& key, const FileRecord& record,
                                 uint64_t cluster_id) {
   markers_[kFileKeyPrefix + key] = {record, cluster_id};
+  std::optional<ServiceRecord> service = parse_handler_key(key);
+  if (!service || record.metadata.empty()) return;  // Earlier releases stored no name there.
+  service->user = record.user;
+  Definition& definition = definitions_[get_service_key(record.metadata)];
+  if (definition.revision < get_commit_revision(record))
+    definition = {*service, get_commit_revision(record), cluster_id};
 }
 
 void ServiceAdopter::adopt_files(std::function<void()> on_done) {
@@ -79,9 +85,15 @@ CatalogEntry ServiceAdopter::get_entry(const std::string& key) const {
 
 void ServiceAdopter::commit_adoptions() {
   std::vector<CatalogTransaction> transactions;
+  for (const auto& [key, definition] : definitions_) {
+    CatalogTransaction transaction = plan_change(get_entry(key), definition);
+    if (!transaction.writes.empty()) transactions.push_back(std::move(transaction));
+  }
+  plan_removals(transactions);
+  const bool has_changes = !transactions.empty();
   for (const auto& [key, entry] : select_prefix(entries_, kServiceKeyPrefix)) {
     const auto service = try_decode_entry<ServiceRecord>(entry);
-    if (!service || service->state != ServiceState::kLive) continue;
+    if (has_changes || !service || service->state != ServiceState::kLive) continue;
     const auto add_transaction = [&, &entry = entry](CatalogTransaction transaction) {
       transaction.conditions.push_back({entry.key, entry.revision});
       if (!transaction.writes.empty()) transactions.push_back(std::move(transaction));
@@ -100,15 +112,65 @@ void ServiceAdopter::commit_adoptions() {
   for (const CatalogTransaction& transaction : transactions) {
     context_.catalog.commit_transaction(
         transaction,
-        guard_.wrap([arrive, key = transaction.writes.front().key](const CatalogResult& result) {
-          if (result.is_committed)
-            log_info("file_adopted", {{"key", key.substr(std::strlen(kFileKeyPrefix))}});
+        guard_.wrap([arrive, write = transaction.writes.front()](const CatalogResult& result) {
+          if (result.is_committed && write.value)
+            log_info("file_adopted", {{"key", write.key.substr(std::strlen(kFileKeyPrefix))}});
           arrive();
         }));
   }
 }
 
-// The recovery may have removed a corrupt record.
+CatalogTransaction ServiceAdopter::plan_change(const CatalogEntry& entry,
+                                               const Definition& definition) {
+  const std::optional<ServiceRecord> current = try_decode_entry<ServiceRecord>(entry);
+  const ServiceRecord& service = definition.service;
+  if (!current || current->handler_id == service.handler_id) return {};
+  const std::string handler_key = kFileKeyPrefix + get_handler_key(*current);
+  const CatalogEntry handler_entry = get_entry(handler_key);
+  const std::optional<FileRecord> handler =
+      FileRecord::decode(handler_entry.value, handler_entry.revision);
+  // Only an adopted or restored record is later than the commit of its handler.
+  const Revision revision =
+      handler ? std::min(get_commit_revision(*handler), entry.revision) : entry.revision;
+  const Revision end_revision = history_.get_end_revision(definition.cluster_id);
+  const bool is_adopted = revision < entry.revision && revision > kRestoredServiceFileRevision;
+  if (definition.revision <= revision || (entry.revision > end_revision && !is_adopted)) return {};
+
+  CatalogTransaction transaction = plan_definition(service);
+  const std::string initial_key = kFileKeyPrefix + get_initial_state_key(service.id);
+  if (!entries_.contains(initial_key) && !markers_.contains(initial_key)) return {};
+  transaction.conditions.push_back({entry.key, entry.revision});
+  for (uint8_t index = 0; index < kShardCount; ++index) {
+    const CatalogEntry shard =
+        get_entry(get_shard_key({.service_id = current->id, .index = index}));
+    if (shard.revision > end_revision) return {};
+    transaction.conditions.push_back({shard.key, shard.revision});
+  }
+  transaction.writes.push_back({handler_key});
+  transaction.writes.push_back({entry.key, encode_service_record(service)});
+  if (entry.exists() && current->id != service.id) replaced_ids_[entry.key].insert(current->id);
+  return transaction;
+}
+
+void ServiceAdopter::plan_removals(std::vector<CatalogTransaction>& transactions) const {
+  for (const auto& [service_key, ids] : replaced_ids_) {
+    const std::optional<ServiceRecord> current =
+        try_decode_entry<ServiceRecord>(get_entry(service_key));
+    for (const uint64_t id : ids) {
+      if (!current || current->id == id) continue;
+      for (const std::string& prefix :
+           {kFileKeyPrefix + get_service_file_prefix(id), get_shard_key_prefix(id)}) {
+        CatalogTransaction removal;
+        for (const auto& [key, entry] : select_prefix(entries_, prefix)) {
+          if (removal.writes.size() < kMaxTransactionKeyCount) removal.writes.push_back({key});
+        }
+        if (!removal.writes.empty()) transactions.push_back(std::move(removal));
+      }
+    }
+  }
+}
+
+// The recovery may also have removed a corrupt record.
 CatalogTransaction ServiceAdopter::plan_definition(const ServiceRecord& service) const {
   CatalogTransaction transaction;
   for (const std::string& file : {get_initial_state_key(service.id), get_handler_key(service)}) {

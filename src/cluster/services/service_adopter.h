@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/services/service_records.h"
@@ -12,7 +13,8 @@ namespace alate {
 
 /// Offers a recovered catalog the files of services that one store's commit markers list.
 ///
-/// 1. Only a live service gets files.
+/// 1. A handler's marker repeats a start or an upgrade that the catalog has missed, unless a later
+///    cluster has changed or used the service of that name. Only a live service gets other files.
 /// 2. The markers' log of a shard replaces the catalog's as a whole, so two histories never mix.
 /// 3. It does so only if it is later, and no cluster after its own has taken the shard over.
 class ServiceAdopter {
@@ -34,6 +36,12 @@ class ServiceAdopter {
     FileRecord record;
     uint64_t cluster_id = 0;
   };
+  /// What the marker of a handler says about its service.
+  struct Definition {
+    ServiceRecord service;
+    Revision revision = kAbsentRevision;  // Of the start or upgrade.
+    uint64_t cluster_id = 0;
+  };
   using FileMap = std::map<std::string, FileRecord>;  // By catalog key.
 
   void read_entries(size_t prefix_index);
@@ -41,13 +49,18 @@ class ServiceAdopter {
   void schedule_retry();
   CatalogEntry get_entry(const std::string& key) const;
   /// These return a transaction without writes if there is nothing to adopt.
+  CatalogTransaction plan_change(const CatalogEntry& entry, const Definition& definition);
   CatalogTransaction plan_definition(const ServiceRecord& service) const;
   CatalogTransaction plan_shard(const ShardAddress& shard) const;
+  /// Adds the removal of the records of services that an adopted start has replaced.
+  void plan_removals(std::vector<CatalogTransaction>& transactions) const;
 
   StorageContext context_;
   const CatalogHistory& history_;
-  std::map<std::string, Marker> markers_;        // By catalog key.
-  std::map<std::string, CatalogEntry> entries_;  // Of all services, as last listed.
+  std::map<std::string, Marker> markers_;                   // By catalog key.
+  std::map<std::string, CatalogEntry> entries_;             // Of all services, as last listed.
+  std::map<std::string, Definition> definitions_;           // By the key of the ServiceRecord.
+  std::map<std::string, std::set<uint64_t>> replaced_ids_;  // By the same key.
   std::function<void()> on_done_;
   bool is_stalled_ = false;
   CallbackGuard guard_;

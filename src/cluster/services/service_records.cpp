@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/mix_bits.h"
 
 namespace alate {
@@ -34,6 +36,17 @@ std::string get_initial_state_key(uint64_t service_id) {
 
 std::string get_handler_key(const ServiceRecord& service) {
   return fmt::format("{}handler/{:016x}", get_service_file_prefix(service.id), service.handler_id);
+}
+
+std::optional<ServiceRecord> parse_handler_key(const std::string& key) {
+  constexpr size_t kDigitCount = 16;
+  ServiceRecord service{.state = ServiceState::kLive};
+  if (key.size() != get_handler_key(service).size()) return std::nullopt;
+  const char* const id = key.data() + key.find('/') + 1;
+  const char* const end = key.data() + key.size();
+  std::from_chars(id, end, service.id, 16);
+  std::from_chars(end - kDigitCount, end, service.handler_id, 16);
+  return get_handler_key(service) == key ? std::optional(service) : std::nullopt;
 }
 
 std::string get_shard_file_prefix(const ShardAddress& shard) {

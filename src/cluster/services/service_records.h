@@ -12,7 +12,7 @@
 //   shard/ID/INDEX                      a ShardRecord
 //   shard/ID/INDEX/adoption             which former cluster's log a ServiceAdopter has adopted
 //   file/service/ID/initial             the initial state
-//   file/service/ID/handler/HANDLER_ID  the handler
+//   file/service/ID/handler/HANDLER_ID  the handler. Its metadata is NAME.
 //   file/service/ID/INDEX/FIRST-LAST    the changes of a shard's commits FIRST to LAST
 
 namespace alate {
@@ -22,6 +22,8 @@ inline constexpr size_t kShardCount = 16;
 inline constexpr size_t kMaxServiceNameSize = 1024;
 inline constexpr char kServiceKeyPrefix[] = "service/";
 inline constexpr char kServiceFormatVersion = 1;
+/// The FileRecord::first_revision that a restore gives to the files of services.
+inline constexpr uint64_t kRestoredServiceFileRevision = 1;
 
 size_t compute_shard_index(ByteView key);
 
@@ -67,6 +69,15 @@ Record read_service_record(ByteReader& reader) {
   return read_field<Record>(reader);
 }
 
+/// Returns nothing where read_service_record() throws.
+template <typename Record>
+std::optional<Record> try_decode_service_record(ByteView bytes) try {
+  ByteReader reader(bytes);
+  return read_service_record<Record>(reader);
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
+
 inline std::string get_service_key(const std::string& name) { return kServiceKeyPrefix + name; }
 std::string get_shard_key_prefix(uint64_t service_id);
 std::string get_shard_key(const ShardAddress& shard);
@@ -75,6 +86,8 @@ std::string get_shard_key(const ShardAddress& shard);
 std::string get_service_file_prefix(uint64_t service_id);
 std::string get_initial_state_key(uint64_t service_id);
 std::string get_handler_key(const ServiceRecord& service);
+/// The inverse. The result is live and has no user. Returns nothing for another key.
+std::optional<ServiceRecord> parse_handler_key(const std::string& key);
 std::string get_shard_file_prefix(const ShardAddress& shard);
 
 }  // namespace alate

@@ -40,9 +40,15 @@ class ServiceRegistry::Change : public std::enable_shared_from_this<Change> {
                                      [self = shared_from_this()](const auto& failure) {
                                        failure ? self->on_done_(failure) : self->read_record();
                                      });
-    } else if (auto failure = context_.cluster_quota.check_addition("service " + name_, user_)) {
-      return on_done_(failure);
+    } else {
+      return context_.cluster_quota.confirm_addition(
+          "service " + name_, user_, std::bind_front(&Change::write_files, shared_from_this()));
     }
+    write_files(std::nullopt);
+  }
+
+  void write_files(const std::optional<Failure>& quota_failure) {
+    if (quota_failure) return on_done_(quota_failure);
     uploads_.clear();
     write_next_file();
   }
@@ -69,7 +75,10 @@ class ServiceRegistry::Change : public std::enable_shared_from_this<Change> {
     CatalogTransaction transaction{.conditions = {{key, revision_}},
                                    .writes = {{key, encode_service_record(record_)}},
                                    .needs_second_disk = true};
-    if (handler_) uploads_[0]->add_commit(transaction, get_handler_key(record_));
+    if (handler_) {
+      uploads_[0]->record.metadata = name_;
+      uploads_[0]->add_commit(transaction, get_handler_key(record_));
+    }
     if (initial_state_) {
       uploads_[1]->add_commit(transaction, get_initial_state_key(record_.id));
     } else {

@@ -140,7 +140,7 @@ void DirectoryDisk::commit_file(std::string path, const ContentHash& hash, Callb
     // The directories above the file may be new too.
     if (const std::lock_guard guard(mutex_); !synced_directories_.contains(target.parent_path())) {
       sync_directory(root_);
-      sync_directory(root_.parent_path());
+      if (::access(root_.parent_path().c_str(), R_OK) == 0) sync_directory(root_.parent_path());
       synced_directories_.insert(target.parent_path());
     }
     return DiskResult();

@@ -12,7 +12,8 @@ if IS_CONTROL:
     (directory / "cluster.json").unlink()
 address, prefix = cluster._hosts["a"]
 node = subprocess.Popen([*prefix, ALATE, "node", "--name=a0", f"--listen={address}:9000",
-                         "--threads=2", f"--dir={directory}"], stderr=subprocess.DEVNULL)
+                         "--single-machine", "--threads=2", f"--dir={directory}"],
+                        stderr=subprocess.DEVNULL)
 
 
 def get_status_text() -> str:

@@ -154,8 +154,10 @@ void BackupRestorer::upload_batch() {
 
 void BackupRestorer::upload_file(const FileRecord& record, UploadPtr& upload,
                                  const CompletionCallback& on_done) {
-  const auto store_upload = [&record, &upload, on_done](const FileStore::WriteResult& result) {
+  const auto store_upload = [this, &record, &upload,
+                             on_done](const FileStore::WriteResult& result) {
     if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+    record_progress();
     upload = std::get<UploadPtr>(result);
     upload->record.metadata = record.metadata;
     upload->record.first_revision = record.first_revision;

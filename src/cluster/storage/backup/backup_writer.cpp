@@ -10,6 +10,17 @@ std::string get_hold_key(const Upload& hold) {
   return kFileKeyPrefix + (kBackupHoldPrefix + format_upload_id(hold.record.id));
 }
 
+/// The manifest and its files, or nothing if this release cannot read it.
+std::optional<std::set<std::string>> list_manifest_paths(const ManifestName& name,
+                                                         ByteView content) try {
+  std::set<std::string> paths{name.get_path()};
+  for (const ArchivedFile& file : list_archived_files(BackupManifest::decode(content)))
+    paths.insert(get_archive_path(file.record));
+  return paths;
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 void BackupWriter::start_attempt() {
@@ -33,7 +44,12 @@ void BackupWriter::check_last_manifest(const DiskResult& listing) {
         "the directory has a backup of another cluster, or from before a recovery; use a new one"));
   }
   manifest_name_ = {last ? last->sequence_number + 1 : 1, cluster_id};
-  commit_hold();
+  previous_paths_.emplace();
+  if (!last) return commit_hold();
+  archive_.read_file(last->get_path(), last->hash, [this, last](const DiskResult& result) {
+    previous_paths_ = result.failure ? std::nullopt : list_manifest_paths(*last, *result.content);
+    commit_hold();
+  });
 }
 
 void BackupWriter::commit_hold() {
@@ -65,14 +81,21 @@ void BackupWriter::copy_files(const BackupManifest& manifest) {
   std::erase_if(*files, [this](const ArchivedFile& file) {
     return verified_paths_.contains(*kept_paths_.insert(get_archive_path(file.record)).first);
   });
-  std::vector<uint64_t> sizes;
-  for (const ArchivedFile& file : *files) sizes.push_back(file.record.size);
-  run_steps(
-      std::move(sizes),
-      [this, files](size_t index, const auto& on_done) { copy_file((*files)[index], on_done); },
-      [this, content = share_bytes(manifest.encode())](const std::optional<Failure>& failure) {
-        failure ? release_hold(failure) : write_manifest(content);
-      });
+  const auto start_copies = [this, files, content = share_bytes(manifest.encode())](
+                                const std::optional<Failure>& removal_failure) {
+    if (removal_failure) return release_hold(removal_failure);
+    previous_paths_.emplace();
+    std::vector<uint64_t> sizes;
+    for (const ArchivedFile& file : *files) sizes.push_back(file.record.size);
+    run_steps(
+        std::move(sizes),
+        [this, files](size_t index, const auto& on_done) { copy_file((*files)[index], on_done); },
+        [this, content](const std::optional<Failure>& failure) {
+          failure ? release_hold(failure) : write_manifest(content);
+        });
+  };
+  // What a failed backup has left may fill the disk.
+  previous_paths_ ? remove_unlisted_files(start_copies) : start_copies(std::nullopt);
 }
 
 void BackupWriter::copy_file(const ArchivedFile& file, const CompletionCallback& on_done) {
@@ -107,18 +130,20 @@ void BackupWriter::write_file(const std::string& path, const SharedBytes& conten
 }
 
 void BackupWriter::write_manifest(const SharedBytes& content) {
-  // An older manifest goes before the files that only it lists.
   const auto remove_old_files = [this](const std::optional<Failure>& failure) {
-    if (failure) return release_hold(failure);
-    remove_other_files(kManifestDirectory, [this](const std::optional<Failure>& removal_failure) {
-      if (removal_failure) return release_hold(removal_failure);
-      remove_other_files(kArchiveFileDirectory, get_attempt_end());
-    });
+    failure ? release_hold(failure) : remove_unlisted_files(get_attempt_end());
   };
   archive_.compute_hash(content, [=, this](const DiskResult& result) {
     manifest_name_.hash = result.hash;
     kept_paths_.insert(manifest_name_.get_path());
     write_file(manifest_name_.get_path(), content, result.hash, remove_old_files);
+  });
+}
+
+// An older manifest goes before the files that only it lists.
+void BackupWriter::remove_unlisted_files(const CompletionCallback& on_done) {
+  remove_other_files(kManifestDirectory, [=, this](const std::optional<Failure>& failure) {
+    failure ? on_done(failure) : remove_other_files(kArchiveFileDirectory, on_done);
   });
 }
 
@@ -128,10 +153,15 @@ void BackupWriter::remove_other_files(const std::string& directory,
       directory, check_disk_result(on_done, [=, this](const DiskResult& listing) {
         std::vector<std::string> paths;
         for (const DiskEntry& entry : listing.entries) {
-          if (!kept_paths_.contains(entry.path)) paths.push_back(entry.path);
+          if (kept_paths_.contains(entry.path) || previous_paths_.value().contains(entry.path))
+            continue;
+          paths.push_back(entry.path);
+          verified_paths_.erase(entry.path);
         }
-        const auto remove_file = [this, paths](size_t index, const CompletionCallback& on_removed) {
-          archive_.remove_file(paths[index],
+        const auto remove_file = [this,
+                                  shared_paths = std::make_shared<std::vector<std::string>>(paths)](
+                                     size_t index, const CompletionCallback& on_removed) {
+          archive_.remove_file((*shared_paths)[index],
                                check_disk_result(on_removed, [=](const auto&) { on_removed({}); }));
         };
         run_steps(std::vector<uint64_t>(paths.size()), remove_file, on_done);

@@ -25,6 +25,8 @@ class BackupWriter final : public ArchiveOperation {
   void write_file(const std::string& path, const SharedBytes& content, const ContentHash& hash,
                   const CompletionCallback& on_done);
   void write_manifest(const SharedBytes& content);
+  /// Keeps `kept_paths_` and `previous_paths_`.
+  void remove_unlisted_files(const CompletionCallback& on_done);
   void remove_other_files(const std::string& directory, const CompletionCallback& on_done);
   void release_hold(const std::optional<Failure>& failure);
   CompletionCallback get_attempt_end() {
@@ -35,6 +37,8 @@ class BackupWriter final : public ArchiveOperation {
   UploadPtr hold_;
   std::set<std::string> verified_paths_;
   std::set<std::string> kept_paths_;  // Those of this attempt's manifest.
+  /// Those of the previous backup, until the copies start. Nothing if its manifest is unreadable.
+  std::optional<std::set<std::string>> previous_paths_;
 };
 
 }  // namespace alate

@@ -8,10 +8,17 @@ namespace {
 /// One entry for each user who exceeds a limit.
 constexpr char kExceededKeyPrefix[] = "quota/";
 
+Failure make_quota_failure(const std::string& subject, const std::string& user,
+                           const std::string& resource) {
+  return {FailureKind::kMemoryLimit,
+          "cannot store " + subject + ": user " + user + " has filled " + resource};
+}
+
 }  // namespace
 
 ClusterQuota::ClusterQuota(const StorageContext& context)
-    : follower_(context.endpoint, context.catalog,
+    : catalog_(context.catalog),
+      follower_(context.endpoint, context.catalog,
                 {.prefix = kExceededKeyPrefix,
                  .on_change =
                      [this](const CatalogChange& change) {
@@ -28,8 +35,17 @@ std::optional<Failure> ClusterQuota::check_addition(const std::string& subject,
                                                     const std::string& user) const {
   const auto entry = exceeding_users_.find(user);
   if (entry == exceeding_users_.end()) return std::nullopt;
-  return Failure{FailureKind::kMemoryLimit,
-                 "cannot store " + subject + ": user " + user + " has filled " + entry->second};
+  return make_quota_failure(subject, user, entry->second);
+}
+
+void ClusterQuota::confirm_addition(const std::string& subject, const std::string& user,
+                                    const CompletionCallback& on_done) const {
+  catalog_.get_entry(kExceededKeyPrefix + user, [=](const CatalogResult& result) {
+    if (result.failure) return on_done(make_catalog_failure("store " + subject, *result.failure));
+    const CatalogEntry& entry = result.entries.front();
+    if (!entry.exists()) return on_done(std::nullopt);
+    on_done(make_quota_failure(subject, user, entry.value));
+  });
 }
 
 QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex& index,

@@ -18,10 +18,14 @@ class ClusterQuota {
   void start_following() { follower_.start_following(); }
   /// Returns a Failure if `user` may not add `subject`, such as "dataset prices".
   std::optional<Failure> check_addition(const std::string& subject, const std::string& user) const;
+  /// The same, but it reads the catalog, so it also works on a node that does not follow.
+  void confirm_addition(const std::string& subject, const std::string& user,
+                        const CompletionCallback& on_done) const;
   /// A description of what each has filled, by user.
   const std::map<std::string, std::string>& get_exceeding_users() const { return exceeding_users_; }
 
  private:
+  Catalog& catalog_;
   std::map<std::string, std::string> exceeding_users_;
   std::optional<std::map<std::string, std::string>> listed_users_;  // During a listing.
   CatalogFollower follower_;

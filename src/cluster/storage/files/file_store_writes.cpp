@@ -69,9 +69,6 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
 
   /// Once enough replicas exist, the others get this long, or as long again. Repair adds the rest.
   static constexpr Duration kMinGracePeriod = 250ms;
-  /// A disk that takes longer than this counts as failed.
-  static constexpr Duration kBaseCopyTimeout = 60s;
-  static constexpr Duration kCopyTimeoutPerByte = 2us;
   /// After this time another store gets a copy as well.
   static constexpr Duration kBaseSlowCopyTime = 5s;
   static constexpr Duration kSlowCopyTimePerByte = 200ns;
@@ -181,12 +178,12 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   void start_copy(Target& target) {
     const auto finish = std::bind_front(&Write::finish_copy, shared_from_this(), std::ref(target));
     const NodeId node = context_.placement.select_random_node(target.store);
-    const Duration timeout = kBaseCopyTimeout + kCopyTimeoutPerByte * record_.size;
     target.state = CopyState::kPending;
-    target.timer = context_.endpoint.start_timer(
-        node == kNoNode ? Duration::zero() : timeout,
-        [finish] { finish(TransferFailure{.message = "no answer"}); });
-    if (node == kNoNode) return;
+    if (node == kNoNode) {
+      target.timer = context_.endpoint.start_timer(
+          {}, [finish] { finish(TransferFailure{.message = "no answer"}); });
+      return;
+    }
     target.slow_timer =
         context_.endpoint.start_timer(kBaseSlowCopyTime + kSlowCopyTimePerByte * record_.size,
                                       [self = shared_from_this(), &target] {

@@ -10,6 +10,7 @@ namespace {
 constexpr std::chrono::seconds kSweepInterval{30};
 /// Keeps the share of the time that sweeps take small on a disk with many files.
 constexpr std::chrono::milliseconds kSweepIntervalPerReplica{1};
+constexpr std::chrono::seconds kHoldCheckInterval{30};
 
 }  // namespace
 
@@ -48,6 +49,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   if (old_path.empty()) return;
   replicas_.erase(old_path);
   used_bytes_ -= old_record->size;
+  has_kept_replicas_ |= !index_.list_backup_holds().empty();
   if (!index_.allows_replica_removal()) return;
   if (new_record != nullptr) return remover_.remove_replaced_replica(old_path, key);
   remover_.get_deleter().delete_replica(old_path);
@@ -55,6 +57,7 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
 
 void ReplicaCollector::handle_tick() {
   if (!index_.is_synchronized()) return;
+  check_backup_holds();
   if (barrier_revision_ && index_.get_revision() >= *barrier_revision_) {
     barrier_revision_.reset();
     std::vector<std::string> paths;
@@ -93,25 +96,16 @@ void ReplicaCollector::compare_entries(const std::shared_ptr<std::vector<DiskEnt
 
 void ReplicaCollector::list_uploads() {
   const auto upload_keys = std::make_shared<std::set<std::string>>();
-  // The upload record of a hold that is known now is listed, unless it has been removed.
-  std::map<std::string, std::string> hold_keys_by_upload;
-  for (const auto& hold : index_.list_backup_holds())
-    hold_keys_by_upload[get_upload_key(index_.find_record(hold.first).value().id)] = hold.first;
   const auto visit_upload = [=, this](const CatalogEntry& entry) {
     upload_keys->insert(entry.key);
     if (is_enabled(Safeguard::kUploadRecords)) {
       unreferenced_paths_.erase(kReplicaDirectory + entry.key.substr(entry.key.find('/')));
     }
-    if (previous_upload_keys_.contains(entry.key)) collect_upload(entry);
+    if (previous_upload_keys_.contains(entry.key)) collect_upload(entry, {});
   };
   const auto commit_barrier = [=, this](const std::optional<CatalogFailure>& failure) {
-    for (const auto& [upload_key, hold_key] : hold_keys_by_upload) {
-      if (failure || upload_keys->contains(upload_key)) continue;
-      context_.catalog.commit_transaction({.writes = {{kFileKeyPrefix + hold_key, std::nullopt}}},
-                                          [](const CatalogResult&) {});
-    }
     previous_upload_keys_ = std::move(*upload_keys);
-    if (failure || unreferenced_paths_.empty() || !hold_keys_by_upload.empty())
+    if (failure || unreferenced_paths_.empty() || !index_.list_backup_holds().empty())
       return finish_sweep();
     context_.catalog.commit_transaction(FileIndex::make_barrier(),
                                         guard_.wrap([this](const CatalogResult& result) {
@@ -123,14 +117,39 @@ void ReplicaCollector::list_uploads() {
                         guard_.wrap(commit_barrier));
 }
 
-void ReplicaCollector::collect_upload(const CatalogEntry& entry) {
+void ReplicaCollector::check_backup_holds() {
+  const Instant now = context_.endpoint.get_now();
+  if (index_.list_backup_holds().empty()) {
+    next_hold_check_time_ = now + kHoldCheckInterval;
+    if (has_kept_replicas_ && next_sweep_time_ != Instant::max()) {
+      has_kept_replicas_ = false;
+      next_sweep_time_ = now;
+    }
+    return;
+  }
+  if (now < next_hold_check_time_) return;
+  next_hold_check_time_ = now + kHoldCheckInterval;
+  for (const auto& hold : index_.list_backup_holds()) {
+    const auto check_upload = [this, key = kFileKeyPrefix + hold.first](const CatalogResult& read) {
+      if (read.failure) return;
+      if (read.entries.front().exists()) return collect_upload(read.entries.front(), {{key}});
+      context_.catalog.commit_transaction({.writes = {{key}}}, [](const CatalogResult&) {});
+    };
+    context_.catalog.get_entry(get_upload_key(index_.find_record(hold.first).value().id),
+                               guard_.wrap(check_upload));
+  }
+}
+
+void ReplicaCollector::collect_upload(const CatalogEntry& entry,
+                                      std::vector<CatalogTransaction::Write> writes) {
   if (entry.value.size() < sizeof(UploadRecord)) return;
+  writes.push_back({entry.key});
   const auto upload = ByteReader(entry.value).read_fixed<UploadRecord>();
   context_.requests.send_request(
       upload.writer, IsUploadingRequest{upload.id},
-      [&catalog = context_.catalog, entry](std::optional<bool> is_uploading) {
+      [&catalog = context_.catalog, entry, writes](std::optional<bool> is_uploading) {
         if (is_uploading.value_or(false)) return;
-        catalog.commit_transaction({{{entry.key, entry.revision}}, {{entry.key, std::nullopt}}},
+        catalog.commit_transaction({{{entry.key, entry.revision}}, writes},
                                    [](const CatalogResult&) {});
       });
 }

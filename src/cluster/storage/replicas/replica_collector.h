@@ -40,7 +40,10 @@ class ReplicaCollector {
                             const FileRecord* new_record);
   void compare_entries(const std::shared_ptr<std::vector<DiskEntry>>& entries);
   void list_uploads();
-  void collect_upload(const CatalogEntry& entry);
+  /// Removes the holds of backups that have ended, and then has the kept replicas swept.
+  void check_backup_holds();
+  /// Unless its writer still uses it, removes the upload record `entry`, together with `writes`.
+  void collect_upload(const CatalogEntry& entry, std::vector<CatalogTransaction::Write> writes);
   void finish_sweep();
 
   StorageContext context_;
@@ -52,6 +55,8 @@ class ReplicaCollector {
   IncrementalScan<ReplicaMap> missing_replica_scan_;
   uint64_t sweep_number_ = 0;
   Instant next_sweep_time_;
+  Instant next_hold_check_time_;
+  bool has_kept_replicas_ = false;  // They were released during a backup.
   std::set<std::string> unreferenced_paths_;
   std::optional<Revision> barrier_revision_;
   std::set<std::string> previous_upload_keys_;

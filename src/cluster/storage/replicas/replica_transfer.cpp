@@ -16,6 +16,9 @@ constexpr size_t kMaxPushedSize = 32 << 10;
 constexpr std::chrono::seconds kReadStallTime{2};
 /// Added to that and to the timeout while a whole file is read.
 constexpr std::chrono::nanoseconds kReadTimePerByte{50};
+/// A disk that makes no progress for this long counts as failed.
+constexpr std::chrono::seconds kBaseCopyTimeout{60};
+constexpr std::chrono::microseconds kCopyTimeoutPerByte{2};
 
 TransferFailure make_timeout_failure() {
   return {TransferFailure::Kind::kSourceStalled, "the disk does not answer"};
@@ -36,6 +39,7 @@ struct ReplicaTransfer::Download {
   ReplicaSource source;
   std::function<void(uint64_t offset, ByteView chunk, const Callback& on_consumed)> consume_chunk;
   Callback on_done;
+  ProgressTime progress_time;  // Null unless the source is an upload.
   uint64_t next_offset = 0;
   size_t pending_count = 0;
   std::optional<TransferFailure> failure;
@@ -44,6 +48,9 @@ struct ReplicaTransfer::Download {
 ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(context) {
   RequestService& requests = context.requests;
   requests.register_method<ReadChunkRequest>([this](const auto& request, auto respond) {
+    // The first chunks are requested before the disk has written any.
+    if (request.offset >= kMaxPendingChunkCount * kChunkSize)
+      record_progress(sending_times_, respond.get_requester());
     send_chunk(request.upload_id, request.offset, respond.get_address());
   });
   requests.register_method<CopyReplicaRequest>([this](const auto& request, auto respond) {
@@ -55,7 +62,8 @@ ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(conte
         context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
       respond({failure});
     };
-    copy_to_disk(source, source.upload_id, send_reply, request.content);
+    start_copy(source, source.upload_id, send_reply, request.content,
+               obtain_progress_time(receiving_times_, source.node));
   });
   requests.register_method<IsUploadingRequest>(
       [this](const auto& request, auto respond) { respond(uploads_.contains(request.upload_id)); });
@@ -63,6 +71,35 @@ ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(conte
 
 std::function<void()> ReplicaTransfer::make_upload_remover(const UploadId& id) {
   return guard_.wrap([this, id] { uploads_.erase(id); });
+}
+
+ReplicaTransfer::ProgressTime ReplicaTransfer::obtain_progress_time(ProgressTimes& times,
+                                                                    NodeId node) {
+  if (ProgressTime time = times[node].lock()) return time;
+  std::erase_if(times, [](const auto& entry) { return entry.second.expired(); });
+  const auto time = std::make_shared<Instant>(context_.endpoint.get_now());
+  times[node] = time;
+  return time;
+}
+
+void ReplicaTransfer::record_progress(const ProgressTimes& times, NodeId node) const {
+  const auto entry = times.find(node);
+  if (const ProgressTime time = entry != times.end() ? entry->second.lock() : nullptr)
+    *time = context_.endpoint.get_now();
+}
+
+std::shared_ptr<TimerId> ReplicaTransfer::start_progress_timer(
+    const ProgressTime& progress_time, Duration timeout, const std::function<void()>& on_timeout,
+    std::shared_ptr<TimerId> timer) {
+  Endpoint& endpoint = context_.endpoint;
+  const Duration delay = timer ? *progress_time + timeout - endpoint.get_now() : timeout;
+  if (!timer) timer = std::make_shared<TimerId>();
+  *timer = endpoint.start_timer(delay, [=, this] {
+    if (!progress_time || context_.endpoint.get_now() >= *progress_time + timeout)
+      return on_timeout();
+    start_progress_timer(progress_time, timeout, on_timeout, timer);
+  });
+  return timer;
 }
 
 TransferFailure ReplicaTransfer::make_node_down_failure(NodeId node) const {
@@ -97,14 +134,15 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
     download->next_offset += size;
     ++download->pending_count;
     const auto has_ended = std::make_shared<bool>();
-    const TimerId timer = context_.endpoint.start_timer(source.timeout, [=] {
+    const auto timer = start_progress_timer(download->progress_time, source.timeout, [=] {
       *has_ended = true;
       finish_chunk(make_timeout_failure());
     });
     const auto handle_reply = [=, this](std::optional<TrailingView> chunk) {
       if (*has_ended) return;
-      context_.endpoint.cancel_timer(timer);
+      context_.endpoint.cancel_timer(*timer);
       if (!chunk) return finish_chunk(make_node_down_failure(download->source.node));
+      record_progress(receiving_times_, download->source.node);
       if (chunk->size() == size) return download->consume_chunk(offset, *chunk, finish_chunk);
       finish_chunk(TransferFailure{TransferFailure::Kind::kSourceDamaged,
                                    "the file is missing, truncated or unreadable"});
@@ -115,8 +153,9 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
   if (download->pending_count == 0) download->on_done(download->failure);
 }
 
-void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
-                                   const Callback& on_done, ByteView content) {
+void ReplicaTransfer::start_copy(const ReplicaSource& source, const UploadId& target_id,
+                                 const Callback& on_done, ByteView content,
+                                 const ProgressTime& progress_time) {
   Disk& disk = context_.disk;
   const std::string path = get_replica_path(target_id);
   const auto write_chunk = [&disk, path](uint64_t offset, ByteView chunk,
@@ -130,15 +169,23 @@ void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& 
                      [=](const DiskResult& result) { on_done(convert_write_failure(result)); });
   };
   if (!content.empty()) return write_chunk(0, content, commit_file);
-  request_chunks(std::make_shared<Download>(Download{source, write_chunk, commit_file}));
+  request_chunks(
+      std::make_shared<Download>(Download{source, write_chunk, commit_file, progress_time}));
 }
 
 void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
                                    const Callback& on_done) {
   CopyReplicaRequest request{source};
   if (source.size <= kMaxPushedSize) request.content = *uploads_.at(source.upload_id);
+  const Callback finish_copy = accept_first_call(on_done);
+  const auto timer =
+      start_progress_timer(obtain_progress_time(sending_times_, target),
+                           kBaseCopyTimeout + kCopyTimeoutPerByte * source.size,
+                           [finish_copy] { finish_copy(TransferFailure{.message = "no answer"}); });
   context_.requests.send_request(target, request, [=, this](const auto& reply) {
-    on_done(reply ? reply->failure : make_node_down_failure(target));
+    context_.endpoint.cancel_timer(*timer);
+    if (reply && !reply->failure) record_progress(sending_times_, target);
+    finish_copy(reply ? reply->failure : make_node_down_failure(target));
   });
 }
 

@@ -48,11 +48,13 @@ class ReplicaTransfer {
   /// Returns the function that ends the upload. It may outlive this object.
   std::function<void()> make_upload_remover(const UploadId& id);
 
-  /// Makes `source` the synced replica `target_id` on this store's disk. `content` is all of it, or
-  /// is empty if it must be downloaded.
-  void copy_to_disk(const ReplicaSource& source, const UploadId& target_id, const Callback& on_done,
-                    ByteView content = {});
-  /// Has `target` run copy_to_disk() for an upload of this node, keeping its id.
+  /// Makes `source` the synced replica `target_id` on this store's disk.
+  void copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
+                    const Callback& on_done) {
+    start_copy(source, target_id, on_done, {}, nullptr);
+  }
+  /// Has `target` run copy_to_disk() for an upload of this node, keeping its id. It fails once no
+  /// copy to `target` has made progress for a minute, plus the time that a sync may take.
   void request_copy(NodeId target, const ReplicaSource& source, const Callback& on_done);
   /// The read ends early, with a failure, once `*is_cancelled` is true.
   ProgressCheck read_to_memory(const ReplicaSource& source,
@@ -61,6 +63,20 @@ class ReplicaTransfer {
 
  private:
   struct Download;
+  /// When any of the copies of uploads between this node and one other last advanced. They share a
+  /// link, so on a slow one each may wait long for its turn.
+  using ProgressTime = std::shared_ptr<Instant>;
+  using ProgressTimes = std::map<NodeId, std::weak_ptr<Instant>>;
+
+  ProgressTime obtain_progress_time(ProgressTimes& times, NodeId node);
+  void record_progress(const ProgressTimes& times, NodeId node) const;
+  /// Calls `on_timeout` after `timeout` without progress, unless the result is cancelled first.
+  std::shared_ptr<TimerId> start_progress_timer(const ProgressTime& progress_time, Duration timeout,
+                                                const std::function<void()>& on_timeout,
+                                                std::shared_ptr<TimerId> timer = nullptr);
+  /// `content` is all of it, or is empty if it must be downloaded. `progress_time` may be null.
+  void start_copy(const ReplicaSource& source, const UploadId& target_id, const Callback& on_done,
+                  ByteView content, const ProgressTime& progress_time);
 
   ProgressCheck read_local_replica(const ReplicaSource& source, const ContentCallback& on_done);
   void request_chunks(const std::shared_ptr<Download>& download);
@@ -69,6 +85,8 @@ class ReplicaTransfer {
 
   StorageContext context_;
   std::map<UploadId, SharedBytes> uploads_;
+  ProgressTimes sending_times_;
+  ProgressTimes receiving_times_;
   CallbackGuard guard_;
 };
 

@@ -17,7 +17,8 @@ constexpr char kServiceName[] = "ledger";
 
 using Completion = std::optional<Failure>;
 using RequestIds = std::vector<uint32_t>;
-using CatalogCopy = std::map<std::string, Bytes>;
+/// The entries by their revision. The last element has the revision of the catalog.
+using CatalogCopy = std::map<Revision, CatalogTransaction>;
 
 /// A key of each shard, so long that its commits need replicas.
 Bytes make_shard_key(size_t shard_index) {
@@ -40,12 +41,18 @@ class ModelCluster : public TaskCluster {
                                                             make_fake_handler(0), on_done);
     });
   }
+  Completion upgrade_service() {
+    return wait_for_result<Completion>([&](const auto& on_done) {
+      client->service_protocol.get_registry().upgrade_service(
+          kServiceName, "owner", make_fake_handler(++handler_version), on_done);
+    });
+  }
   Completion drop_service() {
     return wait_for_result<Completion>([&](const auto& on_done) {
       client->service_protocol.get_registry().drop_service(kServiceName, "owner", on_done);
     });
   }
-  /// `on_reply` gets the requests that the shard's key has had before this one, if it succeeds.
+  /// `on_reply` gets the requests that the shard's key has had, if it succeeds.
   void start_call(size_t shard_index, const std::function<void(RequestIds)>& on_reply) {
     RequestChunk chunk{ChunkKind::kCall};
     append_request(chunk.requests, make_shard_key(shard_index),
@@ -55,8 +62,9 @@ class ModelCluster : public TaskCluster {
           last_error = outcome.failure.value_or(Failure()).message;
           RequestIds ids;
           if (outcome.result) {
-            for (const AppliedRequest& request : decode_frame<KeyHistory>(outcome.result->value))
-              ids.push_back(request.id);
+            const KeyHistory history = decode_frame<KeyHistory>(outcome.result->value);
+            for (const AppliedRequest& request : history) ids.push_back(request.id);
+            EXPECT_EQ(history.back(), (AppliedRequest{ids.back(), handler_version}));
           }
           on_reply(ids);
         });
@@ -94,11 +102,13 @@ class ModelCluster : public TaskCluster {
 
   CatalogCopy copy_catalog() {
     CatalogCopy copy;
-    for (CatalogResult page{.has_more = true}; page.has_more;) {
-      page =
-          storage.quorum.get_state().list_entries({"", copy.empty() ? "" : copy.rbegin()->first});
-      for (const CatalogEntry& entry : page.entries) copy[entry.key] = entry.value;
+    CatalogState& state = storage.quorum.get_state();
+    for (CatalogResult page{.entries = {{}}, .has_more = true}; page.has_more;) {
+      page = state.list_entries({"", page.entries.back().key});
+      for (const CatalogEntry& entry : page.entries)
+        copy[entry.revision].writes.push_back({entry.key, entry.value});
     }
+    copy[state.get_revision()];
     return copy;
   }
   /// Crashes every node, and leaves the catalog as a recovery on a replica with `copy` would.
@@ -108,12 +118,13 @@ class ModelCluster : public TaskCluster {
     network.run_for(SimulatedCatalog::kMaxCommitDelay);
     storage.quorum.is_second_disk_stalled = false;
     CatalogState& state = storage.quorum.get_state();
-    CatalogCopy current = copy_catalog();
-    for (const auto& [key, value] : copy) {
-      const auto entry = current.extract(key);
-      if (!entry || entry.mapped() != value) state.commit_transaction({.writes = {{key, value}}});
+    state = CatalogState();
+    while (state.get_revision() < copy.rbegin()->first) {
+      const auto entry = copy.find(state.get_revision() + 1);
+      CatalogTransaction transaction = entry != copy.end() ? entry->second : CatalogTransaction();
+      transaction.writes.push_back({"revision", ""});
+      ASSERT_TRUE(state.commit_transaction(transaction).is_committed);
     }
-    for (const auto& [key, value] : current) state.commit_transaction({.writes = {{key}}});
     ++cluster_id_;
   }
   void start_machine(const std::string& machine) {
@@ -130,6 +141,7 @@ class ModelCluster : public TaskCluster {
 
   std::optional<std::string> outcome;
   std::array<RequestIds, kShardCount> confirmed_ids;
+  uint32_t handler_version = 0;
   uint32_t request_count = 0;
   std::string last_error;
 
@@ -238,22 +250,24 @@ TEST(RecoveryModel, FollowersOnlyExtendTheLogsOfLiveServices) {
       SimulatedDrive drive;
       CatalogCopy catalog;
       std::array<RequestIds, kShardCount> confirmed_ids;
-      size_t drop_count;
+      uint32_t handler_version;
       size_t stop_index;
     };
     std::vector<Machine> machines;
-    size_t drop_count = 0;
     for (const std::string label : {"m0", "m1", "m2"}) {
       if (network.draw_integer(6) == 0) {
         ASSERT_FALSE(cluster.drop_service());
         ASSERT_FALSE(cluster.start_service());
         cluster.confirmed_ids = {};
-        ++drop_count;
+        cluster.handler_version = 0;
+      }
+      if (network.draw_integer(3) == 0) {
+        ASSERT_FALSE(cluster.upgrade_service());
       }
       cluster.check_random_calls(kUsedShardCount, 120);
       network.run_for(2s);
       machines.push_back({label, cluster.storage.drives.at(label), cluster.copy_catalog(),
-                          cluster.confirmed_ids, drop_count, machines.size()});
+                          cluster.confirmed_ids, cluster.handler_version, machines.size()});
     }
     for (size_t index = 1; index < machines.size(); ++index)
       std::swap(machines[index], machines[network.draw_integer(index + 1)]);
@@ -269,10 +283,10 @@ TEST(RecoveryModel, FollowersOnlyExtendTheLogsOfLiveServices) {
     for (size_t index = 0; index < machines.size(); ++index) {
       cluster.start_machine(machines[index].label);
       const Machine& machine = machines[index];
-      if (index < timely_count && machine.drop_count == latest->drop_count &&
-          machine.stop_index >= latest->stop_index) {
+      if (index < timely_count && machine.stop_index >= latest->stop_index) {
         latest = &machine;
         cluster.confirmed_ids = machine.confirmed_ids;
+        cluster.handler_version = machine.handler_version;
       }
       if (index + 1 < timely_count) continue;
       for (size_t shard_index = 0; shard_index < kUsedShardCount; ++shard_index)
@@ -288,6 +302,25 @@ TEST(RecoveryModel, FollowersOnlyExtendTheLogsOfLiveServices) {
     ASSERT_FALSE(cluster.drop_service());
     EXPECT_THAT(list_file_records(cluster.storage), testing::IsEmpty());
   }
+}
+
+TEST(RecoveryModel, ServicesWaitForEachStoreOfAMachine) {
+  ModelCluster cluster(2, 1);
+  ASSERT_FALSE(cluster.start_service());
+  cluster.check_call(0);
+  cluster.network.run_for(2s);
+  cluster.storage.quorum.get_state().commit_transaction(
+      {.writes = {
+           {make_store_key(kCapacityPrefix, 12345), CapacityRecord{.machine = "m1"}.encode()}}});
+  cluster.recover_catalog(cluster.copy_catalog());
+  cluster.start_machine("m0");
+  cluster.start_machine("m1");
+  cluster.start_call(0, [](const RequestIds&) {});
+  cluster.network.run_for(40s);
+  EXPECT_THAT(cluster.last_error, HasSubstr("these machines: m1"));
+  cluster.storage.quorum.get_state().commit_transaction(
+      {.writes = {{make_store_key(kDecommissionedPrefix, 12345), "m1"}}});
+  cluster.check_call(0);
 }
 
 }  // namespace
