@@ -89,7 +89,10 @@ TestMachines::~TestMachines() {
 
 TestMachine& TestMachines::get_machine(char label) {
   // The secret keeps apart concurrent tests that reuse each other's ports.
-  const SupervisorOptions options{root_ / std::string{label}, kSecret + root_.string(), {label}};
+  const SupervisorOptions options{.state_directory = root_ / std::string{label},
+                                  .secret = kSecret + root_.string(),
+                                  .machine = {label},
+                                  .is_loopback_only = true};
   return machines_.try_emplace(label, reactor_, endpoint_, options).first->second;
 }
 

@@ -1,3 +1,4 @@
+#include "base/mix_bits.h"
 #include "unit/cluster/tasks/task_cluster.h"
 
 namespace alate {
@@ -55,14 +56,19 @@ TEST(Tasks, OnASilentNodeAreHedgedLongBeforeTheFailureTimeout) {
 
 // The first map takes the probe timeout of 10 ms plus its round trips.
 TEST(Tasks, OfSmallDatasetMapsWaitOnlyOnceForAPausedHolder) {
-  for (size_t holder_index = 0; holder_index < 2; ++holder_index) {
-    TaskCluster cluster(6, 3);
+  for (size_t index = 0; index < 24; ++index) {
+    const size_t holder_index = index % 2;
+    TaskCluster cluster(6, 3, /*seed=*/1 + index / 2);
     ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
     ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
     cluster.network.run_for(1s);
     TaskNode& holder = *cluster.list_holders("a")[holder_index];
     cluster.network.pause_node(holder.node);
-    for (const Duration timeout : {15ms, 3ms, 3ms})
+    // If that was the client's entry, its next entry has yet to notice the pause.
+    const TaskNode* const entry = std::ranges::min(cluster.servers, {}, [&](const TaskNode* node) {
+      return mix_bits(node->get_id() ^ mix_bits(cluster.client->get_id()));
+    });
+    for (const Duration timeout : {15ms, entry == &holder ? 18ms : 3ms, 3ms})
       expect_success(cluster, cluster.submit_tasks({.has_effect = 1}, 4, "a"), timeout);
     cluster.network.resume_node(holder.node);
     cluster.network.run_for(1s);
