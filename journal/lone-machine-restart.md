@@ -32,3 +32,6 @@ and tells the first address of a list that it is in. Starting one machine withou
 
 A decommissioned store has left its cluster for good, and is reset in order to be reused. The leader tells it so in its status, and the reset keeps that fact, so it bootstraps as a new disk does.
 If it was down during its decommission, it waits, which is the safe side.
+
+A model tester then showed a decommissioned host of a shared `--join` that was reset and started with the same options. It made a second cluster while the members dialed it. Three earlier cases require just that of a
+machine with a new list. So a store records its list, and an unchanged one states no intent: it waits, and joins the cluster that dials it.

@@ -141,7 +141,7 @@ class OwnerRestorer {
 
 std::string describe_catalog_wait(const CatalogStatus& catalog, const fs::path& state_directory) {
   if (catalog.cluster_id != 0 || state_directory.empty() ||
-      !StoreDirectory(state_directory).awaits_recovery())
+      StoreDirectory(state_directory).read_former_store_id() == 0)
     return describe_awaited_members(catalog);
   return "this machine was reset, and waits for a running or recovered cluster; to make a new "
          "one, start one machine once without --join";

@@ -1,6 +1,7 @@
 #include "etcd/store_directory.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -173,6 +174,18 @@ bool StoreDirectory::awaits_recovery() const {
          !fs::exists(get_decommissioned_path());
 }
 
+bool StoreDirectory::record_join_addresses(const std::set<std::string>& addresses) const try {
+  const fs::path path = root_ / "join_addresses";
+  const std::string content = fmt::format("{}\n", fmt::join(addresses, ","));
+  const bool is_unchanged = fs::exists(path) && read_private_file(path) == content;
+  if (!has_joined_cluster() && fs::exists(get_decommissioned_path())) return is_unchanged;
+  if (!is_unchanged) replace_file_durably(path, content);
+  return false;
+} catch (const std::system_error& error) {  // A store also starts on a full disk.
+  log_error("catalog_state_not_saved", {{"reason", error.what()}});
+  return false;
+}
+
 SupervisorState StoreDirectory::load_state() const {
   SupervisorState state{.identity = read_identity()};
   if (state.identity.cluster_id == 0) return state;
@@ -280,7 +293,8 @@ void StoreDirectory::delete_etcd_files() const {
 }
 
 void StoreDirectory::sync_etcd_directories() const {
-  for (const char* name : {"member/wal", "member/snap"}) sync_path(get_etcd_path() / name);
+  for (const char* name : {"member/wal", "member/snap", "member", "."})
+    sync_path(get_etcd_path() / name);
 }
 
 void StoreDirectory::rewrite_etcd_files() const {
@@ -333,8 +347,8 @@ uint64_t StoreDirectory::seal_etcd_files() const {
     }
     if (file.bad() || !file.eof())
       throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
-    sync_path(path.parent_path());
   }
+  sync_etcd_directories();
   return digest | 1;
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/catalog/supervisor_status.h"
@@ -18,6 +19,7 @@ namespace alate {
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
 ///   decommissioned        exists if that store had been decommissioned
+///   join_addresses        those of the last start, or of that store if it was decommissioned
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
@@ -49,6 +51,9 @@ class StoreDirectory {
   StoreId read_former_store_id() const;
   /// Whether the store has no cluster, and the last one that it had did not decommission it.
   bool awaits_recovery() const;
+  /// Records the --join `addresses` of a start. If a decommissioned store had the same before its
+  /// reset, they do not state that a new cluster is meant. Only then is the result true.
+  bool record_join_addresses(const std::set<std::string>& addresses) const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
   /// stop. Throws after an
   /// I/O error on the member file, which may be intact and must not be overwritten.
@@ -76,7 +81,7 @@ class StoreDirectory {
   /// Whether etcd could not allocate another segment of its log, or create a snapshot.
   bool is_disk_full() const;
   /// Makes the names of etcd's files durable. etcd does not do so for its first log segment, its
-  /// snapshots, or a database that it has received.
+  /// snapshots, a database that it has received, or the directories of a recovery.
   void sync_etcd_directories() const;
   /// Writes and syncs again whatever a stopped etcd may have failed to sync. After such a failure
   /// Linux keeps the pages in its cache and never writes them, so etcd would append after a gap.

@@ -44,6 +44,21 @@ bool differs_only_in_progress(SupervisorStatus status, const SupervisorStatus& p
   return status == previous;
 }
 
+LocalMemberOptions make_member_options(const SupervisorOptions& options,
+                                       const StoreDirectory& directory, bool is_new_cluster) {
+  std::set<std::string> addresses(options.join_addresses.begin(), options.join_addresses.end());
+  if (addresses == std::set{options.address}) addresses.clear();
+  const bool should_rejoin = directory.record_join_addresses(addresses);
+  return {.machine = options.machine,
+          .address = options.address,
+          .join_addresses = options.join_addresses,
+          .generate_random = generate_random_id,
+          .former_store_id = should_rejoin ? 0 : directory.read_former_store_id(),
+          .awaits_recovery = should_rejoin || directory.awaits_recovery(),
+          .may_have_unlisted_members =
+              !is_new_cluster && !options.is_single_machine && !options.is_loopback_only};
+}
+
 /// Makes the disk, etcd, the peers and the nodes follow the decisions of LocalMember and, on the
 /// leader, of VoterPlanner.
 class Supervisor final : public CatalogSupervisor {
@@ -54,10 +69,7 @@ class Supervisor final : public CatalogSupervisor {
         is_single_machine_(options.is_single_machine),
         lineage_(state.identity.get_lineage()),
         connector_(reactor_, options.secret, kWireVersion, this),
-        member_({options.machine, options.address, join_addresses_, generate_random_id,
-                 directory_.read_former_store_id(), directory_.awaits_recovery(),
-                 !is_new_cluster && !options.is_single_machine && !options.is_loopback_only},
-                state, Clock::now()) {}
+        member_(make_member_options(options, directory_, is_new_cluster), state, Clock::now()) {}
 
   ~Supervisor() override { stop_threads(StopReason::kFailure); }
 

@@ -1,7 +1,11 @@
 #include "cluster/storage/backup/backup_writer.h"
 
+#include <fmt/ranges.h>
+
+#include "cluster/services/service_records.h"
 #include "cluster/storage/backup/catalog_snapshot.h"
 #include "cluster/storage/backup/restore_fence.h"
+#include "cluster/storage/job_keys.h"
 
 namespace alate {
 namespace {
@@ -60,11 +64,36 @@ void BackupWriter::commit_hold() {
     // It fails if a restore begins after that revision.
     read_catalog_snapshot(context_.remove_fence(), result.revision, [this](auto snapshot) {
       if (const auto* failure = std::get_if<Failure>(&snapshot)) return release_hold(*failure);
-      copy_files(std::get<BackupManifest>(std::move(snapshot)));
+      check_adoptions(
+          std::make_shared<BackupManifest>(std::get<BackupManifest>(std::move(snapshot))));
     });
   };
   context_.catalog.commit_transaction(
       {{{kRestoreLockKey}}, {{get_hold_key(*hold_), hold_->record.encode()}}}, read_snapshot);
+}
+
+// After a forced recovery, services and running jobs are not current until every store has
+// followed.
+void BackupWriter::check_adoptions(const std::shared_ptr<const BackupManifest>& manifest) {
+  const auto has_prefix = [&](const std::string& prefix) {
+    const auto entry = manifest->entries.lower_bound(prefix);
+    return entry != manifest->entries.end() && entry->first.starts_with(prefix);
+  };
+  if (are_stores_adopted_ || (!has_prefix(kServiceKeyPrefix) && !has_prefix(kRunningJobKeyPrefix)))
+    return copy_files(*manifest);
+  adoptions_.read_records([=, this](bool has_failed) {
+    std::string reason = "the catalog is unavailable";
+    if (const auto& machines = adoptions_.get_pending_machines(); !machines.empty()) {
+      reason = fmt::format(
+          "they may have changed before the recovery; start or decommission these machines: {}",
+          fmt::join(machines, ", "));
+    } else if (!has_failed) {
+      are_stores_adopted_ = true;
+      if (adoptions_.get_recovery_revision() == kAbsentRevision) return copy_files(*manifest);
+      return commit_hold();  // The last adoption may have followed the snapshot.
+    }
+    release_hold(make_catalog_failure("back up the services and jobs", {.message = reason}));
+  });
 }
 
 void BackupWriter::copy_files(const BackupManifest& manifest) {

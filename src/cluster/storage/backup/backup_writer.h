@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/storage/backup/archive_operation.h"
+#include "cluster/storage/recovery/adoption_registry.h"
 
 namespace alate {
 
@@ -20,6 +21,7 @@ class BackupWriter final : public ArchiveOperation {
   void start_attempt() override;
   void check_last_manifest(const DiskResult& listing);
   void commit_hold();
+  void check_adoptions(const std::shared_ptr<const BackupManifest>& manifest);
   void copy_files(const BackupManifest& manifest);
   void copy_file(const ArchivedFile& file, const CompletionCallback& on_done);
   void write_file(const std::string& path, const SharedBytes& content, const ContentHash& hash,
@@ -33,6 +35,9 @@ class BackupWriter final : public ArchiveOperation {
     return std::bind_front(&BackupWriter::release_hold, this);
   }
 
+  CatalogHistory history_{context_};
+  AdoptionRegistry adoptions_{context_, history_, files_.get_store_table()};
+  bool are_stores_adopted_ = false;
   ManifestName manifest_name_;
   UploadPtr hold_;
   std::set<std::string> verified_paths_;

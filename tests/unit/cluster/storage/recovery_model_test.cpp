@@ -131,6 +131,7 @@ class ModelCluster : public TaskCluster {
     add_server({.name = "n" + std::to_string(++start_count_), .machine = machine})
         .storage_host.cluster_id = cluster_id_;
     if (client->node.is_crashed) client = &add_client();
+    client->storage_host.cluster_id = cluster_id_;
     network.run_for(2s);
   }
   void decommission_machine(const std::string& machine) {
@@ -318,6 +319,7 @@ TEST(RecoveryModel, ServicesWaitForEachStoreOfAMachine) {
   cluster.start_call(0, [](const RequestIds&) {});
   cluster.network.run_for(40s);
   EXPECT_THAT(cluster.last_error, HasSubstr("these machines: m1"));
+  EXPECT_THAT(cluster.run_backup(), HasSubstr("these machines: m1"));
   cluster.storage.quorum.get_state().commit_transaction(
       {.writes = {{make_store_key(kDecommissionedPrefix, 12345), "m1"}}});
   cluster.check_call(0);
