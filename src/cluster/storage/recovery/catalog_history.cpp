@@ -19,7 +19,10 @@ struct HistoryRecord {
 }  // namespace
 
 void CatalogHistory::load_count(CompletionCallback on_done) {
-  if (count_ != 0 || !context_.host.is_durable()) return on_done(std::nullopt);
+  // A client has no disk, but knows the members of a catalog that has.
+  const bool is_durable =
+      context_.host.is_durable() || !context_.host.get_catalog_members().empty();
+  if (count_ != 0 || !is_durable) return on_done(std::nullopt);
   waiting_callbacks_.push_back(std::move(on_done));
   if (waiting_callbacks_.size() == 1)
     context_.catalog.get_entry(kHistoryKey, std::bind_front(&CatalogHistory::handle_entry, this));
