@@ -28,3 +28,16 @@ The restore checks emptiness twice: without the lock, so that a mistaken command
 
 At first a backup listed through the fence. That doubled its requests, and with 10% of them failing, one seed of `HasOneRevisionDespiteChangesAndFaults` ran out of attempts.
 A backup already watches every key, so its hold is now conditional on the lock, and it fails if its watch reports one.
+
+## Cost
+
+CPU time in ms per operation of three machines, their etcds and one client, before and after this change and [batched deletions](recovery-of-service-files.md#deletion), alternately, at a load average of 120 on 32 cores.
+
+| Operation | Before | After |
+| --- | --- | --- |
+| Small put | 7.2, 8.9, 8.6 | 7.8, 8.5, 9.9 |
+| Listing of one name | 5.2, 6.5, 6.9 | 5.9, 6.6, 7.3 |
+| Listing of 1,000 names | 11.9, 12.4, 13.7 | 10.6, 13.1, 13.4 |
+| Call of a service | 7.5, 7.7, 9.7 | 7.8, 9.2, 9.2 |
+| Empty job | 15.7, 20.0, 22.9 | 18.2, 22.1, 22.0 |
+| Put and drop of 100 KB | 35.5, 39.4, 38.9 | 40.1, 42.0, 43.7 |

@@ -79,7 +79,9 @@ void BackupWriter::check_adoptions(const std::shared_ptr<const BackupManifest>& 
     const auto entry = manifest->entries.lower_bound(prefix);
     return entry != manifest->entries.end() && entry->first.starts_with(prefix);
   };
-  if (are_stores_adopted_ || (!has_prefix(kServiceKeyPrefix) && !has_prefix(kRunningJobKeyPrefix)))
+  // A dropped service keeps its record, but has no files.
+  const bool has_service = has_prefix(std::string(kFileKeyPrefix) + kServiceKeyPrefix);
+  if (are_stores_adopted_ || (!has_service && !has_prefix(kRunningJobKeyPrefix)))
     return copy_files(*manifest);
   adoptions_.read_records([=, this](bool has_failed) {
     std::string reason = "the catalog is unavailable";
