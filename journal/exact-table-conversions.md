@@ -34,7 +34,27 @@ A query with one of those, found in its syntax tree, starts with a scale that ho
 
 A table function of the C interface cannot number its batches, so a parallel scan made `first`, `last`, `list` and some filters arbitrary. A list of the queries that depend on order would never be complete.
 One thread now scans each table of a user's query. Sorts, windows and the merging of groups still use all threads, as does `write-parquet`, which sorts by the row index.
+A wrong guess was that this sufficed: threads also share the output of a sort, so `first` over a sorted subquery was still arbitrary. A query with `ORDER BY` below its top level now has one thread.
 
 ## Partitions
 
 Only the `name=value` directories directly above a file count, so that `/data/env=prod/trades/x.parquet` gets no column. Values stay strings: inferred integers would depend on which files a glob matches.
+
+## The cost
+
+CPU time in ms of the client and its helper, as the median of three alternating runs on four threads. The machine had a load of 100 on 32 cores, which hides most of what a scan on one thread costs in wall time.
+
+| Operation | Before | After |
+| --- | --- | --- |
+| The first query of a helper, which registers the casts | 50 | 110 |
+| A query of 100 rows | 2.2 | 2.9 |
+| The same with a decimal column, whose syntax tree is searched | 2.0 | 5.8 |
+| A group of 1 million rows | 227 | 244 |
+| A group over a sorted subquery of 1 million rows, now on one thread | 307 | 340 |
+| `read-parquet` of 1 million rows | 880 | 907 |
+| `write-parquet` of 1 million rows with a declared `timestamp` | 810 | 1,040 |
+| `table-join` of 1 million rows | 52 | 44 |
+| 1 million distinct times from pandas | 1,250 | 2,260 |
+| 200,000 times with a zone from pandas | 2,160 | 530 |
+
+Parsing pandas' metadata doubled the read of a small file, from 5.6 to 11.8 ms, so it is skipped unless the text has a period or may have a named range.

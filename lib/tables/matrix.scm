@@ -1,8 +1,8 @@
-;;; Linear algebra. A matrix is a list or vector of rows, and a row is a list, vector or f64vector.
+;;; Linear algebra. A matrix is a list or vector of rows, and a row is any such sequence of numbers.
 ;;; A result uses the same containers as the first argument. The loops are in Scheme around
 ;;; kernels of bounded duration, so that a large problem is preempted like any other code.
 
-(define (%sequence? value) (or (vector? value) (f64vector? value) (list? value)))
+(define (%sequence? value) (or (vector? value) (%numeric-vector? value) (list? value)))
 
 (define (%get-row-length row)
   (cond ((vector? row) (vector-length row)) ((pair? row) (length row)) (else (f64vector-length row))))
@@ -29,7 +29,8 @@
 ;; Converts `row`, a vector or f64vector, to the type of the sequence `prototype`.
 (define (%convert-row-like prototype row)
   (cond ((f64vector? prototype) (if (vector? row) (vector->f64vector row) row))
-        ((vector? prototype) (if (vector? row) row (f64vector->vector row)))
+        ((or (vector? prototype) (%numeric-vector? prototype))
+         (if (vector? row) row (f64vector->vector row)))
         (else (if (vector? row) (vector->list row) (f64vector->list row)))))
 
 (define (%get-first-element sequence)

@@ -86,8 +86,8 @@
 (define (%compensate-sum sum compensation)
   (if (and (finite? sum) (> (abs compensation) (* 1e-10 (abs sum)))) (+ sum compensation) sum))
 
-;; Returns the sum of a list, vector or f64vector, from the left. It is exact if every element is, and
-;; compensated if its relative error exceeds 1e-10. A missing value or NaN raises.
+;; Returns the sum of a list, vector or numeric vector, from the left. It is exact if every element
+;; is, and compensated if its relative error exceeds 1e-10. A missing value or NaN raises.
 (define (column-sum numbers)
   (let ((numbers (%sequence->vector 'column-sum numbers)))
     (let loop ((index 0) (sum 0) (compensation 0))

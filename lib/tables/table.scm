@@ -12,8 +12,8 @@
 (define (%check-table caller value)
   (unless (%table? value) (%raise-argument-error caller "a table" value)))
 
-;; Returns a table. Each entry of `alist` pairs a symbol with a list, vector or f64vector of that
-;; column's values. A vector becomes the column without being copied.
+;; Returns a table. Each entry of `alist` pairs a symbol with a list, vector or numeric vector of
+;; that column's values. A vector becomes the column without being copied.
 (define (make-table alist)
   (for-each (lambda (entry)
               (unless (and (pair? entry) (symbol? (car entry)))
@@ -38,7 +38,8 @@
   (cond ((vector? sequence) sequence)
         ((f64vector? sequence) (f64vector->vector sequence))
         ((list? sequence) (list->vector sequence))
-        (else (%raise-argument-error caller "a list, vector or f64vector" sequence))))
+        ((%numeric-vector? sequence) (%numeric-vector->vector sequence))
+        (else (%raise-argument-error caller "a list, vector or numeric vector" sequence))))
 
 ;; Returns a table with the column `names` and the given `rows`, each a list or vector.
 (define (rows->table names rows)
@@ -92,7 +93,7 @@
   (make-table (map (lambda (name) (cons name (table-column table name))) names)))
 
 ;; Returns `table` with the column `name` added, or replaced if it exists. `column` is a list,
-;; vector or f64vector.
+;; vector or numeric vector.
 (define (table-add-column table name column)
   (let ((table (%require-table table)) (new-entry (cons name column)))
     (if (or (null? (%table-names table)) (memq name (%table-names table)))

@@ -56,8 +56,8 @@ def _make_object_array(values: Iterable[Any]) -> Array:
 
 def _list_elements(column: Column) -> list[Any]:
     """Returns Python values, with None for a null."""
-    elements = column.elements
-    elements = format_date_array(elements) if elements.dtype.kind == "M" else elements.astype(object)
+    is_time = column.elements.dtype.kind == "M"
+    elements = format_date_array(column.elements) if is_time else column.elements.astype(object)
     elements[column.missing_indexes] = None
     return list(elements.tolist())
 

@@ -182,6 +182,16 @@ def test_first_and_last_follow_the_order_of_rows(session):
     expected = frame.groupby("key").id.agg(["first", "last"]).reset_index().to_numpy().tolist()
     query = "SELECT key, first(id), last(id) FROM a GROUP BY key ORDER BY key"
     assert session.call("query-rows", query, frame, frame[:1]) == expected
+    selection = "SELECT key, last(id), first(id)"
+    for query in [f"{selection} FROM (FROM a ORDER BY -id) GROUP BY 1 ORDER BY 1",
+                  f"WITH c AS (FROM a ORDER BY -id) {selection} FROM c GROUP BY 1"]:
+        assert sorted(session.call("query-rows", query, frame, frame[:1])) == expected, query
+
+
+def test_name_that_could_mean_two_tables_raises(session):
+    session.evaluate("(define prices (make-table '((x 1))))")
+    with pytest.raises(alate.Error, match="also refers to the table prices"):
+        session.evaluate('(sql "FROM temp.prices" `((prices . ,prices) (temp.Prices . ,prices)))')
 
 
 @pytest.mark.parametrize("value, type_name", [
@@ -203,7 +213,8 @@ def test_range_index_becomes_a_column(session, tmp_path, index):
 
 
 def test_partitions_become_columns(session, tmp_path):
-    frame = pandas.DataFrame({"desk": ["a+b c/é", "fx", None], "day": "2027-01-08", "id": [1, 2, 3]})
+    frame = pandas.DataFrame({"desk": ["a+b c/é", "fx", None], "day": "2027-01-08",
+                              "id": [1, 2, 3]})
     frame.to_parquet(tmp_path / "trades", partition_cols=["desk", "day"])
     frame[:1].assign(id=4).to_parquet(tmp_path / "trades" / "other.parquet")
     assert session.evaluate(f"""
@@ -227,3 +238,31 @@ def test_glob_refuses_columns_of_different_types(session, tmp_path, columns, is_
     else:
         with pytest.raises(alate.Error, match="the column x has different types"):
             session.call("read-parquet", f"{tmp_path}/*.parquet")
+
+
+def test_int96_timestamps_keep_nanoseconds_and_distant_years(session, tmp_path):
+    path = tmp_path / "spark.parquet"
+    instants = [-1_000_000_001, 1799400600123456000, 1799400600123456789]
+    last_time = datetime.datetime(9999, 12, 31, 23, 59, 59, 999999)
+    table = pyarrow.table({"time": pyarrow.array([*instants, None], pyarrow.timestamp("ns")),
+                           "end": [last_time] * 4})
+    pyarrow.parquet.write_table(table, path, use_deprecated_int96_timestamps=True)
+    for name, expected in [("time", [format_instant(time, False) for time in instants] + [False]),
+                           ("end", [str(last_time)] * 4)]:
+        assert session.evaluate(
+            f"""(table-column (read-parquet "{path}" '({name})) '{name})""") == expected
+    with pytest.raises(alate.Error, match="out of range|outside the years"):
+        session.call("read-parquet", str(path))
+
+
+@pytest.mark.parametrize("element_type", "u1 i1 u2 i2 u4 i4 u8 i8 f4".split())
+def test_statistics_accept_every_numeric_vector(session, element_type):
+    rows = numpy.random.default_rng(1).integers(100, size=(3, 40)).astype(element_type)
+    matrix = numpy.array([[4, 2], [2, 10]], element_type)
+    for name, *arguments in [
+            ("mean", rows[0]), ("quantile", rows[0], 0.3), ("column-sum", rows[0]),
+            ("dot-product", rows[0], rows[1]), ("covariance-matrix", rows), ("cholesky", matrix),
+            ("matrix-multiply", matrix, matrix), ("matrix-multiply", matrix, matrix[0]),
+            ("matrix-transpose", rows)]:
+        lists = [numpy.asarray(argument).tolist() for argument in arguments]
+        assert repr(session.call(name, *arguments)) == repr(session.call(name, *lists)), name

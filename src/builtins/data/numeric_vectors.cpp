@@ -1,7 +1,23 @@
 #include "builtins/data/array_operations.h"
+#include "data/numeric_vector_types.h"
 
 namespace alate {
 namespace {
+
+bool is_numeric_vector(Value value) {
+  return visit_numeric_vector(value, [](auto) {});
+}
+
+Value box_numeric_vector(Heap& heap, Value vector) {
+  Value result = kFalse;
+  const bool is_found = find_numeric_vector_type([&]<typename Array>() {
+    if (!Array::matches(vector)) return false;
+    result = convert_array<Array, VectorRef>(heap, Array(vector), {}, {});
+    return true;
+  });
+  if (!is_found) throw_type_error("a numeric vector", vector);
+  return result;
+}
 
 // clang-format off
 #define ALATE_SRFI_4_BUILTINS(tag, Array)                                                   \
@@ -58,7 +74,14 @@ namespace {
    .effect = BuiltinEffect::kReadsSequences},
 // clang-format on
 
-constexpr Builtin kNumericVectorBuiltins[] = {ALATE_NUMERIC_VECTOR_TYPES(ALATE_SRFI_4_BUILTINS)};
+constexpr Builtin kNumericVectorBuiltins[] = {
+    {.signature = "(%numeric-vector? value)",
+     .summary = "Returns #t if `value` is a numeric vector of any type.",
+     .entry = invoke_builtin<is_numeric_vector>},
+    {.signature = "(%numeric-vector->vector vector)",
+     .summary = "Returns the elements of a numeric vector of any type as an ordinary vector.",
+     .entry = invoke_builtin<box_numeric_vector>},
+    ALATE_NUMERIC_VECTOR_TYPES(ALATE_SRFI_4_BUILTINS)};
 
 #undef ALATE_SRFI_4_BUILTINS
 

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cmath>
+#include <ranges>
 
 #include "builtins/data/sequence_view.h"
 #include "data/histogram.h"
+#include "data/numeric_vector_types.h"
 #include "data/printer.h"
 #include "value/symbol.h"
 
@@ -44,7 +46,7 @@ using ShortBuffer = std::array<double, 16>;
   return std::span(buffer.data(), count);
 }
 
-/// The elements of a list, vector or f64vector as doubles. An f64vector is not copied.
+/// The elements of a list, vector or numeric vector as doubles. An f64vector is not copied.
 class NumberSequence {
  public:
   [[gnu::always_inline]] NumberSequence(Heap& heap, Value sequence) {
@@ -93,8 +95,13 @@ class NumberSequence {
       convert_elements(VectorRef(sequence).get_slots());
     } else if (sequence.is_pair()) {
       convert_elements(ListElements(sequence));
+    } else if (visit_numeric_vector(sequence, [&](auto elements) {
+                 storage_.assign(elements.begin(), elements.end());
+               })) {
+      values_ = {storage_.data(), storage_.size()};
+      has_only_floats_ = F32VectorRef::matches(sequence);
     } else {
-      throw_type_error("a list, vector or f64vector", sequence);
+      throw_type_error("a list, vector or numeric vector", sequence);
     }
   }
 
@@ -149,7 +156,7 @@ double find_expected_shortfall(Heap& heap, Value sequence, Value probability) {
 }
 
 /// Returns the elements of a sequence of numbers if they are all exact; otherwise none.
-std::vector<Value> get_exact_elements(Value sequence) {
+std::vector<Value> get_exact_elements(Heap& heap, Value sequence) {
   std::vector<Value> elements;
   const auto collect_elements = [&](const auto& range) {
     for (const Value element : range) {
@@ -159,13 +166,17 @@ std::vector<Value> get_exact_elements(Value sequence) {
   };
   if (VectorRef::matches(sequence)) collect_elements(VectorRef(sequence).get_slots());
   if (sequence.is_pair()) collect_elements(ListElements(sequence));
+  visit_numeric_vector(sequence, [&](auto numbers) {
+    collect_elements(numbers |
+                     std::views::transform([&](auto number) { return box_element(heap, number); }));
+  });
   return elements;
 }
 
 std::optional<Value> find_exact_dot_product(Heap& heap, Value left, Value right) {
-  const std::vector<Value> left_elements = get_exact_elements(left);
+  const std::vector<Value> left_elements = get_exact_elements(heap, left);
   if (left_elements.empty()) return std::nullopt;
-  const std::vector<Value> right_elements = get_exact_elements(right);
+  const std::vector<Value> right_elements = get_exact_elements(heap, right);
   if (right_elements.empty()) return std::nullopt;
   Value sum = Value::from_fixnum(0);
   for (size_t index = 0; index < left_elements.size(); ++index) {
@@ -252,8 +263,9 @@ std::string draw_svg_histogram(Heap& heap, Value sequence, const std::optional<s
 
 constexpr Builtin kStatisticsBuiltins[] = {
     {.signature = "(mean numbers)",
-     .summary = "Returns the arithmetic mean of a list, vector or f64vector, as a float. A missing "
-                "value or NaN raises.",
+     .summary =
+         "Returns the arithmetic mean of a list, vector or numeric vector, as a float. A missing "
+         "value or NaN raises.",
      .entry = invoke_builtin<find_mean>,
      .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(variance numbers)",
@@ -280,7 +292,7 @@ constexpr Builtin kStatisticsBuiltins[] = {
                 "as 0.01 for the 99% level. The outcome at the boundary has a fractional weight.",
      .entry = invoke_builtin<find_expected_shortfall>},
     {.signature = "(dot-product left right)",
-     .summary = "Returns the sum of the products of two lists, vectors or f64vectors of equal "
+     .summary = "Returns the sum of the products of two lists, vectors or numeric vectors of equal "
                 "length. It is exact if every element is.",
      .entry = invoke_builtin<find_dot_product>,
      .effect = BuiltinEffect::kReadsSequences},

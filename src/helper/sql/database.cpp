@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/check.h"
@@ -147,6 +148,23 @@ duckdb::Statement Database::prepare_statement(const std::string& query) {
   return statement;
 }
 
+/// `condition` refers to the `key`, `path` and lower-case `text` of a node in the syntax tree.
+bool Database::has_syntax_node(const std::string& query, std::string_view condition) {
+  const QueryResult matches = execute_text(fmt::format(
+      "SELECT lower(atom->>'$') AS text FROM json_tree(json_serialize_sql({})) WHERE {}",
+      format_string_literal(query), condition));
+  return duckdb::OwnedHandle<&duckdb::Api::destroy_data_chunk>(get_api().fetch_chunk(*matches)) !=
+         nullptr;
+}
+
+/// Several threads would read the rows of a sorted subquery in any order.
+bool Database::has_sorted_subquery(const std::string& query) {
+  return query.find('(') != std::string::npos && boost::icontains(query, "order") &&
+         has_syntax_node(query,
+                         "text = 'order_modifier' AND path LIKE '%.modifiers[_]' AND "
+                         "path NOT LIKE '$.statements[0].node.modifiers[_]'");
+}
+
 /// DuckDB rounds an interpolation, and the subquery of IN, ANY or ALL, without a registered cast.
 /// For such a query, returns a scale that holds the product of any two of its decimals. Otherwise
 /// returns zero, because spare digits make long products overflow.
@@ -156,11 +174,9 @@ uint8_t Database::select_initial_scale(const std::string& query, const TableView
   append_decimal_scales(parameters, scales);
   for (const NamedTable& table : input_.tables) append_decimal_scales(table.view, scales);
   if (scales.empty()) return 0;
-  const QueryResult matches = execute_text(fmt::format(
-      R"sql(SELECT 1 WHERE regexp_matches(json_serialize_sql({}),
-        '(?i)"subquery_type":"ANY"|"function_name":"(median|mad|(qua|perce)ntile_cont)"'))sql",
-      format_string_literal(query)));
-  if (!duckdb::OwnedHandle<&duckdb::Api::destroy_data_chunk>(get_api().fetch_chunk(*matches)))
+  if (!has_syntax_node(query,
+                       "key = 'subquery_type' AND text = 'any' OR key = 'function_name' AND "
+                       "text IN ('median', 'mad', 'quantile_cont', 'percentile_cont')"))
     return 0;
   for (size_t point = query.find('.'); point != std::string::npos;
        point = query.find('.', point + 1))
@@ -177,6 +193,7 @@ QueryResult Database::run_query(const std::string& query, const TableView& param
   input_.min_decimal_scale = 0;
   open_connection();
   if (trust_ == Trust::kOwnQueries) return execute_text(query);
+  if (thread_count_ > 1 && has_sorted_subquery(query)) set_thread_count(1);
   input_.min_decimal_scale = select_initial_scale(query, parameters);
   required_scale_ = 0;
   std::optional<HelperError> first_error;
