@@ -11,7 +11,7 @@ A result is used only if nothing that the arguments reach has changed, no name t
 - **Sources.** A fingerprint counts cells and bound environments by identity. A miss lists the state behind those: cells, parameters, and the mutable data of top-level variables. It keeps their contents with a fingerprint, level by level. Large data moves
   into a copy-on-write segment, as a large argument does. The state of a weak table or port has no fingerprint, so such a call is always repeated.
 - **Redefinitions.** Each binding has the generation of its latest change. The former process-local count missed the conversion of a constant to a cell, and recompiled closures.
-- **Copies.** The owner of a cache is a pair that holds the procedure, so two owners that a store merges have the same procedure. An ephemeron keeps a read-only key alive, so a process keeps the caches of at most 256 read-only copies of one procedure.
+- **Copies.** The owner of a cache is a pair that holds the procedure, so two owners that a store merges have the same procedure. An ephemeron keeps a read-only key alive, so a process empties the caches of one procedure's read-only copies once they keep over 256 segments and 64 MiB alive.
 - **Gradients.** Bypassing the cache there would make a memoized recursion, such as a lattice, exponential. My first version gave every procedure a new table, which [redrew memoized scenarios](bug-gradient-redraws-memoized-scenarios.md).
   The test for a differentiated number traverses the procedure's private data once per gradient: 9-14 ms for 100,000 vectors, unless they are frozen or captured. A later store in the same gradient is not noticed, like any change of the procedure's own state.
 - **Recursions.** A procedure argument that counts its calls invalidates every entry. So once a nested call has left its own sources changed, the entries of that outermost call are [trusted](bug-memoized-lattice-is-exponential.md) until it returns.

@@ -1,17 +1,17 @@
 #include "builtins/data/memo_caches.h"
 
-#include <bit>
-
 #include "builtins/data/memo_redefinitions.h"
 #include "codec/mutable_sources.h"
 #include "codec/segments/freeze.h"
+#include "codec/segments/segment_instance.h"
 #include "data/lists.h"
 #include "heap/tape.h"
+#include "objects/ephemeron_table.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
 
-// The process-local directory maps a ref to a list of ephemerons from an owner to a vector of
-// CacheSlots, newest first. So a cache is freed with its copy of the procedure.
+// The process-local value is (caches . read-only groups). `caches` is an EphemeronTable from an
+// owner to a vector of CacheSlots, so a cache is freed with its copy of the procedure.
 
 namespace alate {
 namespace {
@@ -23,61 +23,57 @@ enum CacheSlot : uint8_t {
   kGradientId,       ///< That of the call of `gradient` to which kGradientResults belongs, or #f.
 };
 
-/// An ephemeron keeps a read-only key alive. Without this limit per ref, a process would keep every
-/// version of a procedure that it has read from a cell.
-constexpr size_t kMaxReadOnlyOwnerCount = 256;
+/// An ephemeron keeps a read-only key alive, so a process would keep every version of a procedure
+/// that it has read from a cell. It therefore has a group of the read-only owners with each ref.
+enum GroupSlot : uint8_t { kOwners, kSegmentCount, kByteCount };
 
-Value get_owner(Value ephemeron) { return load_slot(ephemeron, 0); }
+/// A group loses its caches once it exceeds both.
+constexpr int64_t kMaxGroupSegmentCount = 256;
+constexpr int64_t kMaxGroupBytes = int64_t{64} << 20;
+constexpr int64_t kCacheOverheadBytes = 1024;
 
-Value find_ephemerons(Heap& heap, HashTableRef directory, Value ref) {
-  // The hash of a ref costs as much as this many comparisons.
-  constexpr size_t kMaxScannedCount = 8;
-  Value result = kAbsent;
-  if (directory.get_entry_limit() > kMaxScannedCount) {
-    result = directory.find_value(heap, ref);
-  } else {
-    directory.visit_entries([&](Value key, Value ephemerons) {
-      if (key == ref) result = ephemerons;
-    });
-  }
-  return result == kAbsent ? kNull : result;
+void add_to_slot(Heap& heap, Value group, GroupSlot slot, int64_t difference) {
+  heap.store_slot(group, slot,
+                  Value::from_fixnum(load_slot(group, slot).get_fixnum() + difference));
 }
 
-std::vector<Value> list_kept_ephemerons(Value list) {
-  std::vector<Value> ephemerons;
-  size_t read_only_count = 0;
-  for (const Value ephemeron : ListElements(list)) {
-    const Value owner = get_owner(ephemeron);
-    if (owner != kAbsent && (!is_frozen(owner) || ++read_only_count < kMaxReadOnlyOwnerCount))
-      ephemerons.push_back(ephemeron);
+void add_read_only_owner(Heap& heap, EphemeronTable caches, HashTableRef groups, PairRef owner) {
+  Value group = groups.find_value(heap, owner.get_car());
+  if (group != kAbsent && load_slot(group, kSegmentCount).get_fixnum() > kMaxGroupSegmentCount &&
+      load_slot(group, kByteCount).get_fixnum() > kMaxGroupBytes) {
+    for (const Value earlier : ListElements(load_slot(group, kOwners)))
+      caches.remove_key(heap, earlier);
+    group = kAbsent;
   }
-  return ephemerons;
-}
-
-void delete_unused_refs(Heap& heap, HashTableRef directory) {
-  std::vector<Value> refs;
-  directory.visit_entries([&](Value ref, Value ephemerons) {
-    if (list_kept_ephemerons(ephemerons).empty()) refs.push_back(ref);
-  });
-  for (const Value ref : refs) directory.delete_key(heap, ref);
+  if (group == kAbsent) {
+    group = heap.make_object(ObjectType::kVector,
+                             {kNull, Value::from_fixnum(0), Value::from_fixnum(0)});
+    groups.store_value(heap, owner.get_car(), group);
+  }
+  const Value owners = load_slot(group, kOwners);
+  const SegmentInstance& segment = *SegmentInstance::find_containing(owner);
+  if (owners.is_null() || SegmentInstance::find_containing(get_car(owners)) != &segment) {
+    add_to_slot(heap, group, kSegmentCount, 1);
+    add_to_slot(heap, group, kByteCount,
+                static_cast<int64_t>(segment.get_size()) + kCacheOverheadBytes);
+  }
+  heap.store_slot(group, kOwners, heap.make_pair(owner, owners));
 }
 
 Value make_result_table(Heap& heap) { return HashTableRef::create(heap, KeyEquivalence::kEqual); }
 
 Value obtain_cache_slots(CallContext& call, PairRef owner) {
   Heap& heap = call.get_heap();
-  const auto directory = convert_argument<HashTableRef>(call.ensure_process_local(
-      get_memo_caches_key(), [&] { return HashTableRef::create(heap, KeyEquivalence::kEqv); }));
-  const Value ephemerons = find_ephemerons(heap, directory, owner.get_car());
-  for (const Value ephemeron : ListElements(ephemerons)) {
-    if (get_owner(ephemeron) == owner.get_value()) return load_slot(ephemeron, 1);
-  }
-  if (std::has_single_bit(directory.get_size())) delete_unused_refs(heap, directory);
+  const Value state = call.ensure_process_local(get_memo_caches_key(), [&] {
+    return heap.make_pair(EphemeronTable::create(heap),
+                          HashTableRef::create(heap, KeyEquivalence::kEqv));
+  });
+  const EphemeronTable caches(get_car(state));
+  if (const Value cache = caches.find_value(heap, owner); cache != kAbsent) return cache;
+  if (is_frozen(owner)) add_read_only_owner(heap, caches, HashTableRef(get_cdr(state)), owner);
   const Value cache = heap.make_object(
       ObjectType::kVector, {make_result_table(heap), make_definition_mark(call), kFalse, kFalse});
-  directory.store_value(heap, owner.get_car(),
-                        heap.make_pair(heap.make_object(ObjectType::kEphemeron, {owner, cache}),
-                                       heap.make_list(list_kept_ephemerons(ephemerons))));
+  caches.set_value(heap, owner, cache);
   return cache;
 }
 

@@ -5,8 +5,7 @@
 
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
-#include "codec/graph_copy.h"
-#include "codec/segments/cell_sharing.h"
+#include "codec/flatten.h"
 #include "codec/segments/freeze.h"
 #include "data/arithmetic.h"
 #include "data/lists.h"
@@ -40,9 +39,10 @@ struct BindingGraph {
   /// The objects at which the bindings enter what the procedure reaches.
   std::vector<Value> common_objects;
   boost::unordered_flat_map<Value, size_t> common_indexes;  ///< By their value in `words`.
+  std::vector<Value> parameters;  ///< The private ones that the procedure reaches.
 };
 
-BindingGraph copy_bindings(Heap& heap, Value procedure, Value bindings) {
+BindingGraph copy_bindings(Value procedure, Value bindings) {
   GraphCopy copy({.uses_snapshots = true});
   boost::unordered_flat_set<const SegmentInstance*> segments = {
       find_copied_segment(copy.add_root(procedure))};
@@ -50,9 +50,10 @@ BindingGraph copy_bindings(Heap& heap, Value procedure, Value bindings) {
   segments.erase(nullptr);
   BindingGraph graph{.start_offset = copy.get_size()};
   graph.root = copy.add_root(bindings);
-  if (std::vector<Value> cells = copy.get_findings().unshared_cells; !cells.empty()) {
-    copy.clear();
-    share_cells(heap, cells, bindings);
+  for (const auto& [source, first_word] : copy.get_copied_objects()) {
+    if (GraphCopy::get_copy_offset(source) < graph.start_offset && first_word.is_header() &&
+        Header(first_word).get_type() == ObjectType::kParameter)
+      graph.parameters.push_back(Value::from_address(source, Value::kObjectTag));
   }
   graph.words.assign(copy.get_words().begin() + graph.start_offset / sizeof(Value),
                      copy.get_words().end());
@@ -70,6 +71,29 @@ BindingGraph copy_bindings(Heap& heap, Value procedure, Value bindings) {
   };
   add_slot(graph.root);
   scan_slots(graph.words, add_slot);
+  return graph;
+}
+
+/// As copy_bindings, but the procedure does not reach the initial value of a bound parameter, which
+/// no task can read.
+BindingGraph copy_visible_bindings(Value procedure, Value bindings) {
+  constexpr size_t kInitialValueSlot = 1;
+  BindingGraph graph = copy_bindings(procedure, bindings);
+  if (graph.common_objects.empty()) return graph;
+  const std::vector<Value> entries = get_list_elements(bindings);
+  std::vector<std::pair<Value, Value>> initial_values;
+  for (const Value parameter : graph.parameters) {
+    const auto is_its_binding = [&](Value entry) {
+      return get_car(entry) == load_slot(parameter, 0);
+    };
+    if (std::ranges::none_of(entries, is_its_binding)) continue;
+    initial_values.emplace_back(parameter, load_slot(parameter, kInitialValueSlot));
+    initialize_slot(parameter, kInitialValueSlot, kFalse);
+  }
+  // Nothing allocates or throws before the slots are restored: the first copy has succeeded.
+  if (!initial_values.empty()) graph = copy_bindings(procedure, bindings);
+  for (const auto& [parameter, value] : initial_values)
+    initialize_slot(parameter, kInitialValueSlot, value);
   return graph;
 }
 
@@ -104,7 +128,12 @@ TaskStart freeze_task_start(Heap& heap, Value procedure, Value bindings) {
   // This also shares the procedure's cells, moves its large parts and refreshes its snapshots.
   const TaskStart separate{freeze_task_procedure(heap, procedure), bindings};
   if (!may_share_objects(bindings)) return separate;
-  const BindingGraph graph = copy_bindings(heap, procedure, bindings);
+  {
+    // The same for the bindings, so that no task start copies a large part of them.
+    GraphCopy copy(make_send_policy({.keeps_read_only = true}));
+    flatten_value(heap, copy, bindings, /*moves_large_graphs=*/true);
+  }
+  const BindingGraph graph = copy_visible_bindings(procedure, bindings);
   if (graph.common_objects.empty()) return separate;
   const Value contents =
       heap.make_pair(procedure, heap.make_object(ObjectType::kVector, graph.common_objects));

@@ -142,9 +142,9 @@ Expression* expand_let(const Expander& expander, const Syntax& form) {
 
   Expression* lambda = builder.make_lambda(variables, body);
   lambda->name = loop->name;
-  return builder.make_let({loop}, {lambda},
-                          builder.make_call(builder.make_reference(loop), initializers),
-                          ExpressionKind::kFix);
+  Expression* call = builder.make_call(builder.make_reference(loop), initializers);
+  if (!loop->is_assigned) return builder.make_let({loop}, {lambda}, call, ExpressionKind::kFix);
+  return lower_letrec(builder, {.members = {{loop, lambda, {0}}}}, call);
 }
 
 Expression* expand_sequential_let(const Expander& expander, const Syntax& form) {

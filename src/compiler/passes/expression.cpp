@@ -61,6 +61,12 @@ Expression* clone_expression(Arena& arena, const Expression& expression,
   Expression* root = arena.create(expression);
   visit_expressions(*root, [&](Expression& part) {
     if (position) part.position = *position;
+    // No form binds a variable that has a holder.
+    if (part.variable != nullptr && copies.contains(part.variable->holder) &&
+        !copies.contains(part.variable)) {
+      Variable* copy = copies[part.variable] = arena.create(*part.variable);
+      copy->holder = copies.at(copy->holder);
+    }
     if (copies.contains(part.variable)) part.variable = copies[part.variable];
     for (Variable*& variable : part.variables) {
       Variable*& copy = copies[variable];

@@ -271,7 +271,6 @@ void import_name(TopLevelContext& context, const std::string& name, ImportedName
       list_shadowed_builtins(context.get_scope().find_denotation(identifier), denotation));
   context.add_import(identifier, denotation);
   registry.name_log.back().imported = context.get_scope().find_denotation(identifier);
-  if (is_keyword_denotation(denotation)) return;
   imported.library_path = version.path;
   registry.program_imports[&context.get_scope()][name] = std::move(imported);
 }
@@ -291,7 +290,11 @@ void rebind_replaced_imports(TopLevelContext& context) {
     if (!version.has_same_origin(imported.library_path)) continue;
     const ExportMap& exports = version.exports;
     const auto latest = exports.find(imported.export_name);
-    if (latest == exports.end() || is_keyword_denotation(latest->second.denotation)) continue;
+    if (latest == exports.end()) continue;
+    if ((is_keyword_denotation(imported.entry.denotation) ||
+         is_keyword_denotation(latest->second.denotation)) &&
+        list_shadowed_builtins(imported.entry.denotation, latest->second.denotation).empty())
+      continue;
     const Denotation previous = resolve_alias(imported.entry.denotation);
     if (previous == resolve_alias(latest->second.denotation)) continue;
     if (previous != resolve_alias(scope.find_denotation(make_identifier(name)))) continue;

@@ -89,7 +89,7 @@ struct LibraryDefinitions {
   std::map<std::string, SourceHashes> sources;
   std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
   std::map<GlobalVariable*, VariableAlias> aliases;
-  /// The variables and procedures that each program has imported from these libraries.
+  /// The names that each program has imported from these libraries.
   std::map<const Scope*, ImportMap> program_imports;
   std::vector<VersionLogEntry> version_log;
   std::vector<NameLogEntry> name_log;

@@ -136,3 +136,24 @@
 (check-error-message (explore count-and-get-setting 'raise) "the recursion has failed")
 (box-swap! setting 7)
 (check-equal (explore count-and-get-setting 'leaf) 7)
+
+;; A procedure keeps its cache when it becomes the content of a shared cell, or part of a segment.
+(for-each (lambda (wrap)
+            (let* ((draw-number (memoize (lambda () (random-real))))
+                   (result (draw-number))
+                   (container (wrap draw-number)))
+              (collect-garbage)
+              (check-equal (draw-number) result)
+              (run-on (get-server 0) (lambda () (and container #t)))
+              (check-equal (draw-number) result)
+              (when (vector? container) (vector-fill! container #f))
+              (check-equal (draw-number) result)))
+          (list box (lambda (procedure) (make-vector 300000 procedure))))
+
+;; Many copies each keep their cache.
+(for-each (lambda (make-copy)
+            (let* ((draw-number (memoize (lambda () (random-real))))
+                   (copies (list-tabulate 1000 (lambda (_) (make-copy draw-number))))
+                   (results (map (lambda (copy) (copy)) copies)))
+              (check-equal (map (lambda (copy) (copy)) copies) results)))
+          (list freeze thaw))
