@@ -43,4 +43,5 @@ Microseconds in a piped REPL on a machine with a load of 60, alternating with th
 | Of 800 vectors, just below the size that moves | 0.24-0.34 | 39-42 |
 | Of 200,000 vectors | 0.23-0.36 | 6.2-6.6 |
 
-`freeze` of the data avoids that cost. A process that is sent a memoized procedure in each message no longer shares results between those copies.
+`freeze` of the data avoids that cost. A model tester measured worse cases at a load of 100, which stay open (`bench/speed/memoize_hit_hashes_top_level_curve.scm`): 0.3 ms per hit with 2,000 points,
+24 ms per miss with 20,000 boxes, and 120 ms per call that follows a store to a vector of 16 MB. A write to a private heap leaves no record, so only a hash can show one. A process that is sent a memoized procedure in each message no longer shares results between those copies.

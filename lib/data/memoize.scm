@@ -56,6 +56,7 @@
 (define (%read-memo-source source)
   (cond ((%memo-cell? source) (%variable-load source))
         ((%memo-parameter? source) (source))
+        ((eq? source current-input-port) (%find-redirected-input))
         (else source)))
 
 ;;; Returns a state of `sources`, one of the further sources that their contents reach, and so on.

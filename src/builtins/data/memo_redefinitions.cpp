@@ -77,6 +77,12 @@ class RedefinitionSearch {
     const StampRef stamp = StampRef::from_environment(object);
     if (known_.is_own_namespace(stamp.get_namespace_id())) {
       generation_ = std::max(generation_, stamp.get_generation());
+      // An environment that has moved into a segment has lost its list of bindings.
+      for (const uint32_t index : stamp.list_binding_indexes()) {
+        const auto binding = known_.find_own_bindings().value().find_binding(index);
+        if (binding && binding->get_change_generation() <= EnvironmentRef(object).get_generation())
+          generation_ = std::max(generation_, binding->get_change_generation());
+      }
     } else if (is_relinked && is_stamped_environment(object)) {
       generation_ = kUnknownGeneration;
     }

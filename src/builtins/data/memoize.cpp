@@ -1,11 +1,15 @@
 #include "builtins/data/memo_caches.h"
 #include "builtins/data/memo_redefinitions.h"
+#include "bytecode/code.h"
+#include "bytecode/named_procedure.h"
 #include "codec/mutable_sources.h"
 #include "codec/mutation_fingerprint.h"
+#include "codec/segments/segment_instance.h"
 #include "data/equality.h"
 #include "data/lists.h"
 #include "heap/differentiated.h"
 #include "objects/shared_cell.h"
+#include "vm/association.h"
 #include "vm/invoke_builtin.h"
 
 // The fingerprints of this file are those of codec/mutation_fingerprint.h, or #(fingerprint
@@ -41,12 +45,38 @@ bool has_definition_mark(Value fingerprint) {
   return VectorRef::matches(fingerprint) && VectorRef(fingerprint).get_length() == 2;
 }
 
+/// `parameterize` binds the current input port under this closure.
+Value get_input_key() {
+  static const Value key = get_builtin_closure(*find_builtin("current-input-port"));
+  return key;
+}
+
+bool may_reach_code(Value object) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(object);
+  return object.is_closure() || Code::matches(object) ||
+         (segment != nullptr && segment->get_reach().has_closure);
+}
+
 Value list_memo_sources(Heap& heap, Value values, Value fingerprint) {
   if (fingerprint.is_false()) return kFalse;
   if (has_definition_mark(fingerprint)) fingerprint = load_slot(fingerprint, 0);
-  if (std::ranges::none_of(list_fingerprint_objects(fingerprint), may_reach_source)) return kNull;
+  const std::vector<Value> objects = list_fingerprint_objects(fingerprint);
+  // Code names this parameter directly, or reads from it by default.
+  const Value input_sources =
+      std::ranges::any_of(objects, may_reach_code) ? heap.make_pair(get_input_key(), kNull) : kNull;
+  if (std::ranges::none_of(objects, may_reach_source)) return input_sources;
   const std::optional<std::vector<Value>> sources = list_mutable_sources(values);
-  return sources ? heap.make_list(*sources) : kFalse;
+  return sources ? heap.make_list(*sources, input_sources) : kFalse;
+}
+
+Value find_redirected_input(CallContext& call) {
+  const Value binding =
+      find_association(call.get_dynamic(DynamicRegister::kParameters), get_input_key());
+  if (!binding.is_pair()) return kFalse;
+  const Value port = get_cdr(binding);
+  return BoundObject::matches(port) && BoundObject::from_value(port).has_flag(BoundObject::kConsole)
+             ? kFalse
+             : port;
 }
 
 Value refresh_fingerprint(CallContext& call, Value values, Value stored_fingerprint) {
@@ -86,6 +116,8 @@ constexpr Builtin kMemoizeBuiltins[] = {
      "Returns the mutable state that `values` reaches and `fingerprint` does not cover, or #f if "
      "that cannot be compared.",
      invoke_builtin<list_memo_sources>},
+    {"(%find-redirected-input)", "Returns the current input port, or #f if that is the console.",
+     invoke_builtin<find_redirected_input>},
     {"(%memo-cell? source)", "Returns whether `source` is a box or an assigned variable.",
      invoke_builtin<is_cell>},
     {"(%memo-parameter? source)", "Returns whether `source` is a parameter.",

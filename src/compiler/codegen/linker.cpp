@@ -203,7 +203,9 @@ class Namespace::Linker {
   /// the present meaning follows that, so it is set aside for as long as it remains one.
   void list_replaced_names(const TopLevelContext& context) {
     const std::vector<Denotation>& replaced = context.get_replaced_variables();
-    if (replaced.empty() && !names_.libraries_.has_changes()) return;
+    if (replaced.empty() && !names_.libraries_.has_changes() &&
+        names_.stale_expansion_variables_.empty())
+      return;
     std::set<Denotation> meanings;
     earlier_meanings_ = names_.earlier_meanings_;
     for (size_t index = 0; &context.get_scope() == &names_.main_scope_ && index < replaced.size();

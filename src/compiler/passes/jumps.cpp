@@ -142,7 +142,7 @@ void convert_continuation(const ExpressionBuilder& builder, Expression& call) {
     return;
   Variable* continuation = receiver.variables[0];
   std::vector<Expression*> calls;
-  if (!collect_escapes(receiver, continuation, calls) ||
+  if (continuation->is_assigned || !collect_escapes(receiver, continuation, calls) ||
       calls.size() != continuation->reference_count)
     return;
   for (Expression* escape : calls) convert_to_jump(*escape, continuation);

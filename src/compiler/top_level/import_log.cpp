@@ -97,6 +97,18 @@ void prune_import_log(LibraryRegistry& registry, BindingTable bindings) {
   std::erase_if(registry.name_log, has_finished);
 }
 
+std::vector<GlobalVariable*> list_logged_variables(const LibraryRegistry& registry) {
+  std::vector<GlobalVariable*> variables;
+  for (const VersionLogEntry& entry : registry.version_log) {
+    const std::vector<LibraryVersion>& versions = registry.versions.at(entry.library_key);
+    const auto version =
+        std::ranges::find(versions, entry.completion_flag, &LibraryVersion::completion_flag);
+    for (const auto& [name, variable] : version->exported_variables) variables.push_back(variable);
+    for (const auto& [name, named] : version->macro_variables) variables.push_back(named.variable);
+  }
+  return variables;
+}
+
 bool undo_logged_imports(LibraryRegistry& registry) {
   const std::vector<NameLogEntry> names = std::exchange(registry.name_log, {});
   const std::vector<VersionLogEntry> versions = std::exchange(registry.version_log, {});

@@ -21,6 +21,8 @@ void log_name(LibraryRegistry& registry, const LibraryVersion& version, TopLevel
 void finish_import_log(LibraryRegistry& registry);
 /// Removes the entries of the versions whose bodies have finished.
 void prune_import_log(LibraryRegistry& registry, BindingTable bindings);
+/// Returns the variables of the logged versions that a program can name, also through a macro.
+std::vector<GlobalVariable*> list_logged_variables(const LibraryRegistry& registry);
 /// Undoes and removes all entries. Returns whether there were any.
 bool undo_logged_imports(LibraryRegistry& registry);
 

@@ -132,6 +132,11 @@ void Namespace::undo_failed_imports(BindingTable bindings) {
   libraries_.roll_back_changes();
   pending_summaries_.restore_summaries();
   prune_import_log(libraries_, bindings);
+  // A compilation that followed a `guard` of the import may have used these.
+  for (GlobalVariable* variable : list_logged_variables(libraries_)) {
+    stale_expansion_variables_.insert(variable);
+    if (variable->binding_index) earlier_meanings_[variable->name].insert(variable);
+  }
   if (undo_logged_imports(libraries_)) stale_expansion_variables_.merge(import_replaced_variables_);
   import_replaced_variables_.clear();
 }
