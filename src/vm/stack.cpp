@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "bytecode/procedure_stub.h"
 #include "value/error.h"
 
 #include "vm/procedure_call.h"
@@ -66,19 +67,35 @@ size_t count_used_registers(const Code& code, size_t index) {
   words[size - 1] = Value::from_fixnum(size);
 }
 
+// The first send of a cell redirects each reference to a closure in it to a stub, also those of the
+// frames that are running that closure. They continue with the stub's target. A stub itself makes
+// only a tail call, so it is never the closure of a caller.
+
+/// `registers` belong to a frame on the stack that is at `instruction`.
+void undo_redirection(Value* registers, const Instruction* instruction) {
+  if (!StubRef::matches(registers[0])) [[likely]]
+    return;
+  const Code& code = Stack::get_code(registers);
+  if (instruction < code.instructions ||
+      instruction >= code.instructions + code.get_definition().instructions.size())
+    registers[0] = skip_stub(registers[0]);
+}
+
 /// The heap form of the frame that ends just before `end`.
 struct SavedFrame {
-  explicit SavedFrame(const Value* end)
+  explicit SavedFrame(const Value* end, bool is_caller = true)
       : size(end[-1].get_fixnum()),
         instruction_index(end[-2].get_fixnum()),
-        registers(end - size) {}
+        registers(end - size),
+        closure(is_caller ? skip_stub(registers[0]) : registers[0]) {}
 
-  const Code& get_code() const { return Stack::get_code(registers); }
+  const Code& get_code() const { return ClosureRef(closure).get_code(); }
   const Instruction* get_instruction() const { return get_code().instructions + instruction_index; }
 
   size_t size;
   size_t instruction_index;
   const Value* registers;
+  Value closure;
 };
 
 bool is_fixnum_in(Value value, size_t first, size_t end) {
@@ -87,13 +104,13 @@ bool is_fixnum_in(Value value, size_t first, size_t end) {
 }
 
 /// Whether a SavedFrame can be read from the first `end` of `slots`.
-bool is_frame_end(std::span<const Value> slots, size_t end) {
+bool is_frame_end(std::span<const Value> slots, size_t end, bool is_caller = true) {
   if (end > slots.size() || end <= FramesRef::kFirstFrameSlot + kLinkWords ||
       !is_fixnum_in(slots[end - 1], kLinkWords + 1, end - FramesRef::kFirstFrameSlot + 1)) {
     return false;
   }
-  const SavedFrame saved(slots.data() + end);
-  return saved.registers[0].is_closure() &&
+  const SavedFrame saved(slots.data() + end, is_caller);
+  return saved.closure.is_closure() &&
          is_fixnum_in(slots[end - 2], 0, saved.get_code().get_definition().instructions.size());
 }
 
@@ -213,15 +230,17 @@ void Stack::replace_callers(FramesRef frames) {
   parent_end_ = frames.get_length();
 }
 
-void Stack::link_frames(std::span<const Value> words) {
+void Stack::link_frames(std::span<const Value> words, bool ends_with_caller) {
   copy_registers(words.data(), words.size(), bottom);
-  const SavedFrame innermost(words.data() + words.size());
+  const SavedFrame innermost(words.data() + words.size(), ends_with_caller);
   frame = bottom + words.size() - innermost.size;
+  frame[0] = innermost.closure;
   pc = innermost.get_instruction();
   for (size_t end = frame - bottom; end != 0;) {
     const SavedFrame caller(words.data() + end);
     get_link(bottom + end) = {caller.get_instruction(), interpreter_return_address};
     end -= caller.size;
+    bottom[end] = caller.closure;
   }
 }
 
@@ -250,6 +269,7 @@ bool Stack::restore_caller() {
   parent_end_ -= saved.size;
   pop_exhausted_parent();
   copy_registers(saved.registers, saved.size - kLinkWords, registers);
+  registers[0] = saved.closure;
   return true;
 }
 
@@ -270,7 +290,7 @@ bool Stack::restore_caller() {
     pop_exhausted_parent();
     if (begin != end) {
       restored_word_count_ += end - begin;
-      link_frames(slots.subspan(begin, end - begin));
+      link_frames(slots.subspan(begin, end - begin), /*ends_with_caller=*/true);
       return true;
     }
   }
@@ -296,14 +316,14 @@ void Stack::save_frames(std::span<Value> slots) const {
   parent_ = slots[FramesRef::kParentSlot];
   parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();
   if (slots.size() > FramesRef::kFirstFrameSlot)
-    link_frames(slots.subspan(FramesRef::kFirstFrameSlot));
+    link_frames(slots.subspan(FramesRef::kFirstFrameSlot), /*ends_with_caller=*/false);
 }
 
 void Stack::validate_frames(std::span<const Value> slots) {
   size_t end = slots.size();
   if (end == FramesRef::kFirstFrameSlot) return;
-  if (!is_frame_end(slots, end)) throw_malformed_frames();
-  const SavedFrame innermost(slots.data() + end);
+  if (!is_frame_end(slots, end, /*is_caller=*/false)) throw_malformed_frames();
+  const SavedFrame innermost(slots.data() + end, /*is_caller=*/false);
   if (innermost.size !=
       count_used_registers(innermost.get_code(), innermost.instruction_index) + kLinkWords) {
     throw_malformed_frames();
@@ -322,6 +342,7 @@ void Stack::scan_roots(Collector& collector) {
   for (const Instruction* instruction = pc; instruction != nullptr;
        registers -= count + kLinkWords) {
     collector.visit(registers[0]);  // First: the closure may already be overwritten by a move.
+    undo_redirection(registers, instruction);
     visit_live_registers(registers, instruction, count, [&](size_t index) {
       if (index != 0) collector.visit(registers[index]);
     });

@@ -177,7 +177,7 @@ class Stack {
   const Instruction* get_call(Value* registers) const;
   void save_callers(Value* slots) const;
   void shrink_buffer();
-  void link_frames(std::span<const Value> words);
+  void link_frames(std::span<const Value> words, bool ends_with_caller);
 
   const NativeTier* native_tier_;
   Value parent_ = kFalse;  ///< A FramesRef, or #f.

@@ -18,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -30,6 +31,7 @@ from jupyter_client.kernelspec import KernelSpecManager
 COMMAND_VARIABLE = "ALATE_KERNEL_COMMAND"
 NAME_PATTERN = re.compile(r"""[^\s()\[\]'`,";|#]+""")
 READ_SIZE = 65536
+OUTPUT_INTERVAL = 0.02
 
 Message = dict[str, Any]
 OutputWriter = Callable[[str], object]
@@ -73,11 +75,10 @@ class AlateProcess:
     def _read_output(self) -> None:
         assert self._process.stdout
         decoder = codecs.getincrementaldecoder("utf-8")("replace")
-        pending = ""
+        pending = output = ""
         reply_parts: list[str] = []
         while chunk := os.read(self._process.stdout.fileno(), READ_SIZE):
             pending += decoder.decode(chunk)
-            output = ""  # Each write is a message to Jupyter, so it joins the text between parts.
             while True:
                 text, pending = split_before_marker(pending, self._marker)
                 output += text
@@ -90,7 +91,11 @@ class AlateProcess:
                     output, self._write_request_output = "", None
                     self._replies.put(json.loads("".join(reply_parts)))
                     reply_parts.clear()
-            (self._write_request_output or self._write_output)(output)
+            # Each write is a message to Jupyter, whose clients fall behind a flood of small ones.
+            if output and not reply_parts:
+                (self._write_request_output or self._write_output)(output)
+                output = ""
+                time.sleep(OUTPUT_INTERVAL if len(chunk) < READ_SIZE // 8 else 0)
         self._replies.put({"error": f"alate exited with status {self._process.wait()}; "
                                     "the next cell starts a new session", "has_exited": True})
 
