@@ -25,3 +25,4 @@ The notices stay, and now last for 24 hours. They name the exact target, and cov
 - Two requests per server and client for each period with such processes, at most about one in 0.75 s.
 - A local process can now raise although nothing was sent to it, if a host has crashed in the sleep and its pid was known elsewhere.
 - Still silent: a server that first gets a process during the sleep, and crashes within 3.5 s of that process's send. That is as for a client that is awake.
+- About 8% more CPU in 300,000 remote spawns that each send one message, and in as many calls from a client (medians of 5 alternating runs on a loaded machine; all fixes of this entry and its bugs together).

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/standard_streams.h"
+#include "cluster/membership/reconnection.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 #include "codec/wire/deferred_message.h"
@@ -32,6 +33,9 @@
 
 namespace alate {
 namespace {
+
+/// Shorter than any stall that counts as a sleep.
+constexpr std::chrono::milliseconds kRequestBufferingDuration{250};
 
 /// An empty buffer that this thread reuses, so that encoding a message allocates nothing.
 Bytes& get_encoding_buffer() {
@@ -181,6 +185,9 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
     routed.sender_client = find_client(routed.sender);
   const std::lock_guard lock(event_loop_);
   send_bursts(earlier_bursts);
+  if (const Endpoint& endpoint = node_.get_endpoint();
+      is_client_request(signal.kind) && !endpoint.has_resumed_within(kNetworkReturnTimeout))
+    request_buffering_deadline_ = endpoint.get_now() + kRequestBufferingDuration;
   routed.may_block = routed.may_block && is_reply_backlog_full(routed);
   char substitute[kSmallEncodingCapacity];
   if (bytes.size() > kMaxSmallReasonBytes && !signal.is_task_result && is_exit_backlog_full(routed))
@@ -217,7 +224,9 @@ bool SignalComponent::try_buffer_signal(const Signal& signal, ByteView bytes) {
       EventLoop::is_locked_by_caller())
     return false;
   // An outbox could not make the request of a client that has just woken wait for the network.
-  if (starts_watch(signal.kind) && node_.get_options().is_client) return false;
+  if (is_client_request(signal.kind) &&
+      Clock::now() > request_buffering_deadline_.load(std::memory_order_relaxed))
+    return false;
   Process& process = worker->get_process();
   return process.get_pid() == signal.sender &&
          event_loop_.get_outboxes().try_append(worker->get_slot_index(), process.outbox_ticket,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <set>
@@ -86,6 +87,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   /// Whether the channel of `reply` is congested, and all channels together hold an eighth of
   /// --max-memory. Until then, one slow caller does not delay the others. Needs the NodeLock.
   bool is_reply_backlog_full(const RoutedSignal& reply);
+  bool is_client_request(SignalKind kind) const {
+    return starts_watch(kind) && node_.get_options().is_client;
+  }
   /// Returns false, having sent nothing, if `signal` needs the lock.
   bool try_buffer_signal(const Signal& signal, ByteView bytes);
   /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.
@@ -101,6 +105,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   SignalService signal_service_;
   std::function<void(GlobalId)> exit_listener_;
   RecentExits recent_exits_;
+  std::atomic<Instant> request_buffering_deadline_;  // Until then, this client has not slept.
   // Consecutive spawns usually have one owner.
   Bytes last_encoded_owner_;
   std::weak_ptr<Owner> last_owner_;
