@@ -24,5 +24,7 @@ The notices stay, and now last for 24 hours. They name the exact target, and cov
 
 - Two requests per server and client for each period with such processes, at most about one in 0.75 s.
 - A local process can now raise although nothing was sent to it, if a host has crashed in the sleep and its pid was known elsewhere.
-- Still silent: a server that first gets a process during the sleep, and crashes within 3.5 s of that process's send. That is as for a client that is awake.
+- Still silent, as for a client that is awake: a crash within about 4 s on a server that first gets a process during the sleep, and within 3.5 s of the send of a daemon or of a task's process
+  (`sleeping_client_misses_loss_of_task_child`). Counting every server with a task as a host would raise after crashes that a rerun hides. Announcing at each first send to a client would make each
+  server with a feed a host, at four requests per 1.5 s. Neither was built.
 - About 8% more CPU in 300,000 remote spawns that each send one message, and in as many calls from a client (medians of 5 alternating runs on a loaded machine; all fixes of this entry and its bugs together).

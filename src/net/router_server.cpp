@@ -52,6 +52,13 @@ void RouterServer::forward_last_frames() {
   // It gives peers time to read those frames before their connections close.
   constexpr Duration kLingerTime = std::chrono::milliseconds(20);
   forward_frames(Duration::zero());
+  // Later frames get no answer, so one server is told of each exit, and gossips it.
+  for (const Slot& slot : slots_) {
+    if (slot.connection != nullptr || slot.last_remote_server == kNoNode) continue;
+    router_.handle_local_frame({.kind = RoutedKind::kNodeExit,
+                                .source = slot.node,
+                                .destination = slot.last_remote_server});
+  }
   for (const Instant deadline = Clock::now() + kLingerTime; Clock::now() < deadline;)
     forward_frames(deadline - Clock::now());
 }
@@ -126,6 +133,9 @@ void RouterServer::deliver_frame(const RoutedFrame& frame) {
   Slot& slot = slots_[slot_index];
   if (frame.destination == slot.node && slot.connection != nullptr) {
     batch_policy_.record_frame(frame.source, frame.destination);
+    if (frame.kind == RoutedKind::kData && !is_client_id(frame.source) &&
+        get_router_id(frame.source) != id_)
+      slot.last_remote_server = frame.source;
     slot.connection->send_frame(frame);
   } else if (slot.node == kNoNode) {
     if (slot.early_frames.get_size() < kMaxEarlyBytes) append_frame(slot.early_frames, frame);

@@ -40,6 +40,7 @@ class RouterServer final : private LocalNodes {
     NodeId node = kNoNode;  // The latest incarnation that attached.
     Connection* connection = nullptr;
     ByteQueue early_frames;  // After a router restart, peers may reconnect before the node does.
+    NodeId last_remote_server = kNoNode;  // Of those that have sent a frame to the node.
   };
 
   void deliver_frame(const RoutedFrame& frame) override;

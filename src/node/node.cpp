@@ -141,6 +141,10 @@ bool Node::is_refused() const {
 
 void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
+  const auto release_proxies = [this] {
+    const NodeLock lock;
+    get_component<ReferenceComponent>().get_service().release_proxies();
+  };
   if (options_.is_client) {
     get_component<ServiceComponent>().finish_sends();
     get_component<SignalComponent>().finish_sends();
@@ -148,16 +152,18 @@ void Node::stop() {
   }
   redirect_senders(*this);
   wait_for_acknowledgements();
+  // The news of the exit can overtake a later release. Another process could still forward a proxy.
+  if (options_.is_client && scheduler_->get_stats().process_count <= 1) {
+    release_proxies();
+    wait_for_acknowledgements();
+  }
   heartbeat_responder_.reset();
   scheduler_->cancel_long_calls();
   get_component<CatalogComponent>().stop_thread();
   get_component<NodeCollector>().stop_thread();
   get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
-  if (options_.is_client) {
-    const NodeLock lock;
-    get_component<ReferenceComponent>().get_service().release_proxies();
-  }
+  if (options_.is_client) release_proxies();
   announce_exit();
   get_component<OutputComponent>().flush_local_files();
 }

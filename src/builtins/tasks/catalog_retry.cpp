@@ -11,6 +11,13 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 /// Above a healthy peer's Endpoint::get_unconfirmed_duration().
 constexpr std::chrono::milliseconds kMaxClientSilence{1500};
 
+/// After a success, a server's answer to a heartbeat and the other channels have this long.
+constexpr std::chrono::seconds kRecoveryTimeout{3};
+
+// Guarded by the NodeLock.
+Instant recovery_time;
+bool is_recovery_check_scheduled = false;
+
 bool is_catalog_client_asleep() {
   const Endpoint& endpoint = get_node().get_endpoint();
   const NodeId client = get_node().get_options().catalog_host;
@@ -39,6 +46,24 @@ bool try_await_catalog_client(const Failure* failure, const std::function<void()
   if (!is_node_down || !is_catalog_client_asleep()) return false;
   call_when_client_wakes(retry);
   return true;
+}
+
+void record_catalog_success() {
+  Endpoint& endpoint = get_node().get_endpoint();
+  if (!endpoint.has_resumed_within(kNetworkReturnTimeout) || has_catalog_recovered() ||
+      std::exchange(is_recovery_check_scheduled, true))
+    return;
+  endpoint.start_timer(kRecoveryTimeout, [&endpoint] {
+    is_recovery_check_scheduled = false;
+    // The reply may have arrived before the sleep.
+    if (!is_disconnected_since_wake(endpoint, get_node().get_membership()))
+      recovery_time = endpoint.get_now();
+  });
+}
+
+bool has_catalog_recovered() {
+  const Endpoint& endpoint = get_node().get_endpoint();
+  return !endpoint.has_resumed_within(endpoint.get_now() - recovery_time);
 }
 
 void call_when_connected(const std::function<void()>& start) {

@@ -16,6 +16,11 @@ bool is_catalog_in_client();
 /// `retry` once the client has returned or is abandoned. Needs the NodeLock.
 bool try_await_catalog_client(const Failure* failure, const std::function<void()>& retry);
 
+/// An operation has succeeded. Shortly afterwards, and until this client next sleeps,
+/// has_catalog_recovered() is true. Both need the NodeLock.
+void record_catalog_success();
+bool has_catalog_recovered();
+
 /// Calls `start` at once, unless this client has woken and its network has not returned. A change
 /// that began then would end with an unknown outcome. Needs the NodeLock.
 void call_when_connected(const std::function<void()>& start);

@@ -54,20 +54,13 @@ bool is_small_datum(Value name) {
 
 bool try_schedule_retry(const Failure* failure, std::function<void()> retry) {
   constexpr std::chrono::milliseconds kRetryInterval{250};
-  // After the first success since a wake, the other channels have this long to recover.
-  constexpr std::chrono::seconds kRecoveryTimeout{3};
-  static Instant first_success_time;  // Guarded by the NodeLock.
-  Endpoint& endpoint = get_node().get_endpoint();
-  const Membership& membership = get_node().get_membership();
-  const Duration success_age = endpoint.get_now() - first_success_time;
-  const bool has_succeeded = !endpoint.has_resumed_within(success_age);
-  if (failure == nullptr && !has_succeeded && !is_disconnected_since_wake(endpoint, membership))
-    first_success_time = endpoint.get_now();
+  if (failure == nullptr) record_catalog_success();
   if (failure == nullptr || (failure->kind != FailureKind::kNodeDownNotApplied &&
                              failure->kind != FailureKind::kHoldersLost))
     return false;
-  const bool may_succeed = (!has_succeeded || success_age < kRecoveryTimeout) &&
-                           may_reconnect_to_any_server(endpoint, membership);
+  Endpoint& endpoint = get_node().get_endpoint();
+  const bool may_succeed = !has_catalog_recovered() &&
+                           may_reconnect_to_any_server(endpoint, get_node().get_membership());
   if (may_succeed) endpoint.start_timer(kRetryInterval, std::move(retry));
   return may_succeed;
 }

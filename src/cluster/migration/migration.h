@@ -70,7 +70,7 @@ class Migration final : public Service, private RouteListener {
   void clear_refusals() { pacer_.clear_refusals(); }
   /// The host asks this before it encodes about `byte_count` bytes of `pid`. If the result is
   /// false, it answers with an empty snapshot.
-  bool admit_encoding(GlobalId pid, size_t byte_count);
+  bool admit_encoding(GlobalId pid, uint64_t share_id, size_t byte_count);
 
   // Answers from the host, during its call or later.
   void handle_pause(GlobalId pid, PauseOutcome outcome);

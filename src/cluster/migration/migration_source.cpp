@@ -35,9 +35,9 @@ void Migration::evict_process(GlobalId pid, NodeId destination) {
   host_.pause_process(pid);
 }
 
-bool Migration::admit_encoding(GlobalId pid, size_t byte_count) {
+bool Migration::admit_encoding(GlobalId pid, uint64_t share_id, size_t byte_count) {
   auto& eviction = departures_.at(pid).eviction;
-  return !eviction || pacer_.admit_encoding(*eviction, byte_count, endpoint_.get_now());
+  return !eviction || pacer_.admit_encoding(*eviction, share_id, byte_count, endpoint_.get_now());
 }
 
 void Migration::finish_eviction(const Departure& departure, EvictionPacer::Outcome outcome) {

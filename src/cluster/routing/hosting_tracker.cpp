@@ -58,6 +58,7 @@ void HostingTracker::check_clients() {
   for (auto entry = client_states_.begin(); entry != client_states_.end();) {
     const auto [client, state] = *entry++;
     const bool is_hosting = hosted_clients.contains(client) || has_unsent_signals(client);
+    if (!is_hosting) withdraw_notice(client);
     if (!is_hosting && (state == false || context_.endpoint.is_abandoned(client))) {
       client_states_.erase(client);
     } else if (state != is_hosting) {
@@ -67,14 +68,31 @@ void HostingTracker::check_clients() {
 }
 
 void HostingTracker::send_hosting_state(NodeId client, bool is_hosting) {
-  if (context_.endpoint.is_unreachable(client)) return;
+  if (context_.endpoint.is_unreachable(client)) {
+    const GlobalId self{context_.self, 0};
+    if (is_hosting && !context_.endpoint.has_exited(client))
+      context_.replicas.record_message(client, {{{.sender = self, .target = self}}});
+    return;
+  }
   client_states_[client] = is_hosting;
   context_.requests.send_request(client, SetHostingRequest{is_hosting},
                                  [this, client](std::optional<EmptyReply> reply) {
-                                   if (reply) return;
+                                   if (reply) return withdraw_notice(client);
                                    client_states_[client].reset();
                                    schedule_check();
                                  });
+}
+
+void HostingTracker::withdraw_notice(NodeId client) {
+  if (!context_.undelivered.has_backlogs(client)) context_.replicas.withdraw_notices(client);
+}
+
+void HostingTracker::add_unconfirmed_host(NodeId server) {
+  if (!context_.endpoint.has_resumed_within(kAbandonmentTimeout) ||
+      informed_pids_by_ended_host_.contains(server))
+    return;
+  hosts_.try_emplace(server, Host{context_.endpoint.get_sleep_duration() - Duration(1)});
+  schedule_check();
 }
 
 bool HostingTracker::has_unsent_signals(NodeId client) const {
@@ -98,10 +116,18 @@ void HostingTracker::check_host(NodeId server) {
   Endpoint& endpoint = context_.endpoint;
   Host& host = hosts_.at(server);
   const Duration sleep_duration = endpoint.get_sleep_duration();
+  const Membership& membership = context_.membership;
+  if (host.is_down && !membership.is_down(server)) {
+    host.is_down = false;
+    informed_pids_by_ended_host_.erase(server);
+  }
+  if (host.is_down) host.confirmed_sleep_duration = sleep_duration;
   if (host.confirmed_sleep_duration == sleep_duration) {
-    if (!context_.membership.is_down(server)) host.informed_pids.clear();
-    if (context_.membership.has_ended(server) || endpoint.is_abandoned(server))
-      hosts_.erase(server);
+    const Member* member = membership.find_member(server);
+    // The channel alone does not tell, because this client may have lost its network.
+    host.is_down |= member != nullptr && !member->is_live();
+    if (!membership.is_down(server)) host.informed_pids.clear();
+    if (member == nullptr || membership.has_ended(server)) hosts_.erase(server);
     return;
   }
   if (!host.wake_time) host.wake_time = endpoint.get_now();
@@ -118,13 +144,15 @@ void HostingTracker::check_host(NodeId server) {
       sleep_duration - host.confirmed_sleep_duration + (endpoint.get_now() - *host.wake_time);
   const NodeId witness = context_.membership.select_random_server();
   if (witness == kNoNode) {
-    if (endpoint.is_abandoned(server)) report_end(server);
+    if (!endpoint.is_abandoned(server)) return;
+    report_end(server);
+    host = {.confirmed_sleep_duration = sleep_duration, .is_down = true};
     return;
   }
   send_host_request(server, witness, ServerStateRequest{server}, [=, this](const auto& reply) {
     if (!reply.is_down && !context_.endpoint.is_abandoned(server)) return;
     if (!reply.is_drained || absence_duration >= kAbandonmentTimeout) report_end(server);
-    hosts_.erase(server);
+    hosts_[server] = {.confirmed_sleep_duration = sleep_duration, .is_down = true};
   });
 }
 
@@ -141,7 +169,7 @@ void HostingTracker::send_host_request(NodeId server, NodeId peer, const Request
 }
 
 void HostingTracker::report_end(NodeId server) {
-  std::set<GlobalId> informed_pids = std::move(hosts_.extract(server).mapped().informed_pids);
+  std::set<GlobalId> informed_pids = std::move(hosts_.at(server).informed_pids);
   for (const GlobalId pid : context_.host.list_exported_processes()) {
     if (informed_pids.contains(pid)) continue;
     if (context_.resolver.is_frozen(pid)) {

@@ -18,7 +18,7 @@ namespace alate {
 class MissedMessages {
  public:
   struct Notice {
-    GlobalId target;
+    GlobalId target;  ///< With a serial of zero, its node is a host; see HostingTracker.
     GlobalId sender;  ///< Its serial is zero if there are several.
     NodeId sender_node;
     LostSignal::Position position;

@@ -118,6 +118,7 @@ void SignalService::handle_lookup_end() {
 
 void SignalService::report_missed_message(const MissedMessages::Notice& notice) {
   const GlobalId pid = notice.target;
+  if (pid.serial == 0) return hosting_.add_unconfirmed_host(pid.node);
   if (const NodeId node = get_route(pid).node; node != context_.self || resolver_.is_frozen(pid)) {
     context_.missed.forward_notice(node, notice);
   } else if (context_.host.has_process(pid) &&

@@ -3,7 +3,6 @@
 #include "base/completion_barrier.h"
 #include "node/components/fence_component.h"
 #include "node/components/job_component.h"
-#include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
 #include "process/messaging/watch_quota.h"
@@ -138,10 +137,13 @@ void AdminComponent::kill_abandoned_processes(NodeId client) {
   remove_client_monitors(get_runtime(), client);
 }
 
-/// Any process may expect a message from one that was killed.
+/// Any process may expect a message from one that was killed. An idle main process is in scope 0.
 void AdminComponent::handle_abandonment(NodeId server) {
-  node_.get_component<SignalComponent>().visit_own_processes(
-      [&](Value pid) { get_scheduler().report_loss(pid, pid, intern_node_name(server)); });
+  for (const OwnerPtr& owner : get_runtime().owners.list_owners()) {
+    if (owner->get_id().client != node_.get_id() || owner->get_id().scope == 0) continue;
+    owner->visit_pids(
+        [&](Value pid) { get_scheduler().report_loss(pid, pid, intern_node_name(server)); });
+  }
 }
 
 }  // namespace alate

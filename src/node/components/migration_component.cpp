@@ -127,8 +127,9 @@ bool MigrationComponent::admit_snapshot(GlobalId pid, size_t byte_count) {
 }
 
 bool MigrationComponent::admit_encoding(GlobalId pid, size_t byte_count) {
+  const PayerId payer = get_current_owner().get_account().get_share().get_payer();
   const NodeLock lock;
-  return migration_.admit_encoding(pid, byte_count);
+  return migration_.admit_encoding(pid, payer, byte_count);
 }
 
 bool MigrationComponent::try_reserve_snapshot(GlobalId pid, size_t byte_count) {

@@ -477,18 +477,13 @@ std::set<NodeId> SignalComponent::list_hosted_clients() {
 
 std::vector<GlobalId> SignalComponent::list_exported_processes() {
   std::vector<GlobalId> pids;
-  visit_own_processes([&](Value pid) {
-    if (is_pid_exported(pid)) pids.push_back(get_global_id(pid));
-  });
-  return pids;
-}
-
-void SignalComponent::visit_own_processes(const std::function<void(Value)>& visit) const {
   for (const OwnerPtr& owner : get_runtime().owners.list_owners()) {
-    // An idle main process is in scope 0.
-    if (owner->get_id().client == node_.get_id() && owner->get_id().scope != 0)
-      owner->visit_pids(visit);
+    if (owner->get_id().client != node_.get_id()) continue;
+    owner->visit_pids([&](Value pid) {
+      if (is_pid_exported(pid)) pids.push_back(get_global_id(pid));
+    });
   }
+  return pids;
 }
 
 bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
@@ -514,9 +509,11 @@ void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, 
 }
 
 void SignalComponent::report_unraised_loss(GlobalId sender, GlobalId target, NodeId node) {
-  get_runtime().log_error({.client = recent_exits_.find_client(sender)}, "message_lost",
-                          "node-down error after the exit of a sender: " +
-                              describe_loss({sender, target}, node_.get_node_name(node)));
+  const std::string report = "node-down error after the exit of a sender: " +
+                             describe_loss({sender, target}, node_.get_node_name(node));
+  get_runtime().log_error({}, "message_lost", report);  // The client may end before it prints this.
+  if (const NodeId client = recent_exits_.find_client(sender); client != kNoNode)
+    get_runtime().log_error({.client = client}, "message_lost", report);
 }
 
 void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {

@@ -35,8 +35,6 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void finish_sends();
   /// A process that may have no link or monitor has started or arrived here. Needs the NodeLock.
   void record_unwatched_process(const OwnerId& owner);
-  /// Visits the pids of this client's own local processes, except an idle main process.
-  void visit_own_processes(const std::function<void(Value)>& visit) const;
 
   SendStatus send_signal(const Signal& signal, Value payload) override;
   SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,

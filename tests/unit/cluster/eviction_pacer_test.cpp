@@ -21,7 +21,7 @@ class EvictionPacerTest : public testing::Test {
         auto attempt = pacer_.start_attempt({1, serial}, kDestination, now_);
         if (!attempt) continue;
         Outcome outcome = Outcome::kFailed;
-        if (pacer_.admit_encoding(*attempt, byte_count, now_)) {
+        if (pacer_.admit_encoding(*attempt, /*share_id=*/0, byte_count, now_)) {
           now_ += byte_count * 1ms;
           sent_byte_count_ += byte_count;
           outcome = byte_count <= free_byte_count_ ? Outcome::kMoved : Outcome::kTooLarge;

@@ -467,7 +467,7 @@ void ModelNode::snapshot_process(GlobalId pid) {
     for (const auto& [key, watch] : process.watches) watches.push_back(watch.signal);
     for (const auto& [ref, watcher] : process.watchers)
       watches.push_back({kMonitor, watcher.sender, pid, ref});
-    if (!migration_.admit_encoding(pid, 1))
+    if (!migration_.admit_encoding(pid, /*share_id=*/0, /*byte_count=*/1))
       return migration_.handle_snapshot(pid, std::nullopt, std::move(watches));
     migration_.handle_snapshot(
         pid, world_.draw_payload(memory_, encode_fields(world_.snapshots.size() - 1)),
