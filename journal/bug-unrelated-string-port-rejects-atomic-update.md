@@ -1,8 +1,7 @@
-# An unrelated string port makes an atomic update raise
+# An unrelated string port made an atomic update raise
 
-- **Found by:** A model tester of [the fix for progress reports](bug-progress-report-rejects-atomic-update.md), which caused it.
-- **Symptom:** An addition in a `parallel-map` raises if its operand prints the cell to the console, and also formats other data in a string port.
-- **Cause:** `captures_output` and `writes_port` in `merge_summaries` describe the whole operand, so every printed read counts once both are set.
-- **Fix:** None was attempted. Tracking which port gets which read is a new analysis, in which a mistake loses updates silently. Undoing the earlier fix would reject the commoner programs that log their progress.
-- **Cost:** None.
-- **Test:** `tests/cases/cells/unrelated_string_port_rejects_atomic_update.py`, an expected failure.
+- **Found by:** A model tester.
+- **Symptom:** `(set! total (+ total (compute-size item)))` raised in a `parallel-map`, if the callee tested `total` to print a warning, and formatted other data with a string port.
+- **Cause:** Once any omitted statement wrote to a port whose text could be taken, the reads of all omitted statements counted.
+- **Fix:** A statement that writes to no such port and calls no top-level procedure stays omitted. One that calls a logging procedure still counts in that situation, because the callee may be redefined.
+- **Test:** The case `unrelated_string_port_rejects_atomic_update`.

@@ -44,6 +44,8 @@ The code for an unshared cell is unchanged. A short loop over a shared one takes
 
 ## What stays open
 
+The first, second and fourth rows were [closed later](lost-update-first-send.md).
+
 | Path | Loses an update | Is correct | What would separate them |
 | --- | --- | --- | --- |
 | A test of an unshared cell around a procedure value | `(when-idle total (lambda () (add-and-read! total) (set-box! total 2)))` | `(when-idle total list)`, and then the same lambda, to reset the box | Only a mark of the test's extent |

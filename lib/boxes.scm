@@ -165,6 +165,12 @@
         (lambda () (%inherit-guard-reads! reads) (thunk))
         thunk)))
 
+;;; The same, including the reads of cells that the task is the first to be sent. It is separate
+;;; because stored continuations refer to the instructions of %attach-pins.
+(define (%share-and-attach-pins thunk . sources)
+  (%share-pinned-cells thunk sources)
+  (apply %attach-pins thunk sources))
+
 ;;; Stored code calls this in place of %attach-pins.
 (define (%attach-guard-reads thunk . sources)
   (let ((reads (apply %encode-captured-reads thunk sources)))

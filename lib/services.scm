@@ -50,14 +50,14 @@
   (define (compute-term key state) (%pass-term (procedure key state)))
   (%check-service-sum procedure)
   (%sum-values
-   (%map-shard-parts name
-                     (lambda (blocks)
-                       (%prepare-service-sum)
-                       (%fold-state-blocks blocks #t (%make-sum-term '() '#())
-                                           (lambda (keys states term)
-                                             (%make-sum-term (list term)
-                                                             (vector-map compute-term keys states)))))
-                     (lambda (terms) (%make-sum-term terms '#())))))
+   (%read-shard-parts name
+                      (lambda (blocks)
+                        (%prepare-service-sum)
+                        (%fold-state-blocks blocks #t (%make-sum-term '() '#())
+                                            (lambda (keys states term)
+                                              (%make-sum-term (list term)
+                                                              (vector-map compute-term keys states)))))
+                      (lambda (terms) (%make-sum-term terms '#())))))
 
 ;; Returns a (key . state) pair for each key of the service `name`, in any order.
 (define (service->alist name)
@@ -67,7 +67,7 @@
         ((= index (vector-length keys)) pairs)))
   (fold (lambda (blocks pairs) (%fold-state-blocks blocks #f pairs add-pairs))
         '()
-        (concatenate (%map-shard-parts name values values))))
+        (concatenate (%read-shard-parts name values values))))
 
 (define (%fold-state-blocks blocks read-only? initial add-block)
   (let loop ((offset 0) (result initial))
@@ -78,11 +78,10 @@
 
 ;;; Calls `read-blocks` in a task for each part of each shard, on its owner. Returns a list with the
 ;;; result of `combine` for each owner, which gets those of its parts. If an owner fails or a shard
-;;; moves, all are read again, for up to 30 s. The tasks count as one child of the caller, so that
-;;; the random streams of its later children do not depend on the number of owners or retries.
+;;; moves, all are read again, for up to 30 s.
 (define (%map-shard-parts name read-blocks combine)
   (%settle-service-sends)
-  (let retry ((deadline #f) (position (%get-child-position)))
+  (let retry ((deadline #f))
     (let ((parts-by-owner (%list-shard-parts name))
           (tasks (list '())))
       (define (start-task! owner-and-parts)
@@ -93,18 +92,24 @@
       ;; The frames that `guard` saves outlive it, and a task in them would prevent a checkpoint.
       (define (take-tasks!) (let ((started (car tasks))) (set-car! tasks '()) started))
       (guard (raised (#t (for-each task-cancel! (take-tasks!))
-                         (%skip-child! position)
                          (unless (and (node-down-error? raised)
                                       (not (dataset-error? raised))
                                       (or (not deadline) (< (current-jiffy) deadline)))
                            (raise raised))
                          (sleep 0.05)
-                         (retry (or deadline (+ (current-jiffy) (* 30 (jiffies-per-second))))
-                                position)))
+                         (retry (or deadline (+ (current-jiffy) (* 30 (jiffies-per-second)))))))
         (let ((results (map await (map start-task! parts-by-owner))))
           (take-tasks!)
-          (%skip-child! position)
           results)))))
+
+;;; As `%map-shard-parts`, whose tasks count as one child of the caller. So the random streams of
+;;; its later children do not depend on the number of owners or retries.
+(define (%read-shard-parts name read-blocks combine)
+  (let* ((position (%get-child-position))
+         (results (guard (raised (#t (%skip-child! position) (raise raised)))
+                    (%map-shard-parts name read-blocks combine))))
+    (%skip-child! position)
+    results))
 
 (define (%make-owner-reader shard-parts read-blocks combine)
   (define (read-part part) (read-blocks (%read-shard-part part)))

@@ -16,7 +16,8 @@ struct [[gnu::packed]] StampHeader {
   NodeId namespace_node;
   uint64_t namespace_serial;
   int64_t generation;
-  uint32_t binding_count;
+  uint32_t binding_count : 31;
+  uint32_t is_outdated : 1 = 0;
 };
 
 constexpr size_t kArrayOffset = 1 + sizeof(StampHeader);
@@ -62,6 +63,16 @@ bool StampRef::is_valid_for(Value value, const Code& code) {
   return header.binding_count == global_count && header.generation >= 0 &&
          header.generation <= Value::kMaxFixnum;
 }
+
+StampRef StampRef::mark_outdated() const {
+  StampHeader header = read_header(value_);
+  header.is_outdated = 1;
+  Bytes key(Symbol::from_value(value_).get_key());
+  key.replace(1, sizeof(header), view_as_bytes(&header, 1));
+  return StampRef(intern_symbol(key));
+}
+
+bool StampRef::is_outdated() const { return read_header(value_).is_outdated != 0; }
 
 Value StampRef::get_namespace_id() const {
   if (value_.is_false()) return kFalse;

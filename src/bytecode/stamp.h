@@ -8,6 +8,11 @@
 
 namespace alate {
 
+/// An atomic update whose operand calls a top-level procedure has an empty lambda with this prefix
+/// in its name. If a later compilation lacks that, the update is no longer atomic, and the stamp of
+/// the lambda tells running calls and their closures so.
+inline constexpr std::string_view kUpdateSitePrefix = "%update-site-";
+
 /// Says whose definitions a lambda uses, if they can change after a closure of it has been stored
 /// in a shared cell; see compiler/top_level/definition_view.h. It is in the environment, so that
 /// equal source of different namespaces is one Code on a server.
@@ -39,6 +44,11 @@ class StampRef : public ValueRef {
   }
   /// Whether `value`, from untrusted input, may be the stamp of an environment of `code`.
   static bool is_valid_for(Value value, const Code& code);
+
+  /// Returns this stamp, for a lambda that stands for an atomic update whose operand has come to
+  /// depend on its cell; see kUpdateSitePrefix.
+  StampRef mark_outdated() const;
+  bool is_outdated() const;
 
   Value get_namespace_id() const;
   int64_t get_generation() const;

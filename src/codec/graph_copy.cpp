@@ -12,6 +12,7 @@
 #include "data/arithmetic.h"
 #include "objects/private_port.h"
 #include "objects/private_weak_table.h"
+#include "objects/shared_cell.h"
 #include "value/error.h"
 
 namespace alate {
@@ -247,9 +248,9 @@ Value GraphCopy::keep_object(Value object) {
 
 Value GraphCopy::copy_local_object(Value object) {
   const Header header = get_header(object);
+  const bool is_read = has_read_flag(object);
   const Value copy = copy_private_object(object);
-  if (header.has_flag(Header::kReadFlag) && !copy.is_false())
-    *resolve_offset(copy, begin_).get_address() = header.get_word();
+  if (is_read && !copy.is_false()) *resolve_offset(copy, begin_).get_address() = header.get_word();
   return copy;
 }
 

@@ -16,7 +16,10 @@ struct Combination {
   static std::optional<Operator> find_operator(std::string_view name);
 
   Value encode() const { return Value::from_fixnum(position << 8 | static_cast<size_t>(op)); }
+  /// `encoded` may also be in a pair with the version that the cell must have. If the cell has
+  /// another, OperationKind::kCombine returns #f.
   static Combination decode(Value encoded) {
+    if (encoded.is_pair()) encoded = get_car(encoded);
     return {static_cast<Operator>(encoded.get_fixnum()),
             static_cast<size_t>(encoded.get_fixnum() >> 8)};
   }

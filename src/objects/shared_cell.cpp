@@ -30,6 +30,9 @@ std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
       return {sum, sum};
     }
     case OperationKind::kCombine: {
+      if (operation.first.is_pair() &&
+          get_cdr(operation.first) != Value::from_fixnum(state.version))
+        return {content, kFalse};
       const std::span<const Value> operands = spread_values(operation.second);
       return {Combination::decode(operation.first).evaluate(heap, content, operands), kUnspecified};
     }
@@ -85,6 +88,7 @@ SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_nam
                               is_box ? box_name : variable_name, is_daemon_running);
   cell->owner_pid_ = running_pid;
   cell->was_read_ = has_read_flag(private_cell);
+  cell->was_read_in_interval = get_header(private_cell).has_flag(Header::kReadFlag);
   return *cell;
 }
 

@@ -14,9 +14,14 @@ inline bool is_private_cell(Value value) {
   return has_type(value, ObjectType::kBox) || has_type(value, ObjectType::kVariable);
 }
 
+/// Replaces Header::kReadFlag at the start of a read interval, until the cell is read again; see
+/// builtins/race_checks/read_intervals.cpp. The bit is otherwise used only on frames.
+inline constexpr uint64_t kEarlierReadFlag = Header::kVerifiedFlag;
+inline constexpr uint64_t kReadFlags = Header::kReadFlag | kEarlierReadFlag;
+
 /// Whether `cell` is a private cell that has been read.
 inline bool has_read_flag(Value cell) {
-  return is_private_cell(cell) && get_header(cell).has_flag(Header::kReadFlag);
+  return is_private_cell(cell) && get_header(cell).has_flag(kReadFlags);
 }
 
 /// A SharedCell or its proxy.
@@ -82,6 +87,9 @@ class SharedCell final : public BoundObject {
   bool was_shared_by_running_process() const { return was_shared_by(running_pid); }
   /// Whether the running process shared this cell after it had read it.
   bool was_read_before_sharing() const { return was_read_ && was_shared_by_running_process(); }
+
+  /// Whether that read was in the innermost read interval. Only for the process that shared it.
+  bool was_read_in_interval = false;
 
   /// `frozen` is a shared pointer or no pointer.
   void initialize(Value frozen) { store_state({frozen}); }

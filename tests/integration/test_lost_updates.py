@@ -116,10 +116,7 @@ def generate_program(rng, index, is_repl):
     update = f"(let ((old {read_source})) {body})"
     report = """(format #t "~a ~a~%" (guard (raised ((lost-update? raised) 'conflict))
                                         (update@) 'stored) READ)"""
-    # A tested loop variable pins no read from before the first send; see docs/limits.md.
-    is_pinned = any(call in body for call, _ in PINNED_LITERAL_STORES)
-    share_count = 1 if is_pinned and "(let loop" in body else rng.randrange(2)
-    sharing = ["(await (async (lambda () (procedure? update@))))"] * share_count
+    sharing = ["(await (async (lambda () (procedure? update@))))"] * rng.randrange(2)
     if rng.random() < 0.3:
         # A local procedure with one call would be part of its caller.
         helpers = [CALL_THUNK] * definitions.count(CALL_THUNK)
@@ -159,6 +156,79 @@ def test_store_raises_exactly_after_a_concurrent_write(alate, seed):
     assert len(outcomes) == len(programs), result.stderr
     for (program, expected), outcome in zip(programs, outcomes):
         assert outcome == expected, program
+
+
+# Each holds 1 at the read, and has the concurrent write, which first sends the cell, at ADD.
+FIRST_SEND_UPDATES = [
+    "STORE[(+ (get-old@) 1)]",
+    "(let ((old (get-old@))) STORE[(+ old 1)])",
+    "(let ((old (let ((first READ)) ADD (number->string READ) first))) STORE[(+ old 1)])",
+    "(put@! (+ (get-old@) 1))",
+    "(when (= (get-old@) 1) STORE[2])",
+    "STORE[(+ ((car getters@)) 1)]",
+    "(when-idle@ (lambda () ADD (number->string READ) STORE[2]))",
+    "(when-idle@ (lambda () (when-idle@ list) ADD (await (async (lambda () STORE[2])))))"]
+# Each reads the cell only after that write, or stores outside the test.
+FIRST_SEND_OVERWRITES = [
+    "STORE[(+ (get-new@) -99)]",
+    "(let ((new (get-new@))) STORE[(+ new -99)])",
+    "(begin (when-idle@ list) ADD STORE[2])",
+    "(when-idle@ (lambda () STORE[1] ADD STORE[2]))"]
+FIRST_SEND_DEFINITIONS = [
+    "(define (get-new@) ADD (number->string READ) READ)",
+    "(define (get-old@) (let ((old READ)) (get-new@) old))",
+    "(define getters@ (list get-old@))",
+    "(define (when-idle@ thunk) (when (= READ 1) (thunk)))", SETTER]
+
+
+@pytest.mark.parametrize("has_earlier_read", [False, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("cell", CELLS)
+def test_first_send_does_not_change_the_outcome(alate, cell, is_shared, has_earlier_read):
+    binding, read, store = cell
+    programs = []
+    for index, update in enumerate(FIRST_SEND_UPDATES + FIRST_SEND_OVERWRITES):
+        forms = [f"(define {binding})", *FIRST_SEND_DEFINITIONS,
+                 *["(await (async (lambda () READ)))"] * is_shared,
+                 *["(number->string READ)"] * has_earlier_read,
+                 f"""(guard (raised ((string-contains (error-object-message raised) "be lost") #f))
+                       {update})""", "(write READ) (newline)"]
+        source = re.sub(r"STORE\[(.*?)\]", lambda match: store.replace("VALUE", match[1]),
+                        "\n".join(forms).replace("ADD", ADDITION))
+        programs.append(source.replace("READ", read).replace("@", str(index)))
+    path = alate.create_path("updates.scm")
+    path.write_text("\n".join(programs))
+    totals = alate.run_command("run", "--nodes=2", path).stdout.split()
+    assert list(zip(FIRST_SEND_UPDATES + FIRST_SEND_OVERWRITES, totals, strict=True)) == (
+        [(update, "101") for update in FIRST_SEND_UPDATES]
+        + [(update, "2") for update in FIRST_SEND_OVERWRITES])
+
+
+@pytest.mark.parametrize("update", [
+    "UPDATE", "(await (async (lambda () UPDATE)))", "(parallel-map (lambda (_) UPDATE) '(1))",
+    "(do ((index 0 (+ index 1))) ((= index 5000)) (set! is-armed (= index 4999)) UPDATE)"])
+@pytest.mark.parametrize("cell", CELLS)
+def test_running_update_follows_redefinitions_of_its_operand(alate, cell, update):
+    binding, read, store = cell
+    # Of each pair of bodies, the second is in effect. The first makes the update be compiled again.
+    bodies = [("1", "(let ((old READ)) ADD (* old (if is-armed 1 0)))", "101"),
+              ("(begin (put@! 1) 1)", "(let ((old READ)) ADD (if is-armed old 0))", "101"),
+              ("1", "(begin (display READ) (newline) ADD (if is-armed 1 0))", "102")]
+    for first_body, second_body, expected in bodies:
+        source = f"""(define {binding}) (define is-armed #t) {SETTER} (define (get-amount) 0)
+          (define (add-concurrently!) (when is-armed {ADDITION}))
+          (define (run-update)
+            (eval '(define (get-amount) {first_body}))
+            (eval '(define (get-amount) {second_body.replace("ADD", "(add-concurrently!)")}))
+            {update.replace("UPDATE", "STORE[(+ READ (get-amount))]")})
+          (await (async (lambda () READ)))
+          (guard (raised ((string-contains (error-object-message raised) "be lost") #f))
+            (run-update))
+          (write READ)"""
+        source = re.sub(r"STORE\[(.*?)\]", lambda match: store.replace("VALUE", match[1]), source)
+        path = alate.create_path("update.scm")
+        path.write_text(source.replace("READ", read).replace("@", ""))
+        assert alate.run_command("run", "--nodes=2", path).stdout.split()[-1] == expected, source
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

@@ -151,6 +151,21 @@ Value make_pin(Heap& heap, std::span<const Value> sources, Value outer_pins) {
 
 Value get_pins(CallContext& call) { return CellAccessLog::get_pins(call); }
 
+/// `pins` is a list of pins, or any part of one.
+bool has_unshared_read(Value pins) {
+  if (VectorRef::matches(pins))
+    return std::ranges::any_of(VectorRef(pins).get_slots(), has_unshared_read);
+  for (; pins.is_pair(); pins = get_cdr(pins)) {
+    if (has_unshared_read(get_car(pins))) return true;
+  }
+  return has_read_flag(pins) || (VectorRef::matches(pins) && has_unshared_read(pins));
+}
+
+void share_pinned_cells(CallContext& call, Value thunk, Value sources) {
+  if (has_unshared_read(sources) || has_unshared_read(CellAccessLog::get_pins(call)))
+    share_reached_cells(call.get_heap(), thunk);
+}
+
 Value export_pins(CallContext& call, RestArguments sources) {
   const Value pins = make_pin(call.get_heap(), sources, CellAccessLog::get_pins(call));
   return encode_reads(call.get_heap(), CellAccessLog::list_pinned_reads(call, pins));
@@ -225,6 +240,9 @@ constexpr Builtin kReadAttachmentBuiltins[] = {
      invoke_builtin<inherit_reads>},
     {"(%get-pins)", "Returns the pinned reads.", invoke_builtin<get_pins>},
     {"(%set-pins pins)", "Replaces them.", invoke_builtin<CellAccessLog::set_pins>},
+    {"(%share-pinned-cells thunk sources)",
+     "Shares the cells that `thunk` reaches, if a pin or one of `sources` is an unshared cell.",
+     invoke_builtin<share_pinned_cells>},
     {"(%export-pins source ...)",
      "Encodes the reads of each `source` and the pinned ones, or returns #f.",
      invoke_builtin<export_pins>},

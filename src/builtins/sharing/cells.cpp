@@ -6,6 +6,7 @@
 #include "builtins/sharing/view_transfer.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "bytecode/stamp.h"
 #include "codec/segments/receipts.h"
 #include "heap/unlimited_allocation.h"
 #include "node/proxy/drain_wait.h"
@@ -90,7 +91,7 @@ Value load_variable(CallContext& call, CellRef cell) {
 }
 
 void clear_read_flag(Value cell) {
-  if (has_read_flag(cell)) *cell.get_address() = get_header(cell).remove_flags(Header::kReadFlag);
+  if (has_read_flag(cell)) *cell.get_address() = get_header(cell).remove_flags(kReadFlags);
 }
 
 template <OperationKind kKind>
@@ -102,15 +103,20 @@ Value compare_and_swap(CallContext& call, BoxRef box, Value expected, Value cont
   return apply_to_cell(call, box, {kCompareAndSwap, expected, content});
 }
 
-Value combine_cell(CallContext& call, CellRef cell, ClosureRef procedure, size_t position,
-                   RestArguments operands) {
+Operation make_combination(CallContext& call, ClosureRef procedure, size_t position,
+                           RestArguments operands) {
   const Value name = procedure.get_code().get_definition().name;
   const auto op = Combination::find_operator(is_symbol(name) ? get_symbol_name(name) : "");
   if (!op) throw_type_error("one of + - * min max cons", procedure);
   const Value packed = operands.size() == 1 && !MultipleValuesRef::matches(operands[0])
                            ? operands[0]
                            : call.get_heap().make_object(ObjectType::kMultipleValues, operands);
-  return apply_to_cell(call, cell, {kCombine, Combination{*op, position}.encode(), packed});
+  return {kCombine, Combination{*op, position}.encode(), packed};
+}
+
+Value combine_cell(CallContext& call, CellRef cell, ClosureRef procedure, size_t position,
+                   RestArguments operands) {
+  return apply_to_cell(call, cell, make_combination(call, procedure, position, operands));
 }
 
 BoundObject& get_shared_cell(Value cell) {
@@ -123,6 +129,19 @@ BoundObject& get_shared_cell(Value cell) {
                     " would be lost: another process wrote it after the read that this store may "
                     "depend on; use box-update! on a box, or return the values and add them with "
                     "parallel-sum. To overwrite the new content, read it first");
+}
+
+/// If `site` is outdated, an operand may depend on the last read; see kUpdateSitePrefix.
+Value combine_cell_at_site(CallContext& call, CellRef cell, ClosureRef site, ClosureRef procedure,
+                           size_t position, RestArguments operands) {
+  Operation operation = make_combination(call, procedure, position, operands);
+  if (is_shared_cell(cell) && StampRef::from_closure(site).is_outdated()) {
+    if (const auto version = CellAccessLog(call, get_shared_cell(cell)).find_last_read_version())
+      operation.first = call.get_heap().make_pair(operation.first, Value::from_fixnum(*version));
+  }
+  const Value result = apply_to_cell(call, cell, operation);
+  if (result.is_false()) throw_lost_update_error(cell);
+  return result;
 }
 
 /// Performs the store `kind` if there is an `expected_version`, and otherwise a plain one.
@@ -385,6 +404,9 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically applies `operator`, with the content as operand `position`, and stores the "
      "result.",
      invoke_builtin<combine_cell>},
+    {"(%cell-combine-at-site! cell site operator position operand ...)",
+     "The same, but checked against the last read if the lambda `site` is outdated.",
+     invoke_builtin<combine_cell_at_site>},
     {"(%store-unless-stale! cell value value-reads test-reads recompute)",
      "Stores `value`, or returns #f if another process wrote `cell` after one of the reads.",
      invoke_builtin<store_unless_stale>},

@@ -531,7 +531,7 @@ class Namespace::Linker {
     const auto compile_form = [&] {
       const Expression* lambda =
           optimize_expression(arena_, builder.make_lambda({}, form), CodeOrigin::kProgram,
-                              names_.pending_summaries_.setter_values);
+                              names_.pending_summaries_.setter_values, name_keys.has_value());
       compiled = generate_code(*lambda, CodeOrigin::kProgram, previous_code, name_keys.has_value());
     };
     has_many_tests(*form) ? run_on_large_stack(compile_form) : compile_form();

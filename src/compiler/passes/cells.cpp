@@ -170,9 +170,10 @@ class CellConversion {
     Expression* new_value = make_operation(
         builder, assignment, make_arguments({}),
         call_on_cell(origin_ == CodeOrigin::kProgram ? "%variable-load" : "%variable-ref"));
-    Expression* shared_update = call_on_cell(
-        "%cell-combine!", make_arguments({builder.make_builtin(*assignment.builtin),
-                                          builder.make_integer(assignment.cell_operand_index)}));
+    Expression* shared_update = make_combination(
+        builder, assignment,
+        make_arguments({builder.make_reference(cell), builder.make_builtin(*assignment.builtin),
+                        builder.make_integer(assignment.cell_operand_index)}));
     Expression* update =
         builder.make_if(call_on_cell("%unshared-variable?"),
                         call_on_cell("%variable-set!", {new_value}), shared_update);

@@ -12,7 +12,14 @@ void count_references(Expression& expression);
 
 /// Hides from find_atomic_updates each update whose other operands may depend on its cell, as in
 /// (set! x (+ x (* x rate))), so that it becomes a checked store.
-void exclude_dependent_updates(Arena& arena, Expression& expression);
+/// If `may_be_redefined`, the Expression::name of each other one that depends on a top-level
+/// procedure is that of its update site; see kUpdateSitePrefix.
+void exclude_dependent_updates(Arena& arena, Expression& expression, bool may_be_redefined);
+
+/// Returns the atomic update of `store` on a cell that may be shared. `arguments` are those of
+/// %cell-combine!.
+Expression* make_combination(const ExpressionBuilder& builder, const Expression& store,
+                             std::vector<Expression*> arguments);
 
 /// Marks each (set! x (op ... x ...)) as atomic, and replaces the same form on a box with a call
 /// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.
@@ -50,8 +57,10 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
 
 inline Expression* optimize_expression(Arena& arena, Expression* expression,
                                        CodeOrigin origin = CodeOrigin::kProgram,
-                                       const SetterValues& setter_values = {}) {
-  if (origin == CodeOrigin::kProgram) exclude_dependent_updates(arena, *expression);
+                                       const SetterValues& setter_values = {},
+                                       bool may_be_redefined = false) {
+  if (origin == CodeOrigin::kProgram)
+    exclude_dependent_updates(arena, *expression, may_be_redefined);
   prepare_expression(arena, *expression);
   nest_stores_after_exits(arena, *expression,
                           origin == CodeOrigin::kProgram ? &setter_values : nullptr);

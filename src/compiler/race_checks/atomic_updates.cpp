@@ -1,5 +1,6 @@
 #include <optional>
 
+#include "bytecode/stamp.h"
 #include "compiler/passes/optimizer.h"
 #include "compiler/race_checks/message_reads.h"
 #include "compiler/top_level/builtin_library.h"
@@ -49,11 +50,11 @@ bool is_unbox_call(const Expression* expression) {
   return get_called_builtin_name(*expression) == "unbox" && expression->operands.size() == 2;
 }
 
-Expression* make_box_combination(const ExpressionBuilder& builder, Expression* box,
-                                 const Expression& value, size_t index) {
+Expression* make_box_combination(const ExpressionBuilder& builder, const Expression& store,
+                                 Expression* box, const Expression& value, size_t index) {
   std::vector<Expression*> arguments = get_other_arguments(value, index);
   arguments.insert(arguments.begin(), {box, value.operands[0], builder.make_integer(index)});
-  return builder.make_builtin_call("%cell-combine!", arguments);
+  return make_combination(builder, store, std::move(arguments));
 }
 
 /// For (set-box! target (op ... (unbox source) ...)), which is atomic if the boxes are the same.
@@ -88,7 +89,7 @@ Expression* make_aliased_box_update(const ExpressionBuilder& builder, const Expr
       builder.make_builtin_call("set-box!", {make_target(), builder.make_reference(content)}));
   Expression* update = builder.make_if(
       make_alias_test(),
-      make_box_combination(builder, make_target(), *make_value(make_source()), index), store);
+      make_box_combination(builder, call, make_target(), *make_value(make_source()), index), store);
   const auto bind_operands = [&](size_t begin, size_t end, Expression* body) {
     return builder.make_let({variables.begin() + begin, variables.begin() + end},
                             {initializers.begin() + begin, initializers.begin() + end}, body);
@@ -106,7 +107,7 @@ void convert_box_update(Arena& arena, Expression& call) {
            is_reference_to(*argument->operands[1], *box);
   };
   if (const auto index = find_cell_argument(value, reads_box)) {
-    call = *make_box_combination(builder, box, value, *index);
+    call = *make_box_combination(builder, call, box, value, *index);
   } else if (const auto alias_index = find_cell_argument(value, is_unbox_call)) {
     call = *make_aliased_box_update(builder, call, *alias_index);
   }
@@ -202,8 +203,9 @@ void mark_used_results(Arena& arena, Expression& form) {
 /// Finds the updates with the shape of an atomic form whose other operands depend on their cell.
 class DependentOperandSearch {
  public:
-  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads)
-      : arena_(arena), named_reads_(named_reads) {}
+  /// `site_count` is null if no update needs a site.
+  DependentOperandSearch(Arena& arena, const NamedReadAnalysis& named_reads, size_t* site_count)
+      : arena_(arena), named_reads_(named_reads), site_count_(site_count) {}
 
   /// The operands of a call that starts processes get a search of their own.
   void rewrite_updates(Expression& root) {
@@ -220,7 +222,7 @@ class DependentOperandSearch {
       values_[form.variables[index]].push_back(form.operands[index]);
     for (Expression* operand : form.operands) {
       if (starts_processes(form)) {
-        DependentOperandSearch(arena_, named_reads_).rewrite_updates(*operand);
+        DependentOperandSearch(arena_, named_reads_, site_count_).rewrite_updates(*operand);
       } else {
         scan_expression(*operand);
       }
@@ -239,10 +241,17 @@ class DependentOperandSearch {
     const Expression* read = value->get_arguments()[*index];
     const std::vector<Expression*> operands = get_other_arguments(*value, *index);
     const std::string_view name = get_called_builtin_name(*value);
+    has_callee_ = false;
     const bool is_dependent = name == "min" || name == "max"
                                   ? computes_with_content(operands, *read)
                                   : depends_on_cell(operands, *read);
-    if (!is_dependent) return;
+    // Every compilation of a form gives an update the same number.
+    const size_t site_number = site_count_ ? ++*site_count_ : 0;
+    if (!is_dependent) {
+      if (site_count_ && has_callee_)
+        store.name = arena_.copy_text(std::string(kUpdateSitePrefix) + std::to_string(site_number));
+      return;
+    }
     const ExpressionBuilder builder(arena_, value->position);
     if (may_be_other_box) {
       value = builder.make_expression(kSequence, {value});
@@ -311,14 +320,20 @@ class DependentOperandSearch {
   /// count.
   const std::set<CellName>& list_read_cells(const Expression& value) {
     const auto [entry, is_new] = read_cells_.try_emplace(&value);
-    if (!is_new) return entry->second;
+    ReadSummary& summary = entry->second;
+    if (is_new) summary = summarize_operand(value);
+    has_callee_ |= !summary.callees.empty();
+    return summary.cells;
+  }
+
+  ReadSummary summarize_operand(const Expression& value) const {
     ReadSummary summary = named_reads_.summarize_evaluation(value, ReadFilter::kWithoutReports);
     for (const CellName& cell : summary.stored_cells) {
       if (!contains_expression(
               value, [&](const Expression& part) { return find_read_cell(part) == cell; }))
         summary.cells.erase(cell);
     }
-    return entry->second = std::move(summary.cells);
+    return summary;
   }
 
   /// An update with more values counts as dependent, which keeps the time linear in the number of
@@ -327,16 +342,30 @@ class DependentOperandSearch {
 
   Arena& arena_;
   const NamedReadAnalysis& named_reads_;
+  size_t* site_count_;
+  bool has_callee_ = false;  ///< Whether the current update depends on a top-level procedure.
   std::vector<Expression*> stores_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
-  std::unordered_map<const Expression*, std::set<CellName>> read_cells_;
+  std::unordered_map<const Expression*, ReadSummary> read_cells_;
 };
 
 }  // namespace
 
-void exclude_dependent_updates(Arena& arena, Expression& expression) {
-  if (contains_expression(expression, is_non_atomic_store))
-    DependentOperandSearch(arena, NamedReadAnalysis(expression)).rewrite_updates(expression);
+void exclude_dependent_updates(Arena& arena, Expression& expression, bool may_be_redefined) {
+  if (!contains_expression(expression, is_non_atomic_store)) return;
+  size_t site_count = 0;
+  DependentOperandSearch(arena, NamedReadAnalysis(expression),
+                         may_be_redefined ? &site_count : nullptr)
+      .rewrite_updates(expression);
+}
+
+Expression* make_combination(const ExpressionBuilder& builder, const Expression& store,
+                             std::vector<Expression*> arguments) {
+  if (store.name.empty()) return builder.make_builtin_call("%cell-combine!", std::move(arguments));
+  Expression* site = builder.make_lambda({}, builder.make_false());
+  site->name = store.name;
+  arguments.insert(arguments.begin() + 1, site);
+  return builder.make_builtin_call("%cell-combine-at-site!", std::move(arguments));
 }
 
 void find_atomic_updates(Arena& arena, Expression& expression) {

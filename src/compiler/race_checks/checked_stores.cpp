@@ -29,8 +29,10 @@ Variable* append_binding(Expression& binding, Variable* variable, Expression* va
 class StoreChecker {
  public:
   StoreChecker(Arena& arena, const ReadDependence& graph,
-               const ParameterUseAnalysis& parameter_uses, Expression& root, CodeOrigin origin)
+               const ParameterUseAnalysis& parameter_uses, Expression& root,
+               const VariableSet& cells, CodeOrigin origin)
       : arena_(arena),
+        cells_(cells),
         graph_(graph),
         parameter_uses_(parameter_uses),
         named_reads_(root),
@@ -80,12 +82,59 @@ class StoreChecker {
   }
 
   /// Adds the stored cells that `expression`, which runs after the clock value `start`, may read.
-  void add_named_reads(const Expression& expression, Variable* start, ReadSet& reads) const {
-    const ReadSummary summary = named_reads_.summarize_evaluation(expression);
+  /// Returns the summary of `expression`.
+  ReadSummary add_named_reads(const Expression& expression, Variable* start, ReadSet& reads) const {
+    ReadSummary summary = named_reads_.summarize_evaluation(expression);
     for (const CellName& cell : graph_.get_stored_cells()) {
       if (cell != kAnyCell && (summary.has_unknown_callee || summary.cells.contains(cell)))
         reads.add_reads({.named_reads = {{start, cell}}});
     }
+    return summary;
+  }
+
+  bool may_share_cells(const ReadSummary& summary) const {
+    return is_program_ && (summary.has_effect || summary.has_unknown_callee);
+  }
+
+  /// Returns the `cell` operand of a read interval, or nullptr if it would itself be a read.
+  Expression* make_interval_operand(const ExpressionBuilder& builder, const CellName& cell) const {
+    if (cell.global) {
+      Expression* peek = make_global_peek(builder, cell);
+      if (peek) peek->operands[1]->name = "%cell";  // No user's lambda is then its counterpart.
+      return peek ? peek->operands[1] : nullptr;
+    }
+    if (!cell.variable ||
+        (cell.is_box ? cell.variable->is_assigned : !cells_.contains(cell.variable)))
+      return nullptr;
+    Expression* load = builder.make_expression(cell.is_box ? kLocalReference : kLocalCell);
+    load->variable = const_cast<Variable*>(cell.variable);
+    ++load->variable->reference_count;
+    return load;
+  }
+
+  /// Encloses `value` in a read interval for each stored cell that it may read and then share; see
+  /// builtins/race_checks/read_intervals.cpp.
+  Expression* add_read_intervals(Expression* value, const ReadSummary& summary) const {
+    if (!may_share_cells(summary)) return value;
+    const ExpressionBuilder builder = get_builder(*value);
+    for (const CellName& cell : graph_.get_stored_cells()) {
+      Expression* load =
+          summary.cells.contains(cell) ? make_interval_operand(builder, cell) : nullptr;
+      if (!load) continue;
+      Variable* start = builder.make_variable("clock");
+      Variable* had_flag = builder.make_variable("flag");
+      Variable* result = builder.make_variable("result");
+      Expression* end = builder.make_builtin_call(
+          "%end-read-interval", {make_interval_operand(builder, cell),
+                                 builder.make_reference(had_flag), builder.make_reference(start)});
+      value = builder.make_let(
+          {start, had_flag},
+          {make_read_clock_load(builder),
+           builder.make_builtin_call("%begin-read-interval", {load})},
+          builder.make_let({result}, {value},
+                           builder.make_sequence({end, builder.make_reference(result)})));
+    }
+    return value;
   }
 
   ReadSet get_reads(const void* key) const {
@@ -148,8 +197,9 @@ class StoreChecker {
                                  const ReadSet& tests) {
     ReadSet reads = collect_variable_reads(*value);
     Variable* start = graph_.may_read_cell(*value) ? append_clock_load(binding) : nullptr;
-    if (start) add_named_reads(*value, start, reads);
-    append_binding(binding, variable, rewrite_expression(value, tests));
+    const ReadSummary summary = start ? add_named_reads(*value, start, reads) : ReadSummary();
+    append_binding(binding, variable,
+                   add_read_intervals(rewrite_expression(value, tests), summary));
     if (start) reads.intervals.emplace_back(start, append_clock_load(binding));
     return reads;
   }
@@ -226,12 +276,13 @@ class StoreChecker {
     }
     ReadSet preceding_tests = outer_tests;
     if (start) preceding_tests.intervals.emplace_back(start, nullptr);
+    ReadSummary summary;
     if (graph_.may_read_cell(*test)) {
       if (!start) start = append_clock_load(*binding);
-      add_named_reads(*test, start, tests);
+      summary = add_named_reads(*test, start, tests);
     }
     tests.add_reads(outer_tests);
-    test = rewrite_expression(test, preceding_tests);
+    test = add_read_intervals(rewrite_expression(test, preceding_tests), summary);
     for (Expression*& arm : std::span(branch.operands).subspan(1))
       arm = rewrite_arm(branch, *arm, tests, start);
     return finish_let(binding, &branch);
@@ -587,10 +638,23 @@ class StoreChecker {
     const std::vector<Variable*> argument_reads = list_stored_argument_reads(store);
     ReadSet operand_reads = collect_variable_reads(*value);
     ReadSet value_reads = operand_reads;
+    std::vector<Expression*> statements;
     if (graph_.may_read_cell(*value)) {
       Variable* start = append_clock_load(add_binding());
       value_reads.intervals.emplace_back(start, nullptr);
-      add_named_reads(*value, start, value_reads);
+      const ReadSummary summary = add_named_reads(*value, start, value_reads);
+      if (may_share_cells(summary) &&
+          (summary.has_unknown_callee || summary.cells.contains(name))) {
+        const auto make_cell = [&] {
+          return store.global ? make_interval_operand(builder, name) : make_target(store);
+        };
+        Variable* had_flag = builder.append_binding(
+            add_binding(), "flag",
+            builder.make_builtin_call("%begin-read-interval", {make_cell()}));
+        statements.push_back(builder.make_builtin_call(
+            "%end-read-interval",
+            {make_cell(), builder.make_reference(had_flag), builder.make_reference(start)}));
+      }
     }
     const Recomputation recomputation = extract_recomputation(arena_, *value, name);
     SnapshotPlan snapshot_plan(builder, is_program_ ? recomputation : Recomputation());
@@ -639,9 +703,10 @@ class StoreChecker {
         recomputation.lambda ? recomputation.lambda : builder.make_false(),
         operand_reads.make_store_argument(builder, name)};
     arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
-    return finish_bindings(
+    statements.push_back(
         make_checked_store(store, snapshots.empty() ? kDependentStoreName : kSnapshotStoreName,
                            std::move(arguments), std::move(checks)));
+    return finish_bindings(builder.make_sequence(std::move(statements)));
   }
 
   void pass_empty_shadows(Expression& lambda) const {
@@ -703,6 +768,7 @@ class StoreChecker {
   };
 
   Arena& arena_;
+  const VariableSet& cells_;
   const ReadDependence& graph_;
   const ParameterUseAnalysis& parameter_uses_;
   std::vector<Callee>
@@ -729,7 +795,8 @@ bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells,
                                   : ParameterUseAnalysis();
   const ReadDependence graph(*root, cells, parameter_uses);
   if (!graph.has_stores()) return false;
-  root = StoreChecker(arena, graph, parameter_uses, *root, origin).rewrite_expression(root, {});
+  root =
+      StoreChecker(arena, graph, parameter_uses, *root, cells, origin).rewrite_expression(root, {});
   return true;
 }
 

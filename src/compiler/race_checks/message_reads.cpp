@@ -287,9 +287,8 @@ class MessageRewriter {
         if (parameter->is_assigned) continue;
         if (!pinned_cells_.empty() && has_opaque_call(binding) && depends_on_pinned_cell(parameter))
           pinned_parameters_.insert(parameter);
-        if (has_closure || parameter_uses_.get_use(parameter).is_sent)
-          sent_parameters_.insert(parameter);
-        if (pinned_parameters_.contains(parameter) || sent_parameters_.contains(parameter))
+        if (pinned_parameters_.contains(parameter) || has_closure ||
+            parameter_uses_.get_use(parameter).is_sent)
           shadows_[parameter] = arena_.create(Variable{.name = "reads"});
       }
     }
@@ -305,9 +304,8 @@ class MessageRewriter {
                                              Initializer& argument, Scope& scope) {
     const Label& label = labels_.at(jump.variable);
     const bool is_captured = parameter_uses_.get_use(label.lambda->variables[index]).is_captured;
-    const bool is_sent = sent_parameters_.contains(label.lambda->variables[index]);
     if (!label.is_entered)
-      return list_sources(argument, scope, {.names_cells = is_sent, .is_captured = is_captured},
+      return list_sources(argument, scope, {.is_captured = is_captured},
                           list_accumulated_variables(*label.lambda, jump.variable, index));
     // An accumulator has had the sources of the outer variables since the first iteration.
     std::vector<Expression*> sources =
@@ -439,17 +437,17 @@ class MessageRewriter {
   /// Returns the pin source of a parameter of a label. Its reads precede the current iteration.
   static Expression* make_parameter_pin(const ExpressionBuilder& builder, Initializer& parameter) {
     if (!parameter.start) parameter.start = builder.make_variable("clock");
-    Expression* start = builder.make_builtin_call(
-        "-", {builder.make_reference(parameter.start), builder.make_integer(1)});
-    Expression* pin =
-        builder.make_builtin_call("cons", {start, builder.make_reference(parameter.shadow)});
+    Expression* start = builder.make_if(
+        builder.make_call_on("null?", {parameter.start}), builder.make_false(),
+        builder.make_builtin_call(
+            "-", {builder.make_reference(parameter.start), builder.make_integer(1)}));
     return builder.make_and(
         builder.make_reference(parameter.shadow),
-        builder.make_unless(builder.make_call_on("null?", {parameter.start}), pin));
+        builder.make_builtin_call("cons", {start, builder.make_reference(parameter.shadow)}));
   }
 
   /// Returns the sources of CellAccessLog::get_pins for the reads of `cells` that `variables`
-  /// depend on. Those for a closure include each of `cells` that is not shared yet.
+  /// depend on.
   std::vector<Expression*> list_pin_sources(const ExpressionBuilder& builder,
                                             const std::vector<const Variable*>& variables,
                                             const std::set<CellName>& cells, Scope& scope,
@@ -473,9 +471,6 @@ class MessageRewriter {
       for (const CellName& cell : read_cells) {
         Expression* load = make_cell_load(builder, cell, scope);
         if (!load || (is_for_closure && !cells.contains(cell))) continue;
-        if (!is_for_closure)
-          load = builder.make_unless(make_clock_test(builder, input.end),
-                                     make_shared_cell_filter(builder, load));
         sources.push_back(make_unshared_read(builder, load, input.end));
       }
     }
@@ -764,7 +759,7 @@ class MessageRewriter {
     std::vector<Expression*> pin_arguments =
         list_pin_sources(builder, pinned_tests_, pinned_cells_, scope);
     pin_arguments.insert(pin_arguments.begin(), procedure);
-    procedure = builder.make_builtin_call("%attach-pins", std::move(pin_arguments));
+    procedure = builder.make_builtin_call("%share-and-attach-pins", std::move(pin_arguments));
   }
 
   /// Binds the variables of `initializer`, which is operand `index` of the kLet `binding`.
@@ -1053,8 +1048,7 @@ class MessageRewriter {
   VariableSet inheriting_variables_;  ///< Captured ones, whose reads a task may have inherited.
   std::unordered_map<const Variable*, Label> labels_;
   std::unordered_map<const Variable*, Variable*> shadows_;  ///< By the parameter of a label.
-  VariableSet sent_parameters_;    ///< Those of `shadows_` for a message or a closure.
-  VariableSet pinned_parameters_;  ///< Those of `shadows_` for a pin.
+  VariableSet pinned_parameters_;                           ///< Those of `shadows_` for a pin.
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;  ///< Bound or passed.
   NamedReadAnalysis named_reads_;
   ParameterUseAnalysis parameter_uses_;

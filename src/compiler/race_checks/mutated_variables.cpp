@@ -11,7 +11,7 @@ using enum ExpressionKind;
 
 bool is_box_operation(std::string_view name) {
   return name.starts_with("box-") || name.ends_with("-box!") || name == "unbox" ||
-         name == "%cell-combine!" || name == "%filter-cell";
+         name.starts_with("%cell-combine") || name == "%filter-cell";
 }
 
 /// If `expression` calls a built-in accessor, returns the operand that its value is a part of.

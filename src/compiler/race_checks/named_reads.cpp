@@ -293,7 +293,8 @@ class NamedReadAnalysis::Search {
       const Expression& value = *form.operands[index];
       const bool is_unused =
           is_statement(form, index) || has_only_omitted_uses(form.variables[index]);
-      if (!is_unused || !try_omit_statement(value)) add_evaluation(value);
+      if (!is_unused || !try_omit_statement(value, !is_statement(form, index)))
+        add_evaluation(value);
     }
   }
 
@@ -304,7 +305,7 @@ class NamedReadAnalysis::Search {
                                [&](const Expression* use) { return omitted_uses_.contains(use); });
   }
 
-  bool try_omit_statement(const Expression& statement) {
+  bool try_omit_statement(const Expression& statement, bool is_initializer = false) {
     if (is_procedure_kind(statement.kind))
       return false;  // The searches of its calls find its reads.
     ReadSummary reads = analysis_.summarize_direct_reads(statement);
@@ -313,6 +314,8 @@ class NamedReadAnalysis::Search {
       if (part.variable) omitted_uses_.insert(&part);
       return false;
     });
+    // No port or callee can return what it has read to the result.
+    if (!is_initializer && !reads.writes_port && reads.callees.empty()) return true;
     summary_.writes_port |= reads.writes_port;
     summary_.omitted_cells.merge(reads.cells);
     summary_.omitted_callees.merge(reads.callees);

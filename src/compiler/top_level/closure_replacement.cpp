@@ -4,6 +4,7 @@
 
 #include "codec/flat_graph.h"
 #include "codec/segments/segment_instance.h"
+#include "codec/segments/snapshot.h"
 #include "codec/segments/stub_insertion.h"
 #include "codec/variable_names.h"
 #include "codec/wire/code_blob.h"
@@ -139,7 +140,9 @@ class ClosureReplacer {
       if (new_closures_.contains(content) || StubRef::matches(content))
         replaced_bindings.emplace_back(binding);
     }
+    const std::vector<Value> outdated_sites = list_outdated_sites(bindings.get_view());
     // These may throw a request to retry, so they precede every store.
+    for (const Value environment : outdated_sites) Heap::ensure_writable(environment);
     if (!weak_entries.is_false()) copy_weak_entries(EphemeronTable(weak_entries));
     for (const HashTableRef table : tables) {
       Heap::ensure_writable(table);
@@ -166,6 +169,11 @@ class ClosureReplacer {
     for (const auto& [old_closure, new_closure] : new_closures_) {
       if (!StubRef::matches(new_closure))
         copy_free_variables(heap_, ClosureRef(old_closure), ClosureRef(new_closure));
+    }
+    for (const Value environment : outdated_sites) {
+      invalidate_snapshots(EnvironmentRef(environment));
+      heap_.store_slot(environment, EnvironmentRef::kStampSlot,
+                       StampRef::from_environment(environment).mark_outdated());
     }
     record_new_lambdas(bindings);
     bindings.record_change(heap_);
@@ -216,6 +224,24 @@ class ClosureReplacer {
     if (slot.may_be_garbage && found == new_lambdas_.end()) return;
     if (std::ranges::count(stale_names_, code.get_definition().name) == 0)
       stale_names_.push_back(code.get_definition().name);
+  }
+
+  /// Returns the environments of the update sites whose latest compilation has no counterpart.
+  std::vector<Value> list_outdated_sites(ViewRef view) const {
+    std::vector<Value> environments;
+    for (const Value environment : bound_environments_) {
+      const Value name = EnvironmentRef(environment).get_code().get_definition().name;
+      if (!is_symbol(name) || !get_symbol_name(name).starts_with(kUpdateSitePrefix)) continue;
+      int64_t generation = StampRef::from_environment(environment).get_generation();
+      const Value latest = view.get_definitions().find_value(
+          heap_, DefinitionKey::from_lambda(generation).get_value());
+      if (latest.is_closure())
+        generation = StampRef::from_closure(ClosureRef(latest)).get_generation();
+      const auto found = new_lambdas_.find(Value::from_fixnum(generation));
+      if (found != new_lambdas_.end() && found->second.code == nullptr)
+        environments.push_back(environment);
+    }
+    return environments;
   }
 
   /// For the closures in shared cells.

@@ -210,6 +210,8 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"set-box!", store_field<kBox, 0>},
     {"%variable-ref", load_cell<kVariable>},
     {"%variable-load", load_cell<kVariable>},
+    {"%begin-read-interval", skip_call},
+    {"%end-read-interval", skip_call},
     {"%clear-box-read-flag", skip_call},
     {"%clear-variable-read-flag", skip_call},
     {"%variable-set!", store_field<kVariable, 0>},

@@ -61,6 +61,20 @@ void omit_covered_reads(TaskReads& reads, Value carried_reads) {
   });
 }
 
+/// `source` is that of a pin, without its clock value.
+TaskReads decode_pinned_reads(Value source, CellFilter filter, TaskReads reads = {}) {
+  if (VectorRef::matches(source)) {
+    for (const Value part : VectorRef(source).get_slots())
+      reads = decode_pinned_reads(part, filter, std::move(reads));
+    return reads;
+  }
+  if (!is_shared_cell(source)) return decode_reads(source, filter, std::move(reads));
+  const BoundObject& cell = BoundObject::from_value(source);
+  if (was_read_before_sharing(cell) && (!filter || filter == hash_cell(cell)))
+    reads[hash_cell(cell)] = 0;
+  return reads;
+}
+
 using Interval = std::pair<int64_t, int64_t>;
 
 Interval convert_interval(Value interval) {
@@ -575,6 +589,13 @@ bool CellAccessLog::has_only_unshared_reads(const CallContext& call, const Bound
          was_read_before_sharing(cell);
 }
 
+void CellAccessLog::record_unshared_read(CallContext& call, const BoundObject& cell, Value start) {
+  // Like the read of a task, it is logged after later ones, which may have seen other writes.
+  if (Table::get_entry(call, hash_cell(cell)).foreign_write_count == 0) return;
+  int64_t& stale_time = CellAccessLog(call, cell).entry_->stale_import_time;
+  stale_time = std::max(stale_time, convert_time(start) + 1);
+}
+
 void CellAccessLog::add_own_writes(const CallContext& call, TaskReads& reads) {
   for (auto& [cell_hash, version] : reads) {
     if (version >= 0) version += Table::get_entry(call, cell_hash).own_write_count;
@@ -618,7 +639,7 @@ TaskReads CellAccessLog::list_pinned_reads(const CallContext& call, Value pins, 
     for (const Value source : ListElements(convert_argument<PairRef>(pin).get_cdr())) {
       const int64_t start = source.is_pair() ? convert_time(get_car(source)) : -1;
       for (const auto& [hash, count] :
-           decode_reads(source.is_pair() ? get_cdr(source) : source, filter)) {
+           decode_pinned_reads(source.is_pair() ? get_cdr(source) : source, filter)) {
         if (Table::get_entry(call, hash).release_time > start) continue;
         int64_t& oldest_count = pin_reads.try_emplace(hash, count).first->second;
         oldest_count = std::min(oldest_count, count);

@@ -81,6 +81,8 @@ class CellAccessLog {
   static TaskReads list_first_reads(CallContext& call, Value start);
   /// Whether the log shows a read of `cell` before a first send that followed the time `end`.
   static bool has_only_unshared_reads(const CallContext& call, const BoundObject& cell, Value end);
+  /// The process read `cell` after the clock value `start`, and then shared it.
+  static void record_unshared_read(CallContext& call, const BoundObject& cell, Value start);
   /// Converts a result of list_last_reads to the present versions.
   static void add_own_writes(const CallContext& call, TaskReads& reads);
   /// `trailer` is a bytevector with the reads that the captured values of this process depend on.
@@ -93,7 +95,8 @@ class CellAccessLog {
   /// As inherit_reads, for a closure that may be called at any time. It replaces no read.
   static void adopt_reads(CallContext& call, const TaskReads& reads);
   /// A list of (site source ...), innermost first. A source is #f, a result of list_last_reads in a
-  /// bytevector, or a pair of the clock value that precedes those reads and the bytevector.
+  /// bytevector, a cell that was read before it was shared, a vector of those, or a pair of the
+  /// clock value that precedes the reads and one of those.
   static Value get_pins(const CallContext& call);
   static void set_pins(CallContext& call, Value pins);
   /// Returns the reads of `pins` that have not been released.

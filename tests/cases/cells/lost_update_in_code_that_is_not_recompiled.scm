@@ -1,6 +1,6 @@
-;; An update whose operand reads its cell is checked. A running call, unlike a closure from `eval`,
-;; keeps the atomic form that it was compiled to before the callee was redefined to read the
-;; cell. The control defines the final callee first.
+;; An update whose operand reads its cell is checked. That holds for a closure from `eval` and
+;; for a running call, if they were compiled before the callee was redefined to read the cell. The
+;; control defines the final callee first.
 ;; case: severity=1
 (define total (box 1))
 (define (read-and-overwrite!)

@@ -1,6 +1,6 @@
-;; A store is checked against the reads that it depends on. A read from before the first send of the
-;; box is missed if a callee then reads the box again, or if a procedure value under the test first
-;; sends it. A loop variable keeps it. The control sends the box first.
+;; A store is checked against the reads that it depends on. That includes a read from before the
+;; first send of the box: in a callee that then reads the box again, in a loop variable, and in the
+;; test around a procedure value that first sends it. The control sends the box first.
 ;; case: severity=1
 (define (add-and-read! total)
   (spawn-monitor (lambda () (box-add! total 100)))
