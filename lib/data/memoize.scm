@@ -54,7 +54,7 @@
                           (set-cdr! local (delete recursion (cdr local) eq?))))))))
 
 (define (%read-memo-source source)
-  (cond ((%memo-cell? source) (%variable-load source))
+  (cond ((%memo-cell? source) (%peek-cell source))
         ((%memo-parameter? source) (source))
         ((eq? source current-input-port) (%find-redirected-input))
         (else source)))

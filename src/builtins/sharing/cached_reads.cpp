@@ -13,12 +13,13 @@ namespace {
 /// One read by a compiled loop serves about this many iterations.
 constexpr int64_t kReadsPerBatch = 64;
 
-[[gnu::noinline]] Value read_without_cache(CallContext& call, BoundObject& cell) {
+[[gnu::noinline]] Value read_without_cache(CallContext& call, BoundObject& cell, bool is_logged) {
   if (Speculation::request_checkpoint(cell)) return call.suspend();
-  CellAccessLog log(call, cell);
+  std::optional<CellAccessLog> log;
+  if (is_logged) log.emplace(call, cell);
   const CellState state = read_cell_at_home(call, cell);
   switch_receipts_for_read(call.get_heap(), state.content);
-  if (state.content != kSignal) log.record_read(state.version);
+  if (log && state.content != kSignal) log->record_read(state.version);
   return apply_message_views(call, cell.get_value(), state.content);
 }
 
@@ -93,7 +94,17 @@ const BuiltinTopic kTopic("Boxes", kCachedReadBuiltins);
 [[gnu::flatten]] Value read_shared_cell(CallContext& call, Value cell) {
   BoundObject& object = BoundObject::from_value(cell);
   CachedRead* read = Speculation::obtain_cached_read(object);
-  return read != nullptr ? use_cached_read(call, *read, 1) : read_without_cache(call, object);
+  return read != nullptr ? use_cached_read(call, *read, 1)
+                         : read_without_cache(call, object, /*is_logged=*/true);
+}
+
+Value peek_shared_cell(CallContext& call, Value cell) {
+  BoundObject& object = BoundObject::from_value(cell);
+  CachedRead* read = Speculation::obtain_cached_read(object);
+  if (read == nullptr) return read_without_cache(call, object, /*is_logged=*/false);
+  switch_receipts_for_read(call.get_heap(), read->state.content);
+  ++read->read_count;
+  return apply_message_views(call, cell, read->state.content);
 }
 
 }  // namespace alate

@@ -90,6 +90,13 @@ Value load_variable(CallContext& call, CellRef cell) {
   return is_bound ? load_slot(cell, 0) : read_cell(call, cell);
 }
 
+Value peek_cell(CallContext& call, CellRef cell) {
+  if (!is_shared_cell(cell)) return load_variable(call, cell);
+  const Value content = peek_shared_cell(call, cell);
+  if (content == kUnbound && !BoxRef::matches(cell)) throw_unbound_error(cell);
+  return content;
+}
+
 void clear_read_flag(Value cell) {
   if (has_read_flag(cell)) *cell.get_address() = get_header(cell).remove_flags(kReadFlags);
 }
@@ -392,6 +399,8 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%variable-load cell)",
      "As `%variable-ref`, but does not count as a read of an unshared cell.",
      invoke_builtin<load_variable>, BuiltinEffect::kReadsCell},
+    {"(%peek-cell cell)", "As `%variable-ref`, but does not count as a read of any cell.",
+     invoke_builtin<peek_cell>, BuiltinEffect::kReadsCell},
     {"(%has-read-flag? cell)", "Returns whether `cell` is unshared and has been read.",
      invoke_builtin<has_read_flag>},
     {"(%clear-box-read-flag box)", "Forgets the reads of `box`, if it is unshared.",
