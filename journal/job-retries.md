@@ -14,4 +14,5 @@ The run remembers the kind of its retry, and the takeover commits both counts. C
 
 ## Cost
 
-A job that names a node that never existed, or uses a cell whose home has stopped, now runs three times before it fails. The job's record has one more optional field, which earlier releases ignore.
+A job that uses a cell whose home has stopped now runs three times before it fails. A name that the cluster does not know is still final in a first run; see [bug-misspelled-node-repeats-job.md](bug-misspelled-node-repeats-job.md).
+ The job's record has one more optional field, which earlier releases ignore.

@@ -198,9 +198,10 @@ void JobCheckpointer::handle_captured_process(const CapturedJobProcess& captured
   checkpoint.remote_processes = captured.remote_processes;
   if (std::string obstacle = find_reference_obstacle(captured.replaced_objects); !obstacle.empty())
     return end_attempt(std::move(obstacle));
-  if (!reserve_memory(compute_memory_size(checkpoint.process) + checkpoint.log.size() +
-                      compute_memory_size(checkpoint.finished_tasks.get_encoding())))
-    return;
+  const size_t process_size = compute_memory_size(checkpoint.process);
+  const size_t result_size = compute_memory_size(checkpoint.finished_tasks.get_encoding());
+  attempt_->memory_size = std::max(process_size, captured.heap_size) + result_size;
+  if (!reserve_memory(process_size + checkpoint.log.size() + result_size)) return;
   services_.host.encode_checkpoint(
       std::move(attempt_->checkpoint), captured.replaced_objects,
       bind_to_attempt([this](const std::variant<SharedBytes, Failure>& file) {
@@ -242,12 +243,12 @@ bool JobCheckpointer::reserve_memory(size_t byte_count) {
 }
 
 void JobCheckpointer::upload_file(const SharedBytes& file) {
-  services_.files.write_file(run_.record.user, file,
-                             bind_to_attempt([this](const FileStore::WriteResult& result) {
-                               if (const auto* failure = std::get_if<Failure>(&result))
-                                 return end_attempt(kStorageObstaclePrefix + failure->message);
-                               run_.commit_upload(std::get<UploadPtr>(result));
-                             }));
+  services_.files.write_file(
+      run_.record.user, file, bind_to_attempt([this](const FileStore::WriteResult& result) {
+        if (const auto* failure = std::get_if<Failure>(&result))
+          return end_attempt(kStorageObstaclePrefix + failure->message);
+        run_.commit_upload(std::get<UploadPtr>(result), attempt_->memory_size);
+      }));
 }
 
 void JobCheckpointer::handle_commit_end(bool is_committed) {

@@ -42,7 +42,7 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
     /// The node-bound objects that JobReferences keeps alive for the next run.
     std::set<GlobalId> thunk_objects;
     /// Must be followed by handle_commit_end().
-    std::function<void(UploadPtr)> commit_upload;
+    std::function<void(UploadPtr, size_t memory_size)> commit_upload;
   };
 
   JobCheckpointer(const JobServices& services, TaskDispatcher& dispatcher, Run run)
@@ -71,6 +71,7 @@ class JobCheckpointer : public std::enable_shared_from_this<JobCheckpointer> {
     std::vector<bool> is_result_copied;  ///< By task index, for the tasks visited so far.
     size_t completed_count = 0;          ///< Of the map, at `start_time`.
     std::shared_ptr<JobCheckpoint> checkpoint = std::make_shared<JobCheckpoint>();
+    size_t memory_size = 0;  ///< See JobRecord::checkpoint_memory_size.
     StorageQuota::Charge charge;
   };
 

@@ -63,7 +63,9 @@ Bytes JobRecord::encode() const {
   writer.write_varint(checkpoint_version);
   writer.write_bytes(checkpoint_obstacle);
   writer.write_varint(checkpoint_time.count());
-  if (outage_retry_count != 0) writer.write_varint(outage_retry_count);
+  if (outage_retry_count == 0 && checkpoint_memory_size == 0) return bytes;
+  writer.write_varint(outage_retry_count);
+  writer.write_varint(checkpoint_memory_size);
   return bytes;
 }
 
@@ -92,7 +94,8 @@ JobRecord JobRecord::decode(ByteView bytes) {
           .checkpoint_version = read_trailing_varint(reader),
           .checkpoint_obstacle = read_trailing_bytes(reader),
           .checkpoint_time = JobTime(read_trailing_varint(reader)),
-          .outage_retry_count = read_trailing_varint(reader)};
+          .outage_retry_count = read_trailing_varint(reader),
+          .checkpoint_memory_size = read_trailing_varint(reader)};
 }
 
 JobRecord make_ended_record(JobRecord record, JobState state, JobTime now, std::string failure) {

@@ -77,6 +77,7 @@ struct JobRecord {
   std::string checkpoint_obstacle;
   JobTime checkpoint_time{};  ///< The run's checkpoint has all results that had arrived by then.
   uint64_t outage_retry_count = 0;  ///< Those of `retry_count` that ended while servers were down.
+  uint64_t checkpoint_memory_size = 0;  ///< What a run needs to resume from the checkpoint.
 
   Bytes encode() const;
   /// Throws DecodeError, also for a later version of the format.

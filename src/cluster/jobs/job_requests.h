@@ -77,6 +77,15 @@ struct ReleaseCheckpointRequest {
   TrailingView job_name;
 };
 
+/// To a runner: the spawn of a process of the job on `node` may have been lost.
+struct ReportLostSpawnRequest {
+  static constexpr std::string_view kMethod = "job.lost_spawn";
+  using Reply = EmptyReply;
+  GlobalId job_task;
+  NodeId node = kNoNode;
+  TrailingView job_name;
+};
+
 /// A job in a later state has no value, and so no references.
 constexpr JobState get_last_enumerator(JobState /*type*/) { return JobState::kRaised; }
 

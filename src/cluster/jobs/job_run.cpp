@@ -145,6 +145,13 @@ void JobRun::handle_entry(const JobEntry& entry, SentChange sent_change) {
 }
 
 void JobRun::handle_catalog_failure(Failure failure) {
+  if (phase_ == Phase::kRunning && needs_claim_ && !record_.is_claimed) {
+    may_be_claimed_ |= failure.kind == FailureKind::kNodeDownUnknown;
+    if (is_claim_withheld_ && !may_be_claimed_) {
+      needs_claim_ = false;
+      is_claim_deferred_ = true;
+    }
+  }
   if (phase_ != Phase::kAcquiring) return;
   may_be_acquired_ |=
       failure.kind == FailureKind::kNodeDownUnknown && is_enabled(Safeguard::kJobCommitRetry);
@@ -183,7 +190,7 @@ void JobRun::start_thunk(Payload thunk) {
   group->parent = AttemptId{record_.run};  // No task has an attempt numbered zero.
   if (is_enabled(Safeguard::kJobClaim))
     group->request_parent_claim = bind_to_phase([this] { handle_claim_request(); });
-  group->on_process_loss = bind_to_phase([this] { handle_process_loss(); });
+  group->on_process_loss = bind_to_phase([this](NodeId node) { handle_process_loss(node); });
   group->on_done = bind_to_phase([this] { handle_thunk_exit(); });
   group->add_task({}, "");
   dispatcher_.submit_group(group);
@@ -191,12 +198,17 @@ void JobRun::start_thunk(Payload thunk) {
 
 // An idempotent job needs no committed claim. It only reports its first effect in this way.
 void JobRun::handle_claim_request() {
-  if (is_claim_withheld_ && !record_.is_idempotent) return;
+  is_claim_deferred_ = is_claim_withheld_ && !record_.is_idempotent && is_repeatable();
+  if (is_claim_deferred_) return;
   if (is_enabled(Safeguard::kCheckpointEffectCheck)) stop_checkpointer();
   checkpoint_obstacle_ = "it has begun an outside effect";
   if (record_.is_idempotent) return dispatcher_.apply_parent_decision({record_.run}, true);
   needs_claim_ = true;
   reconcile_record();
+}
+
+void JobRun::review_deferred_claim() {
+  if (is_claim_deferred_ && phase_ == Phase::kRunning) handle_claim_request();
 }
 
 void JobRun::stop_thunk() {
@@ -206,9 +218,8 @@ void JobRun::stop_thunk() {
 }
 
 bool JobRun::is_repeatable() const {
-  if (record_.is_idempotent) return true;
-  if (!was_thunk_repeatable_) return false;
-  return !needs_claim_ && !(group_ && group_->tasks[0].exclusivity == Exclusivity::kDatasetPut);
+  const bool has_begun_put = group_ && group_->tasks[0].exclusivity == Exclusivity::kDatasetPut;
+  return was_thunk_repeatable_ && !needs_claim_ && !has_begun_put;
 }
 
 void JobRun::hand_over_job() {

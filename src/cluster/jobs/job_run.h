@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -54,10 +55,17 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void prepare_cancellation();
   /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
   void hand_over_job();
-  /// Makes a run that has not requested its claim wait at its first effect, and so stay repeatable.
+  /// Makes a repeatable run wait at its first effect, and so stay repeatable. A claim that the
+  /// catalog has certainly not applied is withdrawn.
   void withhold_claim() { is_claim_withheld_ = true; }
+  /// Requests the claim that withhold_claim() has deferred, if the run is no longer repeatable.
+  void review_deferred_claim();
   /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
   bool is_repeatable() const;
+
+  /// An epoch with `node` has ended while that had a process of the job, or was about to get one.
+  /// kNoNode stands for such a loss before the checkpoint. The job starts again if it stalls.
+  void handle_process_loss(NodeId node);
 
   // In job_run_checkpoint.cpp.
   /// Null unless the thunk is executing, and has begun no effect.
@@ -65,6 +73,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Null unless the run waits for restore_checkpoint().
   const SharedBytes& get_checkpoint_file() const { return checkpoint_file_; }
   void restore_checkpoint(const JobCheckpoint& checkpoint);
+  /// What the checkpoint will need that its user's share does not count yet.
+  size_t get_reserved_memory_size() const;
+  const std::string& get_user() const { return record_.user; }
   /// For a write of the job that has found no space. Removes the checkpoint and takes no further
   /// one. Returns whether its space may still be about to become free.
   bool release_checkpoint_space();
@@ -136,8 +147,6 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   // In job_run_restart.cpp.
   /// Returns false if `raised` is the outcome of the job.
   bool try_restart_job(const RaisedValue& raised);
-  /// Starts the job again once its other processes have stalled.
-  void handle_process_loss();
   void schedule_stall_check(Instant last_active_time);
   bool has_down_server() const;
   bool is_node_down(const std::string& node_name) const;
@@ -172,7 +181,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool is_request_in_flight_ = false;
   bool may_be_acquired_ = false;
   bool needs_claim_ = false;
+  bool may_be_claimed_ = false;  // A transaction with the claim has an unknown outcome.
   bool is_claim_withheld_ = false;
+  bool is_claim_deferred_ = false;
   bool needs_verification_ = false;
   bool is_cancellation_prepared_ = false;
   bool is_cancellation_requested_ = false;
@@ -192,14 +203,17 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool has_thunk_objects_ = false;
   SharedBytes checkpoint_file_;
   bool has_resumed_ = false;
+  Instant resumption_time_;
   bool has_lost_process_ = false;
+  std::set<NodeId> lost_nodes_;  // The arguments of handle_process_loss().
   bool discards_checkpoint_ = false;
   bool is_checkpoint_released_ = false;
   Instant space_release_time_ = Instant::min();  // When its space should be free.
   std::string checkpoint_obstacle_;
   JobTime checkpoint_time_{};
   std::shared_ptr<JobCheckpointer> checkpointer_;
-  UploadPtr checkpoint_upload_;  // Until its commit has ended.
+  UploadPtr checkpoint_upload_;        // Until its commit has ended.
+  size_t checkpoint_memory_size_ = 0;  // Of that upload.
 
   JobRecord outcome_;
   bool was_thunk_repeatable_ = true;  // When it ended.

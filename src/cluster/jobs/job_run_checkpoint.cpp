@@ -9,6 +9,8 @@ namespace {
 
 /// The stores delete a file within this time after its removal from the catalog.
 constexpr std::chrono::seconds kSpaceReleaseTimeout{15};
+/// By then, the share of its user counts the process and the results of a run that has resumed.
+constexpr std::chrono::milliseconds kMemoryChargeDelay{500};
 
 }  // namespace
 
@@ -36,9 +38,17 @@ void JobRun::load_checkpoint(const Payload& thunk, Instant start_time) {
 void JobRun::restore_checkpoint(const JobCheckpoint& checkpoint) {
   if (!checkpointer_) return;
   has_resumed_ = true;
+  resumption_time_ = services_.endpoint.get_now();
   checkpoint_file_ = nullptr;
   checkpointer_->restore_checkpoint(checkpoint);
-  if (checkpoint.has_lost_process) handle_process_loss();
+  if (checkpoint.has_lost_process) handle_process_loss(kNoNode);
+}
+
+size_t JobRun::get_reserved_memory_size() const {
+  const bool is_loading = has_resumed_
+                              ? services_.endpoint.get_now() - resumption_time_ < kMemoryChargeDelay
+                              : counts_as_resumption_ && phase_ <= Phase::kRunning;
+  return is_loading ? record_.checkpoint_memory_size : 0;
 }
 
 void JobRun::restart_from_beginning() {
@@ -55,7 +65,8 @@ void JobRun::start_checkpointer(const Payload& thunk) {
   has_thunk_objects_ = !run.thunk_objects.empty();
   // The jobs of a client that is alone end with it.
   if (services_.servers.is_on_client()) return;
-  run.commit_upload = [this](UploadPtr upload) {
+  run.commit_upload = [this](UploadPtr upload, size_t memory_size) {
+    checkpoint_memory_size_ = memory_size;
     checkpoint_upload_ = std::move(upload);
     reconcile_record();
   };
@@ -72,6 +83,7 @@ void JobRun::stop_checkpointer() {
 void JobRun::commit_checkpoint(const JobStore::Callback& on_done) {
   JobRecord record = record_;
   ++record.checkpoint_number;
+  record.checkpoint_memory_size = checkpoint_memory_size_;
   record.checkpoint_version = services_.host.get_checkpoint_version();
   services_.store.commit_record(record, {.record = record_, .revision = revision_},
                                 {.checkpoint = checkpoint_upload_}, on_done);

@@ -21,6 +21,7 @@ constexpr Duration kMinStallDuration = 2s;
 /// The same while a silent server may return.
 constexpr Duration kStallDurationInOutage = 15s;
 /// The same for an idempotent job after an effect, which may be waiting for an outside process.
+/// It applies only while a node that had one of its processes is unreachable.
 constexpr Duration kStallDurationAfterEffect = 20s;
 
 /// The processes on a server that is only paused or cut off continue when it returns.
@@ -63,7 +64,7 @@ bool JobRun::should_await_node(const std::string& node_name) const {
     return false;
   if (const Member* node = services_.membership.find_member(node_name)) return !node->is_client;
   // After a restart of every machine, gossip lacks the servers that have not started yet.
-  return record_.run_number > record_.retry_count + 1 || has_down_server();
+  return record_.run_number > record_.retry_count + 1;
 }
 
 bool JobRun::try_restart_job(const RaisedValue& raised) {
@@ -76,6 +77,10 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
       names_failed_node
           ? should_await_node(raised.node_name)
           : has_down_server() || !services_.files.get_store_table().has_read_catalog();
+  const bool names_nonexistent_node = names_failed_node && !is_in_outage && !has_lost_process_ &&
+                                      !group_->has_lost_joined_node && record_.run_number == 1 &&
+                                      services_.membership.find_member(raised.node_name) == nullptr;
+  if (names_nonexistent_node) return false;
   const uint64_t try_count = record_.retry_count + 1;
   const bool may_retry =
       try_count < kMaxRunCount &&
@@ -104,14 +109,20 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
   return true;
 }
 
-void JobRun::handle_process_loss() {
+void JobRun::handle_process_loss(NodeId node) {
+  if (phase_ != Phase::kRunning) return;
+  lost_nodes_.insert(node);
   if (!std::exchange(has_lost_process_, true)) schedule_stall_check(services_.endpoint.get_now());
 }
 
 void JobRun::schedule_stall_check(Instant last_active_time) {
   const auto is_overdue = [=, this] {
     const Duration idle_time = services_.endpoint.get_now() - last_active_time;
-    if (group_->tasks[0].is_claimed) return idle_time >= kStallDurationAfterEffect;
+    const auto is_lost = [this](NodeId node) {
+      return node == kNoNode || services_.endpoint.is_unreachable(node);
+    };
+    if (group_->tasks[0].is_claimed)
+      return idle_time >= kStallDurationAfterEffect && std::ranges::any_of(lost_nodes_, is_lost);
     return idle_time >= (may_server_return(services_) ? kStallDurationInOutage : kMinStallDuration);
   };
   const auto handle_result = bind_to_phase([=, this, was_overdue = is_overdue()](bool is_idle) {

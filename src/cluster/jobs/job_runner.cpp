@@ -26,6 +26,12 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
     JobRun* run = find_executing_run(std::string(request.job_name));
     respond(run != nullptr && run->release_checkpoint_space());
   });
+  requests.register_method<ReportLostSpawnRequest>([this](const auto& request, auto respond) {
+    JobRun* run = find_executing_run(std::string(request.job_name));
+    if (run != nullptr && run->get_job_task() == request.job_task)
+      run->handle_process_loss(request.node);
+    respond();
+  });
   requests.register_method<CheckJobFilesRequest>([this](const auto& request, auto respond) {
     services_.host.check_job_files(request.job_task, respond);
   });
@@ -59,6 +65,16 @@ std::optional<Failure> JobRunner::check_availability() const {
   return Failure{FailureKind::kNodeDownNotApplied, "node " + self.name + " is draining"};
 }
 
+bool JobRunner::can_start_job(const JobRecord& record) const {
+  const size_t byte_count = record.checkpoint_version != 0 ? record.checkpoint_memory_size : 0;
+  size_t reserved_byte_count = 0;
+  for (const uint64_t serial : resuming_serials_) {
+    const JobRun& run = *runs_.at(serial);
+    if (run.get_user() == record.user) reserved_byte_count += run.get_reserved_memory_size();
+  }
+  return services_.host.can_start_job(record.user, byte_count, reserved_byte_count);
+}
+
 Failure JobRunner::make_memory_failure(const std::string& user) const {
   return {FailureKind::kMemoryLimit, "node " + services_.membership.get_self().name +
                                          " has too little memory left for user " + user +
@@ -72,7 +88,7 @@ void JobRunner::handle_submission(Payload thunk, SubmitJobRequest request,
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
   if (auto failure = services_.cluster_quota.check_addition("it", record.user))
     return send_reply(*failure);
-  if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user))
+  if (thunk.dependencies.is_refused || !can_start_job(record))
     return send_reply(make_memory_failure(record.user));
   record.submit_time = services_.host.get_unix_time();
   add_run(std::move(record), kAbsentRevision)->submit_job(std::move(thunk), send_reply);
@@ -88,8 +104,7 @@ void JobRunner::handle_takeover(const TakeOverJobRequest& request,
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
   if (!record.is_claimed || !is_enabled(Safeguard::kJobClaimFinality)) {
     // The requester then asks another server.
-    if (!services_.host.can_start_job(record.user))
-      return send_reply(make_memory_failure(record.user));
+    if (!can_start_job(record)) return send_reply(make_memory_failure(record.user));
     return add_run(record, revision)->take_over_job(send_reply);
   }
 
@@ -109,10 +124,12 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
   record.runner_name = services_.membership.get_self().name;
   record.is_claimed = false;
   record.failure.clear();
+  if (record.checkpoint_version != 0) resuming_serials_.insert(serial);
   const auto entry = names_and_serials_.emplace(record.name, serial).first;
   const auto remove_run = [this, serial, entry](const JobRecord* ended_record) {
     if (ended_record != nullptr) record_ended_job(*ended_record);
     names_and_serials_.erase(entry);
+    resuming_serials_.erase(serial);
     runs_.erase(serial);
   };
   auto run = runs_[serial] = std::make_shared<JobRun>(services_, dispatcher_, references_,
@@ -165,6 +182,7 @@ void JobRunner::continue_drain(std::vector<std::string>& remaining) {
   const bool has_destination =
       services_.servers.is_available(services_.servers.select_random_server());
   for (const auto& [serial, run] : runs_) {
+    run->review_deferred_claim();
     const bool is_repeatable = run->is_repeatable();
     JobCheckpointer* checkpointer = is_repeatable ? run->find_checkpointer() : nullptr;
     const bool is_prepared = checkpointer == nullptr || checkpointer->prepare_handover();

@@ -33,7 +33,8 @@ class JobRunner final : public Service {
   void set_run_listener(std::function<void(JobRun&)> listener) {
     run_listener_ = std::move(listener);
   }
-  /// Lets no present or later run begin its first effect, because this node is about to stop.
+  /// Lets no repeatable run, present or later, begin its first effect, because this node is about
+  /// to stop.
   void withhold_claims();
   size_t get_run_count() const { return runs_.size(); }
 
@@ -49,6 +50,7 @@ class JobRunner final : public Service {
   void handle_query(const QueryRunRequest& request, Responder<QueryRunRequest> respond);
   ListUnrepeatableJobsRequest::Reply list_unrepeatable_jobs() const;
   std::optional<Failure> check_availability() const;
+  bool can_start_job(const JobRecord& record) const;
   Failure make_memory_failure(const std::string& user) const;
   std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);
   void record_ended_job(const JobRecord& record);
@@ -60,6 +62,7 @@ class JobRunner final : public Service {
   RemoteJobMonitor remote_jobs_{services_};
   std::map<uint64_t, std::shared_ptr<JobRun>> runs_;  // By serial.
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;
+  std::set<uint64_t> resuming_serials_;  // Of the runs that have started with a checkpoint.
   uint64_t last_serial_ = 0;
   bool are_claims_withheld_ = false;
   std::function<void(JobRun&)> run_listener_;

@@ -35,6 +35,7 @@ struct CapturedJobProcess {
   std::string obstacle;    ///< If it is set, no other field is.
   bool is_in_map = false;  ///< If it is false, no later field is set.
   Payload state;
+  size_t heap_size = 0;
   /// The node-bound objects of the run itself, for which a resumed run has its own.
   std::vector<GlobalId> replaced_objects;
   Bytes log_writers;
@@ -75,8 +76,10 @@ class JobHost {
   virtual void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) = 0;
   /// Adds the maps that the job `name` is waiting for on this node.
   virtual void add_running_maps(const std::string& /*name*/, TaskTrace& /*trace*/) {}
-  /// Whether `user` may start the processes of another job on this node.
-  virtual bool can_start_job(const std::string& user) = 0;
+  /// Whether `user` may start another job on this node, which is known to need `byte_count` bytes,
+  /// while jobs that have yet to load need `reserved_byte_count`.
+  virtual bool can_start_job(const std::string& user, size_t byte_count,
+                             size_t reserved_byte_count) = 0;
   /// Reports why a file that the processes of `job_task` have left open here could not be flushed,
   /// or an empty message. `on_done` may run during the call.
   virtual void check_job_files(GlobalId job_task, FileCheckCallback on_done) = 0;

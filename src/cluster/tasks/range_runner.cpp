@@ -123,8 +123,9 @@ void RangeRunner::finish_attempt(const RunningRangePtr& range, RunningRange::Slo
                                  AttemptResult result, bool has_had_children) {
   const RangeHeader& header = range->header;
   const bool is_sum = header.batch->is_sum;
-  const bool may_pack = result.kind == ResultKind::kReturned && !result.has_survivors &&
-                        !has_had_children &&
+  // A pinned attempt is direct, so the relays would drop its result. It may not be tracked yet.
+  const bool may_pack = result.kind == ResultKind::kReturned && !header.batch->is_pinned &&
+                        !result.has_survivors && !has_had_children &&
                         !(is_sum && result.value.bytes.size() > SumMerger::kMaxUnthrottledSize);
   // A term is about to be added, so it is not in transit.
   if (may_pack && is_sum && result.value.dependencies.is_empty()) result.charge.reset();

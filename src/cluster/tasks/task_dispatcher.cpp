@@ -344,7 +344,7 @@ void TaskDispatcher::report_process_losses(NodeId peer) {
   for (const uint64_t serial : entry.mapped()) {
     const auto group = groups_.find(serial);
     if (group != groups_.end() && group->second->on_process_loss)
-      std::exchange(group->second->on_process_loss, nullptr)();
+      group->second->on_process_loss(peer);
   }
 }
 

@@ -105,8 +105,8 @@ struct TaskGroup {
   std::shared_ptr<TaskCounts> shared_counts;
   /// Gets each task when it has its result, and still has its argument. May be null.
   std::function<void(const Task&)> on_result;
-  /// For a job: another node has failed while it had live processes. Runs once. May be null.
-  std::function<void()> on_process_loss;
+  /// For a job: another node has failed while it had live processes. May be null.
+  std::function<void(NodeId)> on_process_loss;
   std::function<void()> on_done;
 
   // Set by the dispatcher. None changes once `is_done` is true.

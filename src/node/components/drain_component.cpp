@@ -251,12 +251,13 @@ DrainStatus drain_node(Node& node, Duration timeout) {
 }
 
 DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout, Instant deadline) {
+  {
+    const NodeLock lock;
+    node.get_component<JobComponent>().get_protocol().get_runner().withhold_claims();
+  }
   for (;;) {
     DrainStatus status = drain_node(node, std::min(timeout, deadline - Clock::now()));
-    if (const NodeLock lock; !is_needed_by_job(node) || Clock::now() >= deadline) {
-      node.get_component<JobComponent>().get_protocol().get_runner().withhold_claims();
-      return status;
-    }
+    if (const NodeLock lock; !is_needed_by_job(node) || Clock::now() >= deadline) return status;
     for (const std::string& item : status.remaining) log_warning("drain_waiting", {{"item", item}});
     wait_until([&] { return !is_needed_by_job(node); }, deadline - Clock::now());
   }

@@ -23,6 +23,7 @@
 #include "objects/console_port.h"
 #include "objects/file_output_port.h"
 #include "process/accounting/memory_quota.h"
+#include "process/migration.h"
 #include "process/runtime.h"
 #include "value/symbol.h"
 
@@ -161,8 +162,14 @@ void JobComponent::add_running_maps(const std::string& name, TaskTrace& trace) {
   get_trace_component().add_running_maps(name, trace);
 }
 
-bool JobComponent::can_start_job(const std::string& user) {
-  return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
+bool JobComponent::can_start_job(const std::string& user, size_t byte_count,
+                                 size_t reserved_byte_count) {
+  constexpr double kMaxPressureOfUnusedShare = 1.0 / 16;
+  const MemorySharePtr share = get_runtime().owners.obtain_share(kNoNode, user);
+  if (byte_count + reserved_byte_count == 0) return share->get_pressure() <= kMaxSpawnPressure;
+  // The size may include garbage, so it must not exclude every server.
+  return (reserved_byte_count == 0 && share->get_pressure() < kMaxPressureOfUnusedShare) ||
+         has_room_for_arrival(*share, byte_count + reserved_byte_count);
 }
 
 void JobComponent::check_job_files(GlobalId job_task, FileCheckCallback on_done) {

@@ -33,7 +33,8 @@ class JobComponent final : private JobHost, private TaskComponent::JobListener {
   bool has_job_state(const std::optional<JobUsers>& jobs) override;
   void check_job_idleness(const std::string& name, std::function<void(bool)> on_done) override;
   void add_running_maps(const std::string& name, TaskTrace& trace) override;
-  bool can_start_job(const std::string& user) override;
+  bool can_start_job(const std::string& user, size_t byte_count,
+                     size_t reserved_byte_count) override;
   void check_job_files(GlobalId job_task, FileCheckCallback on_done) override;
   uint64_t get_checkpoint_version() override;
   void capture_job_process(const AttemptId& job_attempt, CaptureCallbacks callbacks) override;

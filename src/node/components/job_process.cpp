@@ -50,6 +50,7 @@ CapturedJobProcess capture_running_process(Machine& machine, const MemoryTest& h
   if (!has_memory_for_encoding(machine, has_memory))
     return {.obstacle = std::string(kMemoryObstacle)};
   CapturedJobProcess captured{.is_in_map = true,
+                              .heap_size = machine.get_heap().get_size(),
                               .remote_processes = get_current_owner().list_remote_processes()};
   for (const Value key : {get_job_map_key(), get_job_log_key()})
     captured.replaced_objects.push_back(

@@ -276,10 +276,14 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
       node_.get_component<DrainComponent>().redirect_spawn(requested_node, owner.client != kNoNode);
   const SendResult result =
       signal_service_.get_sender().send_spawn(destination, signal, buffer, dependencies);
+  const GlobalId job_task = owner.get_job_task();
+  if (job_task.node != kNoNode && result == SendResult::kNodeDown && destination != kNoNode)
+    job_spawns_.add_failed_spawn(owner.job, job_task, destination);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
   get_fence_service().record_process_destination(signal.target.node);
   if (owner.client == node_.get_id())
     signal_service_.get_loss_reporter().record_own_process(signal.target);
+  if (job_task.node != kNoNode) job_spawns_.add_spawn(owner.job, job_task, signal.target);
   if (owner.is_task()) {
     take_child_lineage();
     get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target,

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/jobs/job_spawn_monitor.h"
 #include "cluster/routing/signal_service.h"
 #include "node/components/recent_exits.h"
 #include "node/node.h"
@@ -101,6 +102,8 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   Scheduler& scheduler_;
   Transfer& transfer_;
   SignalService signal_service_;
+  JobSpawnMonitor job_spawns_{node_.get_endpoint(), node_.get_requests(),
+                              [this] { return list_pending_targets(); }};
   std::function<void(GlobalId)> exit_listener_;
   RecentExits recent_exits_;
   std::atomic<Instant> request_buffering_deadline_;  // Until then, this client has not slept.

@@ -391,6 +391,7 @@ void add_job_samples(FrameSamples& samples) {
   samples.add_request(ListUnrepeatableJobsRequest(), {{.name = "name", .user = "user"}});
   samples.add_request(JobFileNoticeRequest{.job_task = kPid, .job_name = "name"});
   samples.add_request(ReleaseCheckpointRequest{"name"}, true);
+  samples.add_request(ReportLostSpawnRequest{kPid, kNode, "name"});
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
   samples.add_request(DescribeAttemptsRequest{{{kPid, 1}}}, {{true, kSerial, {kNode}}});
   samples.add_request(StealTasksRequest{.max_count = 2, .cached_files = {{}}}, true);

@@ -38,7 +38,10 @@ class FakeJobHost final : public JobHost {
   void check_job_idleness(const std::string&, std::function<void(bool)> on_done) override {
     on_done(false);
   }
-  bool can_start_job(const std::string& /*user*/) override { return true; }
+  bool can_start_job(const std::string& /*user*/, size_t byte_count,
+                     size_t reserved_byte_count) override {
+    return byte_count + reserved_byte_count <= free_byte_count;
+  }
   void check_job_files(GlobalId /*job_task*/, FileCheckCallback on_done) override { on_done(""); }
 
   uint64_t get_checkpoint_version() override { return checkpoint_version; }
@@ -65,6 +68,7 @@ class FakeJobHost final : public JobHost {
   std::set<std::string> fenced_names;
   RaisedValue raised_value{"an error"};
   uint64_t checkpoint_version = 1;
+  size_t free_byte_count = SIZE_MAX;
   Duration checkpoint_encoding_time{};
   /// Of each main process that waits in a map, by its task.
   std::map<GlobalId, Bytes> process_states;

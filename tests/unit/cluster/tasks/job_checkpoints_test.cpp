@@ -414,6 +414,19 @@ TEST_F(JobRetries, InAnOutageLeaveThreeRunsForTheTimeAfterIt) {
   EXPECT_GE(get_job().run_number, run_count + 3);
 }
 
+TEST_F(JobCheckpoints, AreResumedOnlyOnAServerWithMemoryForThem) {
+  submit_job({.nested_count = 100, .map_count = 1, .map_task_time = 60s, .map_result_size = 4096});
+  network_.run_for(22s);
+  TaskNode& runner = get_runner();
+  for (TaskNode* server : cluster_.servers) server->job_host.free_byte_count = 4096;
+  network_.crash_node(runner.node);
+  network_.run_for(20s);
+  EXPECT_EQ(get_job().run_number, 1);
+  TaskNode& server = *cluster_.servers[&runner == cluster_.servers[0] ? 1 : 0];
+  server.job_host.free_byte_count = 1 << 20;
+  EXPECT_EQ(expect_right_result().run.node, server.get_id());
+}
+
 TEST_F(JobCheckpoints, GiveTheirSpaceToTheJob) {
   submit_job(kLongMap);
   network_.run_for(20s);
