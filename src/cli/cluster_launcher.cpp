@@ -36,8 +36,8 @@ constexpr uint64_t kMinDefaultMemoryBytes = uint64_t{2} << 30;
 constexpr int kMaxUniformNodeCount = 8;
 constexpr int kMaxExecutorThreadCount = 4;
 
-void kill_children(const std::vector<pid_t>& pids) {
-  for (const pid_t pid : pids) ::kill(pid, SIGKILL);
+void kill_children(const std::vector<pid_t>& pids, int signal_number = SIGKILL) {
+  for (const pid_t pid : pids) ::kill(pid, signal_number);
   for (const pid_t pid : pids) ::waitpid(pid, nullptr, 0);
 }
 
@@ -50,7 +50,10 @@ class NodeLauncher {
         configuration_(configuration),
         expected_node_count_(expected_node_count) {}
 
-  ~NodeLauncher() { kill_children(pids_); }
+  /// Nodes take work while their --load programs start, so they must drain if one of those fails.
+  ~NodeLauncher() {
+    kill_children(pids_, configuration_.server.load_file.empty() ? SIGKILL : SIGTERM);
+  }
 
   void spawn_node(int index, const std::vector<std::string>& join_addresses) {
     const std::string name = configuration_.get_node_name(index);

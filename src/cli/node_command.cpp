@@ -171,7 +171,6 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (!server.is_ephemeral) await_voter_target(node);
   const auto stop_node = [&](bool should_drain) {
-    ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A further signal ends the drain.
     if (should_drain) drain_before_exit(node, server);
     // It must not record files that the store no longer receives; see CatalogStopper.
     if (supervisor != nullptr)
@@ -182,7 +181,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   if (!server.load_file.empty() && !is_stop_signal_pending())
     program.emplace(node, server.load_file);
   if (program && !program->await_start()) {
-    stop_node(/*should_drain=*/true);
+    stop_node(/*should_drain=*/true);  // The signals stay blocked, as a launcher sends SIGTERM.
     throw std::runtime_error("--load " + server.load_file + " failed; see the node's log");
   }
   node.get_component<StorageComponent>().finish_start();
@@ -199,6 +198,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
     }
   }
   log_info("node_stopping", {{"signal", signal_number}});
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
   stop_node(/*should_drain=*/signal_number == SIGTERM);
   return 0;
 }
