@@ -210,9 +210,8 @@ bool has_read_cell(CallContext& call, Value cell, Value reads) {
 void check_argument_reads(CallContext& call, Value cell, Value argument_reads, Value value_reads,
                           Value test_reads) {
   if (argument_reads.is_false()) return;
-  const CellAccessLog log(call, get_shared_cell(cell));
+  CellAccessLog log(call, get_shared_cell(cell));
   if (log.find_expected_version(value_reads) || log.find_expected_version(test_reads)) return;
-  const std::optional<int64_t> last_version = log.find_last_read_version();
   // An argument with reads of its own is not checked against those of its operands, which follow in
   // its chain; see argument_reads.cpp.
   bool is_chain_checked = false;
@@ -222,6 +221,9 @@ void check_argument_reads(CallContext& call, Value cell, Value argument_reads, V
     const auto version =
         log.find_expected_version(reads, was_read_before_sharing(get_shared_cell(cell)));
     if (!version) continue;
+    // The result of an atomic form that a callee returns is logged, but is not the last read yet.
+    if (!log.find_last_read_version()) log.set_last_read();
+    const std::optional<int64_t> last_version = log.find_last_read_version();
     if (last_version && *version < *last_version) throw_lost_update_error(cell);
     is_chain_checked = true;
   }

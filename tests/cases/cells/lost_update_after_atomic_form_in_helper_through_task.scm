@@ -1,0 +1,25 @@
+;; docs/shared-cells.md: the used result of `box-add!` is a read. If a helper returns it, the read is
+;; missed by a task that captures it, and by a setter if the box had not been sent. The control calls
+;; the form directly.
+;; case: nodes=1 severity=1
+(define is-control (get-environment-variable "CASE_CONTROL"))
+(define (add-one! total) (box-add! total 1))
+(define (set-total! total content) (set-box! total content))
+(define (add-concurrently! total)
+  (spawn-monitor (lambda () (box-add! total 100)))
+  (recv (('down _ _ _) #t)))
+(define (store-by-task! total)
+  (await (async (lambda () total)))
+  (let ((sum (if is-control (box-add! total 1) (add-one! total))))
+    (add-concurrently! total)
+    (await (async (lambda () (set-box! total (min sum 1000)))))))
+(define (store-by-setter! total)
+  (let ((sum (if is-control (box-add! total 1) (add-one! total))))
+    (add-concurrently! total)
+    (set-total! total (min sum 1000))))
+(define (run-update update!)
+  (let ((total (box 0)))
+    (guard (raised ((string-contains (error-object-message raised) "be lost") #f)) (update! total))
+    (unbox total)))
+(define totals (map run-update (list store-by-task! store-by-setter!)))
+(unless (equal? totals '(101 101)) (error "expected totals of 101:" totals))
