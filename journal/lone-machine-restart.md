@@ -16,7 +16,7 @@ Such a machine needs evidence that it is alone. `--single-machine` is that evide
 | A new machine that joins meanwhile | Taking that as the operator's word. A replaced machine restarts by itself, and knows nothing of the others. | Only a member, or `cluster resume`, ends the wait. |
 | A `--join` of only its own address | It was awaited, and answered at once. | It counts as none. |
 | The first start after `cluster recover` | Waiting would add a step to every recovery. Not waiting would let a copy of that disk fork the cluster. | That start draws the cluster id, so a copy makes another cluster. |
-| A router that is replaced under running nodes | Remembering the waiver would put it on the disk that may be rolled back. | It waits too. |
+| A router that is replaced under running nodes | Waiting too, which was the first version. | [It does not wait](bug-router-crash-of-lone-machine-waits.md) if etcd has run since the nodes began. |
 
 ## Cost
 

@@ -30,12 +30,12 @@ of both former clusters can offer logs, so `shard/ID/INDEX/adoption` records who
 
 ## Starts and upgrades
 
-A start or an upgrade commits the service's record and its handler together. The handler's record now has the name as its metadata, and its key has both ids, so a marker has the whole record. The revision of that commit orders it
-against the catalog's. It is adopted if it is later, and no later cluster has changed the record or taken over a shard. If it is of another id, the service that it replaces was dropped, and its files are removed.
+A start or an upgrade commits the service's record and its handler together. The handler's record now has the name as its metadata, and its key has both ids, so a marker has the whole record. The upper half of the handler's id counts
+the changes of the name, which orders it against the catalog's. The first version used the revision of the commit, and [that was wrong](bug-second-recovery-replaces-service.md), because a recovery repeats revisions. It is adopted if it is later, and no later cluster has changed the record or taken over a shard. If it is of another id, the service that it replaces was dropped, and its files are removed.
 
 A drop alone leaves no marker, so a recovery can still miss it. The service then exists with its last states, or raises that its files are gone, and can be dropped again. No confirmed state is lost by that.
 
 ## Stores that share a label
 
 Services wait until each store has offered its markers. That was counted by label, so the first of two stores on a machine released both. It is now counted by store. Only a store without
-markers of a former cluster replaces the others of its label, and a store that was lost before the recovery needs just any successor.
+markers of a former cluster replaces the others of its label, and a store that was lost before the recovery needs just any successor. So does one whose server's name the successor has.

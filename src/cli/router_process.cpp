@@ -15,6 +15,7 @@
 #include "cli/child_process.h"
 #include "cli/cluster_secret.h"
 #include "cli/termination_watcher.h"
+#include "etcd/store_directory.h"
 #include "etcd/supervisor.h"
 #include "net/attached_transport.h"
 #include "net/node_id.h"
@@ -81,6 +82,23 @@ void stop_when_unused(RouterServer& server, const std::function<bool()>& is_in_u
   });
 }
 
+/// Whether nodes are running, and an earlier router has started etcd since they began.
+bool is_replacement(const ClusterDirectory& directory, const ClusterConfiguration& configuration) {
+  const std::vector<MemberRun> runs =
+      StoreDirectory(directory.get_path()).read_optional_member().runs;
+  const size_t run_count = runs.empty() ? 0 : runs.back().start_count;
+  try {
+    if (!directory.find_running_nodes(configuration).empty()) {
+      const auto record = directory.read_start_record(ClusterDirectory::kCatalogName);
+      return record.pid != 0 && run_count > record.start_count;
+    }
+    directory.write_start_record(ClusterDirectory::kCatalogName, {::getpid(), run_count});
+  } catch (const std::system_error& error) {  // A router also starts on a full disk.
+    log_error("catalog_state_not_saved", {{"reason", error.what()}});
+  }
+  return false;
+}
+
 void serve_cluster(const ClusterDirectory& directory) {
   const std::optional<FileDescriptor> lock = directory.try_lock(ClusterDirectory::kRouterName);
   if (!lock) return write_startup_report(kReadyReport);
@@ -98,6 +116,7 @@ void serve_cluster(const ClusterDirectory& directory) {
          .join_addresses = configuration.server.join_addresses,
          .is_single_machine = configuration.server.is_single_machine,
          .is_loopback_only = configuration.is_loopback_only(),
+         .is_replacement = is_replacement(directory, configuration),
          .on_progress = ClusterDirectory::make_progress_reporter(store_lock)});
     options.router.catalog_port = supervisor.get();
     stopper.emplace(directory, *supervisor);

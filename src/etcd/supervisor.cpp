@@ -55,8 +55,8 @@ LocalMemberOptions make_member_options(const SupervisorOptions& options,
           .generate_random = generate_random_id,
           .former_store_id = should_rejoin ? 0 : directory.read_former_store_id(),
           .awaits_recovery = should_rejoin || directory.awaits_recovery(),
-          .may_have_unlisted_members =
-              !is_new_cluster && !options.is_single_machine && !options.is_loopback_only};
+          .may_have_unlisted_members = !is_new_cluster && !options.is_single_machine &&
+                                       !options.is_loopback_only && !options.is_replacement};
 }
 
 /// Makes the disk, etcd, the peers and the nodes follow the decisions of LocalMember and, on the

@@ -19,6 +19,8 @@ struct SupervisorOptions {
   /// The operator has declared that no other machine has joined. No store may join.
   bool is_single_machine = false;
   bool is_loopback_only = false;  ///< No other host can dial `address`.
+  /// It replaces a supervisor that has run etcd beside the same nodes, so the disk is current.
+  bool is_replacement = false;
   /// Runs on any thread while a start or a stop reads etcd's files.
   std::function<void()> on_progress = [] {};
 };

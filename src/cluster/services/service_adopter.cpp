@@ -28,9 +28,18 @@ std::optional<Record> try_decode_entry(const CatalogEntry& entry) {
   return entry.exists() ? try_decode_service_record<Record>(entry.value) : Record();
 }
 
-/// The revision of the start or upgrade that has committed `handler`.
-Revision get_commit_revision(const FileRecord& handler) {
-  return handler.first_revision % kRevisionsPerHistory;
+/// The bits of a handler id below its count of changes.
+constexpr int kRandomBitCount = 32;
+
+/// The count wraps around, because earlier releases have drawn the whole id at random.
+bool is_later_change(const ServiceRecord& service, const ServiceRecord& other) {
+  return static_cast<int32_t>((service.handler_id >> kRandomBitCount) -
+                              (other.handler_id >> kRandomBitCount)) > 0;
+}
+
+/// An adopted start or upgrade writes it, together with the service's record.
+std::string get_adoption_key(const ServiceRecord& service) {
+  return get_shard_key_prefix(service.id) + "adoption";
 }
 
 ShardLog make_log(const std::map<std::string, FileRecord>& records) {
@@ -44,15 +53,19 @@ ShardLog make_log(const std::map<std::string, FileRecord>& records) {
 
 }  // namespace
 
+uint64_t make_next_handler_id(uint64_t handler_id, uint64_t random_bits) {
+  return ((handler_id >> kRandomBitCount) + 1) << kRandomBitCount | random_bits >> kRandomBitCount;
+}
+
 void ServiceAdopter::add_marker(const std::string& key, const FileRecord& record,
                                 uint64_t cluster_id) {
   markers_[kFileKeyPrefix + key] = {record, cluster_id};
   std::optional<ServiceRecord> service = parse_handler_key(key);
   if (!service || record.metadata.empty()) return;  // Earlier releases stored no name there.
   service->user = record.user;
-  Definition& definition = definitions_[get_service_key(record.metadata)];
-  if (definition.revision < get_commit_revision(record))
-    definition = {*service, get_commit_revision(record), cluster_id};
+  const auto [entry, is_new] = definitions_.try_emplace(get_service_key(record.metadata));
+  if (is_new || is_later_change(*service, entry->second.service))
+    entry->second = {*service, cluster_id};
 }
 
 void ServiceAdopter::adopt_files(std::function<void()> on_done) {
@@ -124,17 +137,10 @@ CatalogTransaction ServiceAdopter::plan_change(const CatalogEntry& entry,
                                                const Definition& definition) {
   const std::optional<ServiceRecord> current = try_decode_entry<ServiceRecord>(entry);
   const ServiceRecord& service = definition.service;
-  if (!current || current->handler_id == service.handler_id) return {};
-  const std::string handler_key = kFileKeyPrefix + get_handler_key(*current);
-  const CatalogEntry handler_entry = get_entry(handler_key);
-  const std::optional<FileRecord> handler =
-      FileRecord::decode(handler_entry.value, handler_entry.revision);
-  // Only an adopted or restored record is later than the commit of its handler.
-  const Revision revision =
-      handler ? std::min(get_commit_revision(*handler), entry.revision) : entry.revision;
+  if (!current || (entry.exists() && !is_later_change(service, *current))) return {};
   const Revision end_revision = history_.get_end_revision(definition.cluster_id);
-  const bool is_adopted = revision < entry.revision && revision > kRestoredServiceFileRevision;
-  if (definition.revision <= revision || (entry.revision > end_revision && !is_adopted)) return {};
+  const bool is_adopted = get_entry(get_adoption_key(*current)).revision == entry.revision;
+  if (entry.revision > end_revision && !is_adopted) return {};
 
   CatalogTransaction transaction = plan_definition(service);
   const std::string initial_key = kFileKeyPrefix + get_initial_state_key(service.id);
@@ -146,7 +152,8 @@ CatalogTransaction ServiceAdopter::plan_change(const CatalogEntry& entry,
     if (shard.revision > end_revision) return {};
     transaction.conditions.push_back({shard.key, shard.revision});
   }
-  transaction.writes.push_back({handler_key});
+  transaction.writes.push_back({kFileKeyPrefix + get_handler_key(*current)});
+  transaction.writes.push_back({get_adoption_key(service), Bytes()});
   transaction.writes.push_back({entry.key, encode_service_record(service)});
   if (entry.exists() && current->id != service.id) replaced_ids_[entry.key].insert(current->id);
   return transaction;

@@ -11,6 +11,10 @@
 
 namespace alate {
 
+/// The ServiceRecord::handler_id of a start, upgrade or drop that replaces `handler_id`. It counts
+/// the changes of a name, which orders them across recoveries. Revisions do not, since they repeat.
+uint64_t make_next_handler_id(uint64_t handler_id, uint64_t random_bits);
+
 /// Offers a recovered catalog the files of services that one store's commit markers list.
 ///
 /// 1. A handler's marker repeats a start or an upgrade that the catalog has missed, unless a later
@@ -39,7 +43,6 @@ class ServiceAdopter {
   /// What the marker of a handler says about its service.
   struct Definition {
     ServiceRecord service;
-    Revision revision = kAbsentRevision;  // Of the start or upgrade.
     uint64_t cluster_id = 0;
   };
   using FileMap = std::map<std::string, FileRecord>;  // By catalog key.

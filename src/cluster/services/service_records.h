@@ -10,6 +10,7 @@
 //
 //   service/NAME                        a ServiceRecord, which is never deleted
 //   shard/ID/INDEX                      a ShardRecord
+//   shard/ID/adoption                   written with a start or upgrade that a recovery has adopted
 //   shard/ID/INDEX/adoption             which former cluster's log a ServiceAdopter has adopted
 //   file/service/ID/initial             the initial state
 //   file/service/ID/handler/HANDLER_ID  the handler. Its metadata is NAME.
@@ -22,8 +23,6 @@ inline constexpr size_t kShardCount = 16;
 inline constexpr size_t kMaxServiceNameSize = 1024;
 inline constexpr char kServiceKeyPrefix[] = "service/";
 inline constexpr char kServiceFormatVersion = 1;
-/// The FileRecord::first_revision that a restore gives to the files of services.
-inline constexpr uint64_t kRestoredServiceFileRevision = 1;
 
 size_t compute_shard_index(ByteView key);
 
@@ -37,7 +36,7 @@ constexpr ServiceState get_last_enumerator(ServiceState /*type*/) { return Servi
 struct ServiceRecord {
   ServiceState state = ServiceState::kDropped;
   uint64_t id = 0;          ///< Random, so a name that is used again has another one.
-  uint64_t handler_id = 0;  ///< Random. Each upgrade changes it.
+  uint64_t handler_id = 0;  ///< See make_next_handler_id().
   std::string user;
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/services/service_registry.h"
 
+#include "cluster/services/service_adopter.h"
+
 namespace alate {
 
 /// A start has both files, an upgrade only the handler, and a drop neither.
@@ -70,7 +72,7 @@ class ServiceRegistry::Change : public std::enable_shared_from_this<Change> {
     Endpoint& endpoint = context_.endpoint;
     if (initial_state_) record_ = {ServiceState::kLive, endpoint.generate_random() | 1, 0, user_};
     if (!handler_) record_.state = ServiceState::kDropping;
-    record_.handler_id = endpoint.generate_random();
+    record_.handler_id = make_next_handler_id(former.handler_id, endpoint.generate_random());
     const std::string key = get_service_key(name_);
     CatalogTransaction transaction{.conditions = {{key, revision_}},
                                    .writes = {{key, encode_service_record(record_)}},

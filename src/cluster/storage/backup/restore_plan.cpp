@@ -4,7 +4,6 @@
 
 #include "cluster/jobs/job_store.h"
 #include "cluster/safeguards.h"
-#include "cluster/services/service_records.h"
 #include "cluster/storage/datasets/dataset_record.h"
 #include "cluster/storage/retirement/retirement_record.h"
 
@@ -55,8 +54,6 @@ std::variant<Bytes, FileRecord> convert_entry(const CatalogEntry& entry, auto&& 
     file->metadata = metadata.encode();
     file->first_revision = convert(file->first_revision);
   }
-  if (entry.key.starts_with(std::string(kFileKeyPrefix) + kServiceKeyPrefix))
-    file->first_revision = kRestoredServiceFileRevision;
   if (file->is_inline()) return file->encode();
   return *file;
 }

@@ -1,5 +1,6 @@
 #include "cluster/storage/recovery/adoption_registry.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -11,6 +12,27 @@ namespace {
 /// An entry from before the last recovery does not count. Its value is the machine label of a store
 /// that has started empty, and so replaces the stores with that label. For any other it is empty.
 constexpr std::string_view kAdoptedPrefix = "adopted/";
+/// The keys of ServerRegistry, which continue with STORE/NAME.
+constexpr std::string_view kServerPrefix = "server/";
+
+struct StoreRecords {
+  std::map<StoreId, Bytes> adoptions;
+  std::map<StoreId, std::set<std::string>> server_names;
+};
+
+/// Two stores that have had a server of one name cannot have run together.
+bool is_adopted_or_replaced(StoreId id, const StoreTable& stores, StoreRecords& records,
+                            Revision recovery_revision) {
+  const std::string& machine = stores.get_stores().at(id).machine;
+  return std::ranges::any_of(records.adoptions, [&](const auto& adoption) {
+    if (adoption.first == id || adoption.second == machine) return true;
+    const auto adopted = stores.get_stores().find(adoption.first);
+    const std::set<std::string>& names = records.server_names[id];
+    return adopted != stores.get_stores().end() && adopted->second.machine == machine &&
+           (stores.was_lost_before(id, recovery_revision) ||
+            std::ranges::find_first_of(names, records.server_names[adoption.first]) != names.end());
+  });
+}
 
 }  // namespace
 
@@ -41,29 +63,32 @@ void AdoptionRegistry::read_records(const std::function<void(bool)>& on_done) {
 }
 
 void AdoptionRegistry::read_pending_machines(const std::function<void(bool)>& on_done) {
-  const auto pending_stores = std::make_shared<std::map<StoreId, std::string>>();
-  for (const auto& [id, store] : stores_.get_stores()) {
-    if (store.is_registered && !store.is_decommissioned) (*pending_stores)[id] = store.machine;
-  }
-  const auto remove_adopted_stores = [=, this](const CatalogEntry& entry) {
-    if (entry.revision < get_recovery_revision()) return;
-    const StoreId adopted_id = parse_store_key(entry.key);
-    const auto adopted = stores_.get_stores().find(adopted_id);
-    std::erase_if(*pending_stores, [&](const auto& pending) {
-      const auto& [id, machine] = pending;
-      return id == adopted_id || machine == entry.value ||
-             (adopted != stores_.get_stores().end() && adopted->second.machine == machine &&
-              stores_.was_lost_before(id, get_recovery_revision()));
-    });
+  const auto records = std::make_shared<StoreRecords>();
+  const auto add_adoption = [=, this](const CatalogEntry& entry) {
+    if (entry.revision > get_recovery_revision())
+      records->adoptions[parse_store_key(entry.key)] = entry.value;
   };
-  visit_catalog_entries(context_.catalog, {std::string(kAdoptedPrefix)}, remove_adopted_stores,
+  const auto add_server = [records](const CatalogEntry& entry) {
+    const size_t separator = entry.key.find('/', kServerPrefix.size());
+    records->server_names[parse_store_key(entry.key.substr(0, separator))].insert(
+        entry.key.substr(separator + 1));
+  };
+  const auto select_machines = [=, this](const std::optional<CatalogFailure>& failure) {
+    if (failure) return on_done(true);
+    pending_machines_.clear();
+    for (const auto& [id, store] : stores_.get_stores()) {
+      if (store.is_registered && !store.is_decommissioned &&
+          !is_adopted_or_replaced(id, stores_, *records, get_recovery_revision()))
+        pending_machines_.insert(store.machine);
+    }
+    is_complete_ = pending_machines_.empty();
+    on_done(false);
+  };
+  visit_catalog_entries(context_.catalog, {std::string(kAdoptedPrefix)}, add_adoption,
                         [=, this](const std::optional<CatalogFailure>& failure) {
                           if (failure) return on_done(true);
-                          pending_machines_.clear();
-                          for (const auto& [id, machine] : *pending_stores)
-                            pending_machines_.insert(machine);
-                          is_complete_ = pending_machines_.empty();
-                          on_done(false);
+                          visit_catalog_entries(context_.catalog, {std::string(kServerPrefix)},
+                                                add_server, select_machines);
                         });
 }
 
