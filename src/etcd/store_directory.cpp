@@ -155,7 +155,7 @@ void StoreDirectory::delete_data() const {
   }
   sync_path(data_path);
   ::rmdir(data_path.c_str());
-  if (identity.cluster_id == 0) return;
+  if (identity.cluster_id == 0 && identity.previous_cluster_id == 0) return;
   try {
     fs::remove(get_decommissioned_path());
     replace_file_durably(get_former_identity_path(), encode_checked_json(identity));
@@ -178,7 +178,7 @@ bool StoreDirectory::record_join_addresses(const std::set<std::string>& addresse
   const fs::path path = root_ / "join_addresses";
   const std::string content = fmt::format("{}\n", fmt::join(addresses, ","));
   const bool is_unchanged = fs::exists(path) && read_private_file(path) == content;
-  if (!has_joined_cluster() && fs::exists(get_decommissioned_path())) return is_unchanged;
+  if (!has_joined_cluster() && read_former_store_id() != 0) return is_unchanged;
   if (!is_unchanged) replace_file_durably(path, content);
   return false;
 } catch (const std::system_error& error) {  // A store also starts on a full disk.

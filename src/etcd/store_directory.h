@@ -19,7 +19,7 @@ namespace alate {
 ///   data/files/           stored values
 ///   former_identity.json  StoreIdentity before the last `cluster reset`
 ///   decommissioned        exists if that store had been decommissioned
-///   join_addresses        those of the last start, or of that store if it was decommissioned
+///   join_addresses        those of the last start, or after a reset those of the former store
 ///   sockets/              etcd's working directory
 class StoreDirectory {
  public:
@@ -51,7 +51,7 @@ class StoreDirectory {
   StoreId read_former_store_id() const;
   /// Whether the store has no cluster, and the last one that it had did not decommission it.
   bool awaits_recovery() const;
-  /// Records the --join `addresses` of a start. If a decommissioned store had the same before its
+  /// Records the --join `addresses` of a start. If the store had the same before its
   /// reset, they do not state that a new cluster is meant. Only then is the result true.
   bool record_join_addresses(const std::set<std::string>& addresses) const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/storage/backup/restore_fence.h"
+#include "cluster/storage/job_keys.h"
 
 namespace alate {
 namespace {
@@ -26,7 +27,7 @@ size_t count_batch_records(std::span<const RestoredRecord> records) {
     const auto* const file = std::get_if<FileRecord>(&records[index].value);
     key_count += file != nullptr ? kUploadKeyCount : kInlineKeyCount;
     upload_bytes += file != nullptr ? file->size : 0;
-    byte_count += 2 * records[index].key.size() +
+    byte_count += 3 * records[index].key.size() +
                   (file != nullptr ? file->encode() : std::get<Bytes>(records[index].value)).size();
     if (key_count > kMaxTransactionKeyCount || byte_count > kMaxBatchBytes ||
         upload_bytes > kMaxBatchUploadBytes)
@@ -169,7 +170,8 @@ void BackupRestorer::upload_file(const FileRecord& record, UploadPtr& upload,
                      }));
 }
 
-void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads) {
+void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads,
+                                  const std::set<std::string>& existing_keys) {
   const size_t end_index = next_index_ + uploads.size();
   const bool is_last = end_index == plan_->size();
   CatalogTransaction transaction =
@@ -177,7 +179,14 @@ void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads) {
           .make_update(progress_revision_);
   for (size_t index = 0; index < uploads.size(); ++index) {
     const RestoredRecord& record = (*plan_)[next_index_ + index];
-    transaction.conditions.push_back({record.key});
+    std::vector<std::string> keys{record.key};
+    if (record.key.starts_with(kRunningJobKeyPrefix)) {
+      const std::string name = record.key.substr(std::strlen(kRunningJobKeyPrefix));
+      keys.push_back(kFileKeyPrefix + get_job_file_key(JobFile::kOutcome, name));
+    }
+    if (std::ranges::any_of(keys, [&](const auto& key) { return existing_keys.contains(key); }))
+      continue;
+    for (const std::string& key : keys) transaction.conditions.push_back({key});
     if (uploads[index]) {
       uploads[index]->add_commit(transaction, record.key.substr(std::strlen(kFileKeyPrefix)));
     } else {
@@ -187,13 +196,13 @@ void BackupRestorer::commit_batch(const std::vector<UploadPtr>& uploads) {
   files_.commit_transaction(std::move(transaction), [=, this](const CatalogResult& result) {
     if (result.failure) return end_attempt(make_catalog_failure("restore", *result.failure));
     if (!result.is_committed) {
-      const auto entry = std::ranges::find_if(result.entries, [](const CatalogEntry& current) {
-        return current.exists() && is_backed_up_key(current.key);
-      });
-      if (entry == result.entries.end() || result.entries.front().revision != progress_revision_)
+      std::set<std::string> keys = existing_keys;
+      for (const CatalogEntry& entry : result.entries) {
+        if (entry.exists() && is_backed_up_key(entry.key)) keys.insert(entry.key);
+      }
+      if (keys == existing_keys || result.entries.front().revision != progress_revision_)
         return end_attempt(make_conflict_failure());
-      return end_attempt(make_final_failure("a recovery has adopted " + entry->key +
-                                            " during the restore; reset the cluster"));
+      return commit_batch(uploads, keys);
     }
     for (const UploadPtr& upload : uploads) {
       summary_.copied_file_count += upload != nullptr;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/storage/backup/archive_operation.h"
 #include "cluster/storage/backup/restore_fence.h"
 #include "cluster/storage/backup/restore_plan.h"
@@ -25,7 +27,9 @@ class BackupRestorer final : public ArchiveOperation {
   void upload_batch();
   void upload_file(const FileRecord& record, UploadPtr& upload, const CompletionCallback& on_done);
   /// `uploads` has an element for each record of the batch, which is null for an inline one.
-  void commit_batch(const std::vector<UploadPtr>& uploads);
+  /// The catalog has `existing_keys`, which a forced recovery has adopted since the restore began.
+  void commit_batch(const std::vector<UploadPtr>& uploads,
+                    const std::set<std::string>& existing_keys = {});
   CompletionCallback get_attempt_end() {
     return [this](const std::optional<Failure>& failure) { end_attempt(failure); };
   }
