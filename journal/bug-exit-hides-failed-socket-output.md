@@ -5,3 +5,6 @@ proves no delivery either. But here the loss is known. A connection that ends wi
 A server logs it when it stops.
 
 **Test:** `test_sockets.py::test_exit_reports_output_that_has_failed_without_raising`.
+
+A model tester of that change found output that had reached the kernel and was then reset (`connectors/exit_hides_reset_of_unacknowledged_output`): the discarding of input had consumed the error.
+A reset with unacknowledged bytes now counts as a failed write.

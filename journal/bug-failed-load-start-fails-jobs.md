@@ -6,3 +6,5 @@ The node had joined and taken work, and the program's failure threw past the dra
 
 A model tester of that fix showed that `cluster start` killed its other nodes as soon as the first had reported (`operations/failed_load_start_of_several_nodes_fails_jobs`). With `--load`
 it now sends them SIGTERM and waits. A node that drains after a failed start ignores that signal, which would otherwise count as a second one.
+
+The same tester showed that a SIGTERM which was already pending killed such a node (`operations/sigterm_before_failed_load_skips_drain`). Keeping the signal blocked covers that too.

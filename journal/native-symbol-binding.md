@@ -26,3 +26,6 @@ system library is looked up again in the library's own scope. A function that is
 **Left.** A dependency's constructors run before that second step. The manual says so.
 
 **Cost.** One pass over the relocations per helper, and nothing per call.
+
+A model tester of this change found that the search from the library alone reaches libm before a dependency's dependency (`library_call_of_indirect_dependency_binds_to_libm`).
+Each new object is now searched in turn.

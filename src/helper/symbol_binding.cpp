@@ -116,17 +116,25 @@ bool SystemLibraries::contains(const void* address) const {
 }
 
 void SystemLibraries::rebind_references(void* handle) const {
+  const link_map* first_object = nullptr;
+  ::dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&first_object));
+  std::vector<void*> scopes;
+  for (const link_map* object = first_object; object != nullptr; object = object->l_next) {
+    if (void* const scope = ::dlopen(object->l_name, RTLD_NOW | RTLD_NOLOAD))
+      scopes.push_back(scope);
+  }
   const auto rebind_reference = [&](uintptr_t location, int64_t addend, const char* name) {
     uintptr_t target = 0;
     std::memcpy(&target, std::bit_cast<const void*>(location), sizeof(target));
     if (!contains(std::bit_cast<const void*>(target - addend))) return;
-    const void* const own_target = ::dlsym(handle, name);
-    if (own_target != nullptr && !contains(own_target))
-      write_address(location, std::bit_cast<uintptr_t>(own_target) + addend);
+    // The search in one object also covers its dependencies, among which libm may come first.
+    for (void* const scope : scopes) {
+      const void* const own_target = ::dlsym(scope, name);
+      if (own_target != nullptr && !contains(own_target))
+        return write_address(location, std::bit_cast<uintptr_t>(own_target) + addend);
+    }
   };
-  const link_map* object = nullptr;
-  ::dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&object));
-  for (; object != nullptr; object = object->l_next)
+  for (const link_map* object = first_object; object != nullptr; object = object->l_next)
     visit_unversioned_references(*object, rebind_reference);
 }
 

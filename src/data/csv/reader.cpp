@@ -310,10 +310,11 @@ class CsvReader {
 
   bool repeats_header() const {
     if (!table_.layout.has_header || fields_.size() < 2) return false;
-    return std::ranges::equal(fields_, table_.names.get_slots(),
-                              [](const CsvField& field, Value name) {
-                                return field.text == (name.is_false() ? "" : get_symbol_name(name));
-                              });
+    return std::ranges::equal(
+        fields_, table_.names.get_slots(), [](const CsvField& field, Value name) {
+          const size_t offset = field.text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+          return field.text.substr(offset) == (name.is_false() ? "" : get_symbol_name(name));
+        });
   }
 
   /// Throws if `row` repeats a name of the header in its column.

@@ -282,7 +282,9 @@ void TcpConnection::discard_input() {
   constexpr size_t kMaxDiscardedSize = 16 << 20;
   if (has_input_ended_) return;
   const ssize_t size = ::recv(socket_.descriptor.get(), nullptr, kMaxDiscardedSize, MSG_TRUNC);
-  has_input_ended_ = size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR);
+  const bool has_failed = size < 0 && errno != EAGAIN && errno != EINTR;
+  if (has_failed && input_error_ == 0) input_error_ = errno;
+  has_input_ended_ = size == 0 || has_failed;
 }
 
 size_t TcpConnection::update_progress() {
@@ -328,6 +330,7 @@ void TcpConnection::advance_delivery() {
   if (!is_input_open_) discard_input();
   // After the end of the input, the kernel delivers the rest by itself.
   const size_t unacknowledged_size = update_progress();
+  if (input_error_ != 0 && unacknowledged_size > size_t{has_sent_fin_}) record_error(input_error_);
   if (!is_sent || (unacknowledged_size > 0 && !has_input_ended_ && output_error_ == 0)) {
     if (!has_stalled() || !(is_ending() || has_peer_vanished())) return schedule_delivery();
     abort_after_timeout();
