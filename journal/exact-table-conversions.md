@@ -34,7 +34,8 @@ A query with one of those, found in its syntax tree, starts with a scale that ho
 
 A table function of the C interface cannot number its batches, so a parallel scan made `first`, `last`, `list` and some filters arbitrary. A list of the queries that depend on order would never be complete.
 One thread now scans each table of a user's query. Sorts, windows and the merging of groups still use all threads, as does `write-parquet`, which sorts by the row index.
-A wrong guess was that this sufficed: threads also share the output of a sort, so `first` over a sorted subquery was still arbitrary. A query with `ORDER BY` below its top level now has one thread.
+A wrong guess was that this sufficed: threads also share the output of a sort, so `first` over a sorted subquery was still arbitrary. A query with `ORDER BY` below its top level then got one thread.
+That was wrong too: threads also share a materialized scan, and merge the partial states of many groups in any order. The rule is now a list of what is allowed: one `SELECT` without a subquery or `DISTINCT ON`, with listed functions, and with `ORDER BY` in each window. Any other query has one thread. See [bug-sql-last-is-wrong-with-many-groups.md](bug-sql-last-is-wrong-with-many-groups.md).
 
 ## Partitions
 

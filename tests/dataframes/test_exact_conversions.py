@@ -160,6 +160,8 @@ def test_queries_keep_exact_numbers(session, seed):
             ("SELECT if(id < 3, x, 0.00000001) FROM a", left[:3] + [Fraction(1, 10**8)] * 3),
             ("SELECT if(id < 3, x, ?) FROM a", left[:3] + [parameter] * 3),
             ("SELECT x FROM a WHERE x IN (SELECT x + 0.00000001 FROM a)", []),
+            ("SELECT id FROM (SELECT x AS id FROM a) "
+             "WHERE id IN (SELECT x + 0.00000001 FROM a)", []),
             ("SELECT x FROM a WHERE x < ALL (SELECT min(x) + 0.00000001 FROM a)", [min(left)]),
             ("SELECT median(x) FROM a", [statistics.median(left)]),
             ("SELECT quantile_cont(x, 0.25) FROM b",
@@ -171,9 +173,11 @@ def test_queries_keep_exact_numbers(session, seed):
 def test_cast_that_no_scale_makes_exact_raises(session):
     with pytest.raises(alate.Error, match="would be rounded"):
         session.evaluate('(sql "SELECT sum(0.5) UNION ALL SELECT sum(0.125)")')
+    with pytest.raises(alate.Error, match="would replace a decimal of scale 3 with null"):
+        session.evaluate('(sql "SELECT TRY_CAST(0.125 AS DECIMAL(38, 2))")')
     assert session.evaluate("""
-        (table->rows (sql "SELECT 0.125::DECIMAL(9, 2), TRY_CAST(0.125 AS DECIMAL(38, 2))"))
-        """) == [[Fraction(13, 100), False]]
+        (table->rows (sql "SELECT 0.125::DECIMAL(9, 2), TRY_CAST(0.120 AS DECIMAL(38, 2))"))
+        """) == [[Fraction(13, 100), Fraction(12, 100)]]
 
 
 def test_first_and_last_follow_the_order_of_rows(session):

@@ -4,7 +4,6 @@
 
 #include <bit>
 #include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/check.h"
@@ -148,21 +147,56 @@ duckdb::Statement Database::prepare_statement(const std::string& query) {
   return statement;
 }
 
-/// `condition` refers to the `key`, `path` and lower-case `text` of a node in the syntax tree.
+/// `condition` refers to the `key`, `path`, JSON `value` and lower-case `text` of a node in the
+/// syntax tree, and to the table `tree` of all nodes.
 bool Database::has_syntax_node(const std::string& query, std::string_view condition) {
-  const QueryResult matches = execute_text(fmt::format(
-      "SELECT lower(atom->>'$') AS text FROM json_tree(json_serialize_sql({})) WHERE {}",
-      format_string_literal(query), condition));
+  const QueryResult matches = execute_text(
+      fmt::format("WITH tree AS (SELECT key, path, value, lower(atom->>'$') AS text "
+                  "FROM json_tree(json_serialize_sql({}))) SELECT 1 FROM tree WHERE {}",
+                  format_string_literal(query), condition));
   return duckdb::OwnedHandle<&duckdb::Api::destroy_data_chunk>(get_api().fetch_chunk(*matches)) !=
          nullptr;
 }
 
-/// Several threads would read the rows of a sorted subquery in any order.
-bool Database::has_sorted_subquery(const std::string& query) {
-  return query.find('(') != std::string::npos && boost::icontains(query, "order") &&
-         has_syntax_node(query,
-                         "text = 'order_modifier' AND path LIKE '%.modifiers[_]' AND "
-                         "path NOT LIKE '$.statements[0].node.modifiers[_]'");
+/// Several threads read intermediate results, and merge partial aggregates, in any order. So they
+/// run only one SELECT without a subquery or DISTINCT ON, whose windows have ORDER BY, and whose
+/// functions are all listed here. A query without a parenthesis has no call and no subquery.
+bool Database::is_order_independent(const std::string& query) {
+  return query.find('(') == std::string::npos || !has_syntax_node(query, R"(
+      key = 'type' AND suffix(text, '_node') AND
+        (text <> 'select_node' OR path <> '$.statements[0].node')
+      OR key = 'distinct_on_targets' AND value <> '[]'
+      OR key = 'orders' AND value = '[]' AND NOT contains(path, 'order_bys')
+      OR key = 'function_name' AND text NOT IN (
+        '+', '-', '*', '/', '//', '%', '||', '~~', '!~~', 'abs', 'round', 'floor', 'ceil', 'sqrt',
+        'ln', 'exp', 'least', 'greatest', 'lower', 'upper', 'length', 'date_trunc', 'time_bucket',
+        'count_star', 'count', 'sum', 'avg', 'min', 'max', 'stddev', 'stddev_samp', 'var_samp',
+        'corr', 'median', 'quantile_cont', 'lag', 'lead', 'row_number', 'rank', 'dense_rank'))");
+}
+
+/// A condition for has_syntax_node(): an IN, ANY or ALL subquery, unless its left operand is the
+/// name of an input column that is not decimal. No other part of the query may define that name,
+/// and no set operation may change its type.
+std::string Database::format_decimal_subquery_condition() const {
+  std::string decimal_names = "''";
+  std::string other_names = "''";
+  for (const NamedTable& table : input_.tables) {
+    for (const ColumnHeader& header : table.view.headers) {
+      (header.type == ColumnType::kDecimal ? decimal_names : other_names) +=
+          fmt::format(", lower({})", format_string_literal(header.name));
+    }
+  }
+  return fmt::format(R"(
+      key = 'subquery_type' AND text = 'any' AND path NOT IN (
+        SELECT path
+        FROM (SELECT path, lower(value->>'$.column_names[#-1]') AS name
+              FROM tree WHERE key = 'child')
+        WHERE name NOT IN ({}) AND name IN ({}) AND name NOT IN (
+            SELECT text FROM tree
+            WHERE text IS NOT NULL AND NOT regexp_matches(path, '(column_names|using_columns).?$'))
+          AND NOT EXISTS (
+            FROM tree WHERE key = 'type' AND suffix(text, '_node') AND text <> 'select_node')))",
+                     decimal_names, other_names);
 }
 
 /// DuckDB rounds an interpolation, and the subquery of IN, ANY or ALL, without a registered cast.
@@ -174,9 +208,11 @@ uint8_t Database::select_initial_scale(const std::string& query, const TableView
   append_decimal_scales(parameters, scales);
   for (const NamedTable& table : input_.tables) append_decimal_scales(table.view, scales);
   if (scales.empty()) return 0;
-  if (!has_syntax_node(query,
-                       "key = 'subquery_type' AND text = 'any' OR key = 'function_name' AND "
-                       "text IN ('median', 'mad', 'quantile_cont', 'percentile_cont')"))
+  const bool has_interpolation = has_syntax_node(
+      query,
+      "key = 'function_name' AND text IN ('median', 'mad', 'quantile_cont', 'percentile_cont')");
+  if (!has_interpolation && !(has_syntax_node(query, "key = 'subquery_type' AND text = 'any'") &&
+                              has_syntax_node(query, format_decimal_subquery_condition())))
     return 0;
   for (size_t point = query.find('.'); point != std::string::npos;
        point = query.find('.', point + 1))
@@ -193,13 +229,21 @@ QueryResult Database::run_query(const std::string& query, const TableView& param
   input_.min_decimal_scale = 0;
   open_connection();
   if (trust_ == Trust::kOwnQueries) return execute_text(query);
-  if (thread_count_ > 1 && has_sorted_subquery(query)) set_thread_count(1);
+  if (thread_count_ > 1 && !is_order_independent(query)) set_thread_count(1);
   input_.min_decimal_scale = select_initial_scale(query, parameters);
-  required_scale_ = 0;
   std::optional<HelperError> first_error;
   while (true) {
+    required_scale_ = 0;
     try {
-      return execute_select(query, parameters);
+      QueryResult result = execute_select(query, parameters);
+      // TRY_CAST and TRY replace the error of a registered cast with null.
+      if (required_scale_ == 0 ||
+          !has_syntax_node(query, "key = 'try_cast' AND text = 'true' OR text = 'operator_try'"))
+        return result;
+      throw HelperError(fmt::format(
+          "TRY_CAST or TRY would replace a decimal of scale {} with null, because a cast to "
+          "DECIMAL(38, s) does not round; apply round(), or cast to a smaller width",
+          required_scale_.load()));
     } catch (const HelperError& error) {
       if (!first_error) first_error = error;
     }

@@ -39,7 +39,8 @@ class Database {
   QueryResult execute_text(const std::string& query);
   duckdb::Statement prepare_statement(const std::string& query);
   bool has_syntax_node(const std::string& query, std::string_view condition);
-  bool has_sorted_subquery(const std::string& query);
+  bool is_order_independent(const std::string& query);
+  std::string format_decimal_subquery_condition() const;
   uint8_t select_initial_scale(const std::string& query, const TableView& parameters);
   QueryResult execute_select(const std::string& query, const TableView& parameters);
 
