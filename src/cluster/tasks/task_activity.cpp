@@ -39,7 +39,8 @@ DescribeAttemptsRequest::Reply TaskExecutor::describe_attempts(const std::vector
     if (const auto entry = attempts_.find(id); entry != attempts_.end()) {
       const Attempt& attempt = entry->second;
       activity.event_count = attempt.event_count;
-      activity.destinations.assign(attempt.destinations.begin(), attempt.destinations.end());
+      for (const auto& [node, event_count] : attempt.destinations)
+        activity.destinations.push_back({node, event_count});
     }
   }
   return activities;

@@ -40,10 +40,15 @@ void TaskDispatcher::detect_terminations(const std::vector<AttemptId>& ids,
       attempts.push_back({id, entry->second.nodes, /*is_finished=*/true});
       continue;
     }
-    const TaskAttempt* attempt = find_attempt(id).attempt;
+    const auto [group, index, attempt] = find_attempt(id);
     if (attempt == nullptr || !attempt->is_direct()) return on_done(TerminationStatus::kActive);
     attempts.push_back({id, {attempt->joined_nodes.begin(), attempt->joined_nodes.end()}});
     attempts.back().nodes.insert(attempt->node);
+    if (group->tasks.size() > 1) continue;  // The counts are valid for one task only.
+    if (!group->proved_event_counts)
+      group->proved_event_counts = std::make_shared<TerminationDetector::EventCounts>();
+    attempts.back().proved_event_counts = group->proved_event_counts;
+    attempts.back().executor = attempt->node;
   }
   const auto forget_attempts = [this, on_done = std::move(on_done)](TerminationStatus status,
                                                                     const auto& terminated_ids) {

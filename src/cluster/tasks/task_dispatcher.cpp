@@ -35,9 +35,6 @@ constexpr Duration kClientAnswerTimeout = 2 * kFailureTimeout;
 // Of one map. A brief silence of its entry must not cause a lookup for each task.
 constexpr size_t kMaxEarlyLookupCount = 16;
 constexpr Duration kFailedLookupLifetime = 2s;
-/// Each retained scope is checked about once in this time.
-constexpr Duration kScopeReleaseInterval = 5s;
-constexpr size_t kScopesPerStep = 1024;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
@@ -264,25 +261,8 @@ bool TaskDispatcher::try_retain_scope(const TaskGroupPtr& group) {
   if (!group->has_handle || !group->tasks[0].is_complete ||
       !(group->has_had_claim || group->may_have_caused_effects || group->pinned_node != kNoNode))
     return false;
-  if (retained_scopes_.empty())
-    services_.endpoint.start_timer(kScopeReleaseInterval, [this] { release_scopes(); });
-  retained_scopes_.emplace_back(group->first_serial, group);
+  group->scope_guard = retained_scopes_.retain_scope(group->first_serial);
   return true;
-}
-
-void TaskDispatcher::release_scopes() {
-  for (size_t count = std::min(retained_scopes_.size(), kScopesPerStep); count > 0; --count) {
-    const auto [serial, group] = std::move(retained_scopes_.front());
-    retained_scopes_.pop_front();
-    if (group.expired()) {
-      scopes_.end_scope(serial, {}, /*may_have_members=*/true);
-    } else {
-      retained_scopes_.emplace_back(serial, group);
-    }
-  }
-  if (retained_scopes_.empty()) return;
-  const Duration delay = kScopeReleaseInterval / (1 + retained_scopes_.size() / kScopesPerStep);
-  services_.endpoint.start_timer(delay, [this] { release_scopes(); });
 }
 
 TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {

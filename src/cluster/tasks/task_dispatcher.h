@@ -9,6 +9,7 @@
 #include "cluster/cluster_services.h"
 #include "cluster/peer_index.h"
 #include "cluster/tasks/recent_attempts.h"
+#include "cluster/tasks/retained_scopes.h"
 #include "cluster/tasks/task_hedger.h"
 #include "cluster/tasks/task_relay.h"
 #include "cluster/tasks/termination_detector.h"
@@ -156,7 +157,6 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void finish_group(const TaskGroupPtr& group);
   /// Leaves the scope of a finished `async` open for as long as its group exists.
   bool try_retain_scope(const TaskGroupPtr& group);
-  void release_scopes();
 
   // In task_claims.cpp.
   void handle_join(NodeId source, const AttemptId& id, DispatcherFrame type);
@@ -188,8 +188,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   Instant disconnection_time_;  ///< Of the last end of an epoch with no reachable server.
   PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
   std::map<NodeId, std::set<uint64_t>> job_serials_by_occupied_node_;  ///< Each node is watched.
-  /// By serial. A timer is running unless it is empty.
-  std::deque<std::pair<uint64_t, std::weak_ptr<TaskGroup>>> retained_scopes_;
+  RetainedScopes retained_scopes_{services_.endpoint, scopes_};
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
   /// Those whose results were taken, and whose remaining processes are permitted.

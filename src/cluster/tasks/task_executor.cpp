@@ -290,17 +290,17 @@ void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProc
   track_attempt(id, std::move(processes));
   Attempt& attempt = attempts_.at(id);
   attempt.has_dependents = true;
-  ++attempt.event_count;
-  if (destination != kNoNode) attempt.destinations.insert(destination);
+  attempt.event_count = ++event_count_;
+  if (destination != kNoNode) attempt.destinations[destination] = attempt.event_count;
   make_direct(id);
 }
 
 void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
   if (Attempt* attempt = find_attempt(id)) {
-    if (!attempt->batch) ++attempt->event_count;
+    if (!attempt->batch) attempt->event_count = ++event_count_;
     return;
   }
-  attempts_[id] = {.processes = std::move(processes), .event_count = 1};
+  attempts_[id] = {.processes = std::move(processes), .event_count = ++event_count_};
   watch_caller(id.task.node);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <map>
 #include <memory>
@@ -86,7 +86,7 @@ class TaskExecutor final : public Service,
     std::shared_ptr<ScanWindows::Lease> dataset_lease;
     // See AttemptActivity.
     uint64_t event_count = 0;
-    boost::container::flat_set<NodeId> destinations;
+    boost::container::flat_map<NodeId, uint64_t> destinations;  // See AttemptDestination.
   };
   struct Result {
     AttemptId id;
@@ -175,6 +175,8 @@ class TaskExecutor final : public Service,
   const std::shared_ptr<void> drain_guard_ = std::make_shared<char>();
   std::set<NodeId> callers_to_flush_;
   bool is_flush_timer_running_ = false;
+  /// Of all attempts, so that the count of one that is forgotten and tracked again still increases.
+  uint64_t event_count_ = 0;
 };
 
 }  // namespace alate

@@ -129,6 +129,9 @@ struct TaskGroup {
   Instant start_time;
   std::shared_ptr<AttemptBatch> batch;
   TimerId straggler_timer;
+  std::shared_ptr<void> scope_guard;  ///< See RetainedScopes.
+  /// For a job. See TerminationDetector::Attempt.
+  std::shared_ptr<std::map<NodeId, uint64_t>> proved_event_counts;
   /// By task index, the executors on which a partition kept the task from reading a dataset.
   std::map<size_t, std::vector<NodeId>> partitioned_executors;
   struct FailedLookup {

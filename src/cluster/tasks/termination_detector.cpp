@@ -13,20 +13,26 @@ void TerminationDetector::detect_terminations(const ClusterServices& services,
   const std::shared_ptr<TerminationDetector> detector(
       new TerminationDetector(services, std::move(on_done)));
   for (const Attempt& attempt : attempts) {
-    Candidate& candidate = detector->candidates_[attempt.id] = {attempt.is_finished};
-    for (const NodeId node : attempt.nodes) detector->add_participant(candidate, node);
+    Candidate& candidate = detector->candidates_[attempt.id] = {attempt};
+    for (const NodeId node : attempt.nodes) {
+      const bool is_proved =
+          attempt.proved_event_counts && attempt.proved_event_counts->contains(node);
+      if (!is_proved || node == attempt.executor) detector->add_participant(candidate, node);
+    }
   }
   detector->start_round();
 }
 
 void TerminationDetector::add_participant(Candidate& candidate, NodeId node) {
   const Endpoint& endpoint = services_.endpoint;
-  if (!(candidate.is_finished ? endpoint.is_abandoned(node) : endpoint.has_exited(node))) {
+  if (!(candidate.attempt.is_finished ? endpoint.is_abandoned(node) : endpoint.has_exited(node))) {
     candidate.needs_round |= candidate.event_counts.try_emplace(node).second;
   } else if (candidate.failed_nodes.insert(node).second) {
     // It can no longer name its destinations, whose joins may be in transit.
     for (const Member* server : services_.servers.list_reachable_servers())
       add_participant(candidate, server->id);
+    for (const NodeId joined_node : candidate.attempt.nodes)
+      add_participant(candidate, joined_node);
   }
 }
 
@@ -70,7 +76,12 @@ void TerminationDetector::record_activity(NodeId node, const AttemptId& id,
     return reject_candidate(id, TerminationStatus::kActive);
   candidate.needs_round |= !previous_count && is_enabled(Safeguard::kTerminationSecondRound);
   if (!is_enabled(Safeguard::kTerminationDestinations)) return;
-  for (const NodeId destination : activity.destinations) add_participant(candidate, destination);
+  const EventCounts* proved_counts = candidate.attempt.proved_event_counts.get();
+  const uint64_t proved_count =
+      proved_counts != nullptr && proved_counts->contains(node) ? proved_counts->at(node) : 0;
+  for (const AttemptDestination& destination : activity.destinations) {
+    if (destination.event_count > proved_count) add_participant(candidate, destination.node);
+  }
 }
 
 void TerminationDetector::reject_candidate(const AttemptId& id, TerminationStatus status) {
@@ -78,10 +89,20 @@ void TerminationDetector::reject_candidate(const AttemptId& id, TerminationStatu
   status_ = std::max(status_, status);
 }
 
+void TerminationDetector::record_proof(const Candidate& candidate) {
+  EventCounts* proved_counts = candidate.attempt.proved_event_counts.get();
+  if (proved_counts == nullptr) return;
+  for (const auto& [node, count] : candidate.event_counts)
+    (*proved_counts)[node] = count.value_or(0);
+  for (const NodeId node : candidate.failed_nodes) proved_counts->try_emplace(node);
+}
+
 void TerminationDetector::finish_round() {
   std::erase_if(candidates_, [this](const auto& entry) {
-    if (!entry.second.needs_round) terminated_ids_.push_back(entry.first);
-    return !entry.second.needs_round;
+    if (entry.second.needs_round) return false;
+    terminated_ids_.push_back(entry.first);
+    record_proof(entry.second);
+    return true;
   });
   start_round();
 }

@@ -24,6 +24,12 @@ struct FieldCodec<AttemptId> {
   }
 };
 
+/// A node to which another has sent a process of an attempt.
+struct AttemptDestination {
+  NodeId node = kNoNode;
+  Varint event_count;  ///< The sender's, after its last departure to `node`.
+};
+
 /// What one node has of an attempt that is not permitted.
 struct AttemptActivity {
   /// It has a process, an undelivered signal, or a nested task that has not terminated. On the node
@@ -31,7 +37,7 @@ struct AttemptActivity {
   bool is_active = false;
   /// Increases whenever a process arrives or leaves, and whenever a task that counts is started.
   Varint event_count;
-  std::vector<NodeId> destinations;  ///< Every node to which this one has sent a process.
+  std::vector<AttemptDestination> destinations;
 };
 
 struct DescribeAttemptsRequest {
@@ -53,13 +59,21 @@ enum class TerminationStatus : uint8_t {
 /// a process, and those become participants. An attempt has terminated if two consecutive rounds
 /// find the same participants, all inactive and with equal event counts: between those rounds none
 /// was active, and only an active node can activate another. A missing reply proves nothing.
+///
+/// A live attempt can be proved repeatedly. Only its first process can have activated a node since
+/// the last proof, so the next one starts at its executor and follows only the later departures.
 class TerminationDetector : public std::enable_shared_from_this<TerminationDetector> {
  public:
+  using EventCounts = std::map<NodeId, uint64_t>;
   struct Attempt {
     AttemptId id;
     std::set<NodeId> nodes;  ///< Its executor, and the nodes that have joined it.
     /// Its caller cancels it after the proof, so an abandoned node cannot continue it.
     bool is_finished = false;
+    /// By node, the count in the last proof that it took part in. A successful proof updates it.
+    /// Null for a finished attempt.
+    std::shared_ptr<EventCounts> proved_event_counts;
+    NodeId executor = kNoNode;  ///< Required with `proved_event_counts`.
   };
   using Callback =
       std::function<void(TerminationStatus, const std::vector<AttemptId>& terminated_ids)>;
@@ -70,7 +84,7 @@ class TerminationDetector : public std::enable_shared_from_this<TerminationDetec
 
  private:
   struct Candidate {
-    bool is_finished = false;
+    Attempt attempt;
     /// By participant. Nothing before its first reply.
     std::map<NodeId, std::optional<uint64_t>> event_counts;
     std::set<NodeId> failed_nodes;
@@ -85,6 +99,7 @@ class TerminationDetector : public std::enable_shared_from_this<TerminationDetec
   void record_activity(NodeId node, const AttemptId& id, const AttemptActivity& activity);
   void reject_candidate(const AttemptId& id, TerminationStatus status);
   void finish_round();
+  static void record_proof(const Candidate& candidate);
 
   const ClusterServices& services_;
   Callback on_done_;

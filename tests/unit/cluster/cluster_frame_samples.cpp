@@ -393,7 +393,7 @@ void add_job_samples(FrameSamples& samples) {
   samples.add_request(ReleaseCheckpointRequest{"name"}, true);
   samples.add_request(ReportLostSpawnRequest{kPid, kNode, "name"});
   samples.add_request(CheckJobFilesRequest{kPid}, "message");
-  samples.add_request(DescribeAttemptsRequest{{{kPid, 1}}}, {{true, kSerial, {kNode}}});
+  samples.add_request(DescribeAttemptsRequest{{{kPid, 1}}}, {{true, kSerial, {{kNode, kSerial}}}});
   samples.add_request(StealTasksRequest{.max_count = 2, .cached_files = {{}}}, true);
   add_payload_request(
       samples, HoldJobReferencesRequest{.state = JobState::kRaised, .job_name = "name"}, true);

@@ -326,6 +326,25 @@ TEST_F(JobCheckpoints, ContinueAfterTheExitOfAWorkersNode) {
   expect_new_checkpoint();
 }
 
+TEST_F(JobCheckpoints, WaitForASilentNodeOnlyIfItGotAProcessSinceTheLastProof) {
+  submit_job({.nested_count = 4, .map_count = 1000, .map_task_time = 1s});
+  TaskNode& runner = get_runner();
+  TaskNode& server = *cluster_.servers[&runner == cluster_.servers[0] ? 1 : 0];
+  JobRun& run = get_run();
+  const auto get_obstacle_after_event = [&](NodeId destination) {
+    run.find_checkpointer()->record_remote_process();
+    runner.executor.join_attempt({run.get_job_task(), 1}, std::make_unique<InertProcesses>(),
+                                 destination);
+    network_.run_for(30s);
+    return get_job().checkpoint_obstacle;
+  };
+  EXPECT_EQ(get_obstacle_after_event(server.get_id()), "");
+  network_.pause_node(server.node);
+  EXPECT_EQ(get_obstacle_after_event(kNoNode), "");
+  EXPECT_EQ(get_obstacle_after_event(server.get_id()),
+            "a server that may have its processes does not answer");
+}
+
 TEST_F(JobCheckpoints, WaitForAnotherTask) {
   submit_job(kLongMap);
   const auto group = std::make_shared<TaskGroup>();
