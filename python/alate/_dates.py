@@ -30,7 +30,7 @@ def format_date(value: datetime.date) -> str:
 def format_date_array(times: Array, is_utc: bool = False) -> Array:
     """Returns an array of objects. NaT and masked elements become None."""
     mask = getattr(times, "mask", numpy.False_)
-    times = numpy.asarray(times)
+    times = numpy.asarray(times, times.dtype.newbyteorder("="))
     is_present = ~(numpy.isnat(times) | mask)
     distinct_times, indexes = numpy.unique(times[is_present], return_inverse=True)
     has_fraction = numpy.datetime_data(times.dtype)[0] in ("ms", "us", "ns", "ps", "fs", "as")

@@ -147,6 +147,8 @@ int LineEditor::read_character(EditLine* editor, wchar_t* character) {
   el_wset(editor, EL_GETCFN, EL_BUILTIN_GETCFN);
   const int result = el_wgetc(editor, character);
   el_wset(editor, EL_GETCFN, read_character);
+  // Ctrl-R starts libedit's search, which the escape character of a mark would end.
+  if (result == 1 && *character == L'\x12') std::cout << kDisablePasteMarks << std::flush;
   return result;
 }
 

@@ -96,7 +96,8 @@ std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout&
     const bool ends_range = start > 0 && is_ascii_digit(titles[start - 1]);
     if (ends_range || !boost::algorithm::ifind_first(line, "missing")) continue;
     std::string number(titles.substr(start, kMaxMarkerSize));
-    std::ranges::replace(number, ',', '.');
+    const bool is_quoted = std::count(line.data(), titles.data() + start, '"') % 2 != 0;
+    if (layout.delimiter != ',' || is_quoted) std::ranges::replace(number, ',', '.');
     std::from_chars(number.data(), number.data() + number.size(), numbers.emplace_back());
   }
   return numbers;
