@@ -24,3 +24,5 @@ doubled the book. Both now yield to a grand total that agrees. The test (`test_c
 below 320, such as 1'200 and 3'150, now needs `(decimal . #\.)`.
 
 **Not done.** The layouts that docs/tables.md lists as having the bytes of a clean file are unchanged.
+
+A model tester found two first positions that were still dropped as leading totals (`csv_dropping_totals_drops_first_position`). Any later total that has such a row as a term now keeps it.

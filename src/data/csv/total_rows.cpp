@@ -259,6 +259,17 @@ class TotalRowFinder {
                : std::vector<TotalRow>();
   }
 
+  /// Removes each of `leading` that may be a name, and that one of `trailing` has as a term.
+  void remove_terms(std::vector<TotalRow>& leading, std::span<const TotalRow> trailing) const {
+    if (leading.empty()) return;
+    std::vector<bool> is_total(labels_.size());
+    for (const TotalRow& total : trailing) is_total[total.row_index] = true;
+    const std::vector<bool> is_term = mark_terms(is_total);
+    std::erase_if(leading, [&](const TotalRow& total) {
+      return may_be_name(total.row_index) && is_term[total.row_index];
+    });
+  }
+
   /// Whether `row` is the sum of exactly the rows of `parts`.
   bool is_sum_of(size_t row, std::span<const TotalRow> parts) const {
     Sums sums(numbers_.size());
@@ -457,6 +468,7 @@ std::vector<TotalRow> find_total_rows(Columns number_columns, Columns text_colum
   std::vector<TotalRow> leading = finder.find_leading_totals();
   if (!leading.empty() && finder.check_grand_total(trailing) != TotalRowFinder::Confirmation::kNone)
     leading.clear();
+  finder.remove_terms(leading, trailing);
   if (leading.empty() && trailing.size() == 1) {
     leading = finder.find_group_headings(trailing[0].row_index);
     if (!finder.is_sum_of(trailing[0].row_index, leading)) leading.clear();

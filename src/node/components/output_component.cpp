@@ -85,6 +85,8 @@ void OutputComponent::handle_flush_request(FlushOutputRequest request,
 
 void OutputComponent::flush_servers() {
   const bool are_servers_temporary = node_.get_options().catalog_host == node_.get_id();
+  // The servers wait for the output of their sockets, which may be to this client.
+  if (are_servers_temporary) TcpConnection::end_connections();
   const auto state = std::make_shared<FlushState>();
   const auto send_request = [&](NodeId server) {
     state->pending_servers.insert(server);

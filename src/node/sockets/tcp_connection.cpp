@@ -317,8 +317,19 @@ void TcpConnection::schedule_delivery() {
   Sender::get_instance().schedule_connection(shared_from_this(), due_time);
 }
 
+/// The peer may be this node, or a temporary server whose exit waits for its own output.
+void TcpConnection::continue_discarding() {
+  if (!is_exiting_ || !socket_.descriptor.is_open()) return;
+  discard_input();
+  progress_time_ = Clock::now();
+  if (!has_input_ended_) schedule_delivery();
+}
+
 void TcpConnection::advance_delivery() {
-  if (is_finished_) return;
+  if (is_finished_) {
+    due_time_ = Instant::max();
+    return continue_discarding();
+  }
   if (std::exchange(due_time_, Instant::max()) == Instant::max()) progress_time_ = Clock::now();
   const bool is_sent = send_buffer() != EAGAIN;
   if (is_sent && !has_sent_fin_ && (output_state_ == OutputState::kClosed || is_ending())) {
@@ -338,8 +349,8 @@ void TcpConnection::advance_delivery() {
   is_finished_ = is_ending();
   if (is_finished_ && output_error_ != 0 && !is_error_raised_)
     Sender::get_instance().record_loss(describe_file_error("write to", peer_name_, output_error_));
-  // The ports of a node that exits may still be open.
-  if (!is_finished_ || is_exiting_) return;
+  if (!is_finished_) return;
+  if (is_exiting_) return continue_discarding();  // Its ports may still be open.
   socket_.descriptor = FileDescriptor();
   socket_.reservation.reset();
 }
@@ -354,17 +365,21 @@ std::vector<std::string> TcpConnection::list_closing_connections() {
   return names;
 }
 
-std::vector<std::string> TcpConnection::finish_connections() {
-  const auto connections = Sender::get_instance().list_connections();
-  for (const auto& connection : connections) {
+void TcpConnection::end_connections() {
+  for (const auto& connection : Sender::get_instance().list_connections()) {
     const std::lock_guard lock(connection->mutex_);
     connection->is_exiting_ = true;
     connection->is_input_open_ = false;
     connection->output_state_ = OutputState::kClosed;
     connection->advance_delivery();
   }
-  for (const auto& connection : connections) {
-    for (std::unique_lock lock(connection->mutex_); !connection->is_finished_; lock.lock()) {
+}
+
+std::vector<std::string> TcpConnection::finish_connections() {
+  end_connections();
+  for (const auto& connection : Sender::get_instance().list_connections()) {
+    for (std::unique_lock lock(connection->mutex_);
+         connection->is_exiting_ && !connection->is_finished_; lock.lock()) {
       lock.unlock();
       std::this_thread::sleep_for(1ms);
     }

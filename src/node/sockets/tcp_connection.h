@@ -54,9 +54,11 @@ class TcpConnection final : public InputSource, public std::enable_shared_from_t
 
   /// The peers' names of the connections whose output port is gone and has undelivered output.
   static std::vector<std::string> list_closing_connections();
-  /// For a node that exits: ends every connection as if its ports were closed, and blocks until
-  /// each has ended. Their ports then wait forever. Returns a message for each of the first
-  /// connections whose output has failed without raising.
+  /// For a node that exits: ends every connection as if its ports were closed. They then wait
+  /// forever.
+  static void end_connections();
+  /// The same, and blocks until each has ended. Returns a message for each of the first connections
+  /// whose output has failed without raising.
   static std::vector<std::string> finish_connections();
 
  private:
@@ -80,6 +82,7 @@ class TcpConnection final : public InputSource, public std::enable_shared_from_t
   bool has_stalled() const;
   bool has_peer_vanished() const;
   void schedule_delivery();
+  void continue_discarding();
   /// Does what is due, and schedules the next call if work remains.
   void advance_delivery();
   void call_when_ready(Readiness readiness, std::function<void()> callback);
