@@ -8,4 +8,6 @@
   servers that the client has used was rejected: it has no record of nested tasks and migrated processes.
 - **Cost:** One request per client and server with files. A paused server still delays the exit by 1.25 s, for that timeout and
   the last acknowledgements.
+- **Came back once:** a second wait for acknowledgements, added after the release of proxies, waited for the paused server again (2.3 s). The case caught it in CI.
+  That wait now skips the peers that missed the first.
 - **Tests:** `tests/cases/output/unused_paused_server_delays_client_exit.py`, `tests/integration/test_client_exit.py`

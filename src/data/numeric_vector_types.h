@@ -24,4 +24,8 @@ bool visit_numeric_vector(Value value, auto&& visit) {
   });
 }
 
+inline bool is_numeric_vector(Value value) {
+  return visit_numeric_vector(value, [](auto) {});
+}
+
 }  // namespace alate

@@ -151,11 +151,11 @@ void Node::stop() {
     get_component<GroupComponent>().delete_records();
   }
   redirect_senders(*this);
-  wait_for_acknowledgements();
+  const std::set<NodeId> silent_peers = wait_for_acknowledgements();
   // The news of the exit can overtake a later release. Another process could still forward a proxy.
   if (options_.is_client && scheduler_->get_stats().process_count <= 1) {
     release_proxies();
-    wait_for_acknowledgements();
+    wait_for_acknowledgements(silent_peers);
   }
   heartbeat_responder_.reset();
   scheduler_->cancel_long_calls();
@@ -176,18 +176,20 @@ void Node::announce_exit() {
   event_loop_->get_transport().flush_frames_synchronously();
 }
 
-void Node::wait_for_acknowledgements() {
-  const auto pending_count = std::make_shared<size_t>(0);
+std::set<NodeId> Node::wait_for_acknowledgements(const std::set<NodeId>& ignored_peers) {
+  const auto pending = std::make_shared<std::set<NodeId>>();
   {
     const NodeLock lock;
     get_endpoint().request_acknowledgement_flush();
     for (const NodeId peer : get_endpoint().list_peers_with_retained_frames()) {
-      if (membership_->is_down(peer)) continue;
-      ++*pending_count;
-      get_endpoint().call_when_acknowledged(peer, [pending_count](bool) { --*pending_count; });
+      if (membership_->is_down(peer) || ignored_peers.contains(peer)) continue;
+      pending->insert(peer);
+      get_endpoint().call_when_acknowledged(peer, [pending, peer](bool) { pending->erase(peer); });
     }
   }
-  wait_until([&] { return *pending_count == 0; }, kFinalAcknowledgementTimeout);
+  wait_until([&] { return pending->empty(); }, kFinalAcknowledgementTimeout);
+  const NodeLock lock;
+  return *pending;
 }
 
 NodeId Node::find_node(std::string_view name) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -60,8 +61,9 @@ class Node {
   /// Waits briefly until sent frames are acknowledged, stops the workers and announces the exit.
   /// Idempotent. Not for a worker thread.
   void stop();
-  /// Waits briefly until live peers have acknowledged the frames sent to them. Part of stop().
-  void wait_for_acknowledgements();
+  /// Waits briefly until live peers, except `ignored_peers`, have acknowledged the frames sent to
+  /// them. Returns those that have not. Part of stop().
+  std::set<NodeId> wait_for_acknowledgements(const std::set<NodeId>& ignored_peers = {});
   /// Makes the peers treat this node as gone for good. stop() calls it.
   void announce_exit();
 

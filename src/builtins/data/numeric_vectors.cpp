@@ -4,10 +4,6 @@
 namespace alate {
 namespace {
 
-bool is_numeric_vector(Value value) {
-  return visit_numeric_vector(value, [](auto) {});
-}
-
 Value box_numeric_vector(Heap& heap, Value vector) {
   Value result = kFalse;
   const bool is_found = find_numeric_vector_type([&]<typename Array>() {

@@ -1,6 +1,7 @@
 // The derivative rules for the procedures on f64vectors.
 #include "builtins/data/array_operations.h"
 #include "builtins/gradient/rules.h"
+#include "data/numeric_vector_types.h"
 
 namespace alate {
 namespace {
@@ -29,6 +30,11 @@ IndexRange get_range(const RuleCall& call, Array array, size_t position) {
 
 Value test_vector(const RuleCall& call) {
   return Value::from_boolean(is_any_f64vector(call.arguments[0]));
+}
+
+Value test_numeric_vector(const RuleCall& call) {
+  const Value value = call.arguments[0];
+  return Value::from_boolean(is_differentiated_vector(value) || is_numeric_vector(value));
 }
 
 Value get_length(const RuleCall& call) {
@@ -144,6 +150,7 @@ Value decline_sort(const RuleCall& /*call*/) { return kFalse; }
 
 constexpr DerivativeRule kRules[] = {
     {"f64vector?", invoke_rule<test_vector>},
+    {"%numeric-vector?", invoke_rule<test_numeric_vector>},
     {"f64vector-length", invoke_rule<get_length>},
     {"f64vector-ref", invoke_rule<load_element>},
     {"f64vector-set!", invoke_direct_rule<store_element>},

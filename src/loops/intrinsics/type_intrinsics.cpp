@@ -20,6 +20,13 @@ Term test_f64vector(IntrinsicCall& call) {
                                : test_types<kF64Vector>(call);
 }
 
+Term test_numeric_vector(IntrinsicCall& call) {
+  const Term is_other = test_types<kBytevector, kS8Vector, kU16Vector, kS16Vector, kU32Vector,
+                                   kS32Vector, kU64Vector, kS64Vector, kF32Vector>(call);
+  return Term::make_boolean(
+      call.graph.add_or(test_f64vector(call).get_node(), is_other.get_node()));
+}
+
 Term test_boolean(IntrinsicCall& call) {
   const Term& term = call.arguments[0];
   require_single_value(call, term);
@@ -45,6 +52,7 @@ constexpr Intrinsic kTypeIntrinsics[] = {
     {"string?", test_types<kString>},
     {"vector?", test_types<kVector>},
     {"f64vector?", test_f64vector},
+    {"%numeric-vector?", test_numeric_vector},
     {"procedure?", test_types<kClosure, kParameter>},
     {"box?", test_types<kBox, kSharedBox>},
     {"promise?", test_types<kPromise>},
