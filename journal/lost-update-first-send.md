@@ -59,5 +59,6 @@ The 50 held-out kernels were not run.
 - A message or task, or a variable that holds the result of a procedure value, still gets only the later read of a callee that reads, sends and reads again.
 - An escape from an inner expression skips the restoration of the flag, so an enclosing one misses its read if nothing reads the cell again before the send.
 - A running call keeps its other checks. A `freeze` or a job's result drops the flag with the stamp. A call whose procedure no variable reaches any more is not compiled again.
-- Two new errors fail closed. A flagged update is checked against the last read even if that preceded its operand. And a literal that is stored in an unshared cell releases no pin if the cell is read again before its first send.
+- Two new errors fail closed. A flagged update is checked against the last read even if that preceded its operand. That is a regression, the open `running_update_ignores_earlier_read`:
+  a fix needs the read clock before the operands, in every atomic form, and was not built. The silent loss was worse than this error, so the check stays. And a literal that is stored in an unshared cell releases no pin if the cell is read again before its first send.
 - `lost_update_through_added_parameter` and `lost_update_through_untracked_paths` cannot be told from correct programs. The guarantees no longer claim them.

@@ -1,7 +1,7 @@
 ;; An atomic form succeeds if its redefined callee could read the cell but does not, although the
 ;; process's last read is stale. With #t for `is-doubled?` and without `log-total`, the summaries,
 ;; reads and writes are the same, and an update is lost: lost_update_in_code_that_is_not_recompiled.
-;; case: severity=1
+;; case: severity=3
 (define total (box 1))
 (define (read-and-overwrite!)
   (let ((old (unbox total)))
