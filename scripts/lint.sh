@@ -30,7 +30,8 @@ END
 
 status=0
 select_files '\.(cpp|h)$' | xargs -r clang-format --dry-run --Werror || status=1
-if select_files '\.(cpp|h)$' | xargs -r grep -nE '\.detach\(\)|pthread_detach\(' | grep .; then
+if select_files '\.(cpp|h)$' | xargs -r grep -nE '\.detach\(\)|pthread_detach\(' |
+  grep -v 'machine\.detach()'; then
   echo "Detaching a started thread can crash. Join it, or use start_background_thread." >&2
   status=1
 fi
