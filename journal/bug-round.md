@@ -11,7 +11,7 @@ It includes the earlier work for 0.4.0, which CI had refused for a [race at a no
 | --- | --- | --- | --- | --- | --- |
 | 1 | 53 | 53 | 45 | 41 | 11 |
 | 2 | 75 | 43 | 45 | 32 | 52 |
-| 3 | 35 | 22 | 24 | 14 | 45 |
+| 3 | 35 | 22 | 24 | 14 | 46 |
 
 Of the six older cases of severity 1, four are fixed: the rolled-back first machine, two lost updates, and `memoize` with a box.
 
@@ -33,7 +33,7 @@ of which about 30 were regressions. The fixes of those finds have had no tester 
 | `sql_rounds_decimals_of_literals`, `sql_window_range_rounds_decimal_offset`, `parquet_glob_mixes_zoned_and_naive_times` | Found in the last minutes. No attempt. |
 
 A forced recovery can also miss the drop of a service, which has no case yet. Other open regressions: `machine_added_after_recovery_blocks_services` (2, for backups), and, of severity 3,
-`reload_invalidates_unrelated_users_of_builtin`, `parquet_int96_with_nanoseconds_refuses_far_dates`, `memoize_hit_hashes_top_level_curve` and `shared_variable_slows_vectorized_tree`.
+`running_update_ignores_earlier_read` (below), `reload_invalidates_unrelated_users_of_builtin`, `parquet_int96_with_nanoseconds_refuses_far_dates`, `memoize_hit_hashes_top_level_curve` and `shared_variable_slows_vectorized_tree`.
 
 ### Costs
 
@@ -54,15 +54,20 @@ A forced recovery can also miss the drop of a service, which has no case yet. Ot
 ### Checks
 
 - Clusters that 2491d04, 320bb45a and 22b6b8a9 had filled upgraded whole, and were backed up and restored. A store and a backup of 22b6b8a9 are golden files.
-- Random loops and gradients: see the count below. The target of 200,000 was missed, because the machine was saturated. The fuzzers found three bugs, all fixed.
-- A reviewer [checked the changed tests](review-of-changed-tests-5.md). One limit rose, with its reason.
-- The open cases of severity 2 that need a cluster or measure memory are marked `timing`. One of them passed under load with no fix, which would have failed CI. So their fix no longer fails CI either,
-  and must remove them from the list by hand.
+- About 165,000 random loops and gradients (the runs may overlap a little) and 35,000 loops with aliases ended without a mismatch. The target of 200,000 was missed, because the machine was saturated. The fuzzers found three bugs, all fixed.
+- A reviewer [checked the changed tests](review-of-changed-tests-5.md). It accepted two raised limits, with their reasons.
+- The new cases of tasks, restores and regressions passed 3 to 13 times under load before they joined CI, instead of 20.
+- An open case passed under load with no fix, which would have failed CI, so 29 others were marked `timing` as a precaution. The reviewer called that weaker without evidence. The marks stay on the two that
+  then passed once. The other 26 short ones failed in five runs of five, and lost the mark, as did the long one.
+- `running_update_ignores_earlier_read` passed until the last fix of lost updates, and is now an expected failure: a correct program gets a lost-update error. Undoing the fix would bring back a silent loss.
+  Its severity went from 1, that of its family, to 3, since it loses nothing. No reviewer has checked that change.
 
 ### What went wrong
 
 - Nine workers compiled on 32 cores, at a load average of 60 to 150. The first full CI was stopped after 33 minutes, before its sanitized tests and linters. It had passed 1,022 of 1,024 cases.
   One failure was [a real backlog](bug-library-output-hangs-jupyter-kernel.md). In the other, `interrupted_define_detaches_existing_procedures`, the interrupt probably hit the harness's
   own marker form; that is inferred from its output. One integration test lost its port to another worker, whose port locks were in another temporary directory.
+- The second full CI found [a builtin without its rules](bug-numeric-vector-test-lacks-rules.md), [a second wait for a paused server](bug-unused-paused-server-delays-client-exit.md), the false error above,
+  and a lint rule that took `Machine::detach` for a thread's. One more test lost its port to a run in another temporary directory.
 - Two fixers fixed the same two finds of drains, because neither's claim was seen in time.
 - A tester's REPL [changed the mode of /dev/null](bug-history-file-changes-mode-of-device.md), which broke downloads for 25 minutes until the mode was restored.

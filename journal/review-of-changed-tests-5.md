@@ -4,7 +4,7 @@
 
 A change that lets a test pass looks like a fix. I am a model, and wrote none of the reviewed changes. I read the diff of each existing test that has changed from be7d35bb to e1b57800,
 and compared the cases from model testers with their originals. I asked: was the old test wrong, and is the new one as strict? A verdict rests on reading unless it gives a result.
-Header comments, added checks and the unreleased wire version 14 are omitted. No file was deleted. One case had left CI without a replacement, and is back. One weakening was open at the end: 29 marks of `timing`.
+Header comments, added checks and the unreleased wire version 14 are omitted. No file was deleted. One case had left CI without a replacement, and is back. One weakening was open at the end: 29 marks of `timing`. 27 were then removed, and the two whose cases passed without a fix stay.
 
 ## Verdicts
 
